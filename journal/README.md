@@ -275,4 +275,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [164](bug-164-throttle-refuses-searches-without-reads.md) | A throttling store got searches refused that read nothing |
 | [165](bug-165-small-faults-of-the-commands.md) | Small faults of the commands |
 | [166](bug-166-broad-trace-cursors.md) | A broad `TRACE(...)` search of a large team can lose its cursor early |
+| [167](bug-167-silence-hands-over-to-a-copy.md) | A pause or a drain handed the cluster to a copy of the bucket |
 | [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |

@@ -89,10 +89,20 @@ impl Members {
         let others = roster.members.iter().filter(|(other, it)| *other != node && it.takes_work() && !it.profile.sick);
         // A pair stops with either node, as a single one does, and is how that is moved.
         let is_pair = roster.members.values().filter(|member| member.standing != Standing::Left).count() == 2;
-        let others = others.filter(|(_, it)| !is_pair || !it.profile.roles.is_gateway());
-        if others.count() < self.charter.replicas.unwrap_or(if is_pair { 1 } else { 3 }) {
+        let mut others = others.filter(|(_, it)| !is_pair || !it.profile.roles.is_gateway());
+        if others.clone().count() < self.charter.replicas.unwrap_or(if is_pair { 1 } else { 3 }) {
             let cause = "too few working nodes would be left for the replicas; add a node first";
             return Err(Error::Invalid(cause.into()).into());
+        }
+        // Left alone, a node on a copy of the bucket would take that for the cluster's.
+        if let Some((heir, _)) = others.next().filter(|_| is_pair) {
+            let shares = async {
+                while !self.ask_seats(heir).await.is_some_and(|heir| heir.shares_bucket) {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let doubt = |_| Fault::unavailable(format!("{heir} has not shown that it has the cluster's bucket"));
+            tokio::time::timeout(Duration::from_secs(4), shares).await.map_err(doubt)?;
         }
         self.move_on(roster, node, Standing::Draining).await
     }

@@ -71,6 +71,8 @@ pub struct Members {
     rule_found: Mutex<Option<Arc<Rule>>>,
     /// Once it has been ready, the groups in which it has been seen to vote since it was given their seats.
     seats_taken: Mutex<Option<BTreeSet<u32>>>,
+    /// Whether others have been found to have this node's bucket.
+    shares_bucket: std::sync::atomic::AtomicBool,
     /// The groups whose voters this node is changing.
     moving: Mutex<BTreeSet<u32>>,
     /// The root group's voters according to the bucket, if the node had to look.
@@ -103,6 +105,7 @@ impl Members {
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
             rule_found: Mutex::default(),
             seats_taken: Mutex::default(),
+            shares_bucket: false.into(),
             moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),

@@ -4,7 +4,12 @@
 //! nothing else in the bucket until they do. Nodes that have passed this outweigh those that have not, so a running cluster
 //! keeps its bucket however many nodes start on a copy. If none has, as after a power cut, most of the voters decide.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tidewrack_mesh::Addr;
@@ -47,8 +52,9 @@ pub async fn compare_buckets(members: Arc<Members>, bucket: Arc<Bucket>) {
     while members.placement().roster.version == 0 && began.elapsed() < ROSTER_PATIENCE {
         sleep(POLL).await;
     }
+    let mut is_outweighed = false;
     loop {
-        let unheard = members.compare_once(&bucket).await;
+        let unheard = members.compare_once(&bucket, &mut is_outweighed).await;
         let Some(unheard) = unheard.ok().filter(|_| bucket.is_shared()) else {
             sleep(PAUSE.0).await;
             continue;
@@ -66,8 +72,9 @@ pub async fn compare_buckets(members: Arc<Members>, bucket: Arc<Bucket>) {
 }
 
 impl Members {
-    /// Acts on the verdict, and returns the voters that have not answered.
-    async fn compare_once(&self, bucket: &Bucket) -> Outcome<Vec<Addr>> {
+    /// Acts on the verdict, and returns the voters that have not answered. Once a node that has passed has outweighed this one,
+    /// its silence changes nothing.
+    async fn compare_once(&self, bucket: &Bucket, is_outweighed: &mut bool) -> Outcome<Vec<Addr>> {
         let (cx, placement) = (&self.cx, self.placement());
         let mut voters = placement.roster.voters.last().cloned().unwrap_or_default();
         let mut peers = self.witnesses();
@@ -87,8 +94,11 @@ impl Members {
                 answers.extend(answer);
             }
         }
-        if let Some(is_shared) = verdict(&answers, &voters) {
+        let has_passed_with = |sees| answers.values().any(|answer| answer.has_passed && answer.sees == sees);
+        if let Some(is_shared) = verdict(&answers, &voters).filter(|_| !*is_outweighed || has_passed_with(true)) {
+            *is_outweighed = !is_shared && has_passed_with(false);
             bucket.note_shared(is_shared);
+            self.shares_bucket.store(is_shared, Relaxed);
             self.conclude(Test::Copy, (!is_shared).then(|| Test::Copy.describe(&cx.me, "")));
         }
         if !peers.is_empty() {

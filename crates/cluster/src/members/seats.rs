@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -36,6 +36,7 @@ pub struct Standpoint {
     groups: BTreeMap<u32, Seated>,
     /// The protection that it waits for before it is ready.
     pub awaited: Option<Level>,
+    pub shares_bucket: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,7 +63,8 @@ impl Call for Seats {
             Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
         };
         let groups = (0..=ledger.group_count).filter_map(seated).collect();
-        Ok((Standpoint { boot: members.boot, groups, awaited: members.awaited() }, Vec::new()))
+        let shares_bucket = members.shares_bucket.load(Relaxed);
+        Ok((Standpoint { boot: members.boot, groups, awaited: members.awaited(), shares_bucket }, Vec::new()))
     }
 }
 

@@ -72,6 +72,39 @@ fn nodes_that_keep_running_keep_their_bucket_though_the_voters_move_to_a_copy() 
 }
 
 #[test]
+fn a_silence_of_the_node_that_kept_running_does_not_move_the_cluster_to_a_copy() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        let (copy, machines) = (world.bucket.copy(), world.machines());
+        for machine in &machines[..2] {
+            world.sim.power_loss(&machine.addr);
+            world.boot_on(machine, &copy);
+            wait(10_000).await;
+        }
+        world.isolate(&machines[2]);
+        wait(15_000).await;
+        world.sim.heal();
+        wait(30_000).await;
+        assert!(machines[..2].iter().all(|machine| machine.ready().is_err_and(|cause| cause.contains("copy"))));
+        assert_eq!(machines[2].ready(), Ok(()));
+    });
+}
+
+#[test]
+fn a_single_node_is_not_drained_onto_a_copy() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let (old, new) = (world.any(), world.add_machine());
+        world.boot_on(&new, &world.bucket.copy());
+        for _ in 0..200 {
+            let name = old.addr.clone();
+            assert!(old.ask(async move |node| node.drain(name.as_str()).await).await.unwrap().is_err());
+            wait(50).await;
+        }
+    });
+}
+
+#[test]
 fn a_node_stores_nothing_in_a_copy_while_the_bucket_is_down() {
     play(3, calm(), async |world| {
         world.seal_each([1]).await;

@@ -1,0 +1,22 @@
+# Bug 167: A pause or a drain handed the cluster to a copy of the bucket
+
+Found by a model tester (salvage).
+
+## How it showed
+
+Two of three nodes were restarted on a copy, and stood aside. After a pause of the third they were ready and sealed there, so each bucket lacked flushed segments.
+A single node could also be drained onto a new one that had a copy.
+
+## Cause
+
+The fix of [bug 125](bug-125-copy-of-the-bucket.md) forgot each verdict, so 2 s of silence made the two a majority. `drain` counted a node that had no verdict yet.
+
+## Fix
+
+A node that one which has passed has outweighed stays aside until such a node sees its token. The drain of one of a pair waits up to 4 s for the other to have passed, and otherwise gets a 503.
+
+A restart forgets the verdict. So if most voters start on a copy while the running nodes are silent, they still decide, as after a power cut.
+
+## Test
+
+`a_silence_of_the_node_that_kept_running_does_not_move_the_cluster_to_a_copy` and `a_single_node_is_not_drained_onto_a_copy` in the simulation.
