@@ -14,8 +14,8 @@ from collections import deque
 import pytest
 
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
-from rig.client import PROTOBUF, open_trace, raw_post
-from rig.load import Quiet, expect_within_2x, flood
+from rig.client import PROTOBUF, call, open_trace, raw_post
+from rig.load import Quiet, expect_within_2x, flood, steady
 from rig.otlp import prose, random_ids, request, span
 
 MARK = 0x1122334455667788
@@ -243,3 +243,39 @@ def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
         user.result()
     assert not stale, f"counts lacked acknowledged spans: {stale}"
     expect(max(waits) <= 3 and peak <= 1024, f"a quiet team waited {max(waits):.1f} s; the peak was {peak} MiB")
+
+
+@bug(168)
+@takes(60, cores=4)
+def test_a_store_that_is_only_slow_gets_no_searches_refused(rig):
+    """Nodes with empty caches get two searches a second, from a store that takes 100-600 ms."""
+    site = rig.cluster(latency="0", fail=0, disk_cache="0")
+    words = {key: [] for key in site.teams(6)}
+    for segment in range(5):
+        for key, known in words.items():
+            texts = [os.urandom(3600).hex(" ", 6) for _ in range(300)]
+            known += [text[:12] for text in texts]
+            site.put(key, [span(segment * 1000 + i, i, {"text": text}) for i, text in enumerate(texts, 1)])
+        site.flush()
+    site.kill(0, 1, 2)
+    site.serve(0, 1, 2)
+    assert call(site.store_port(), "PUT", "/_faults", body={"latency_ms": "100-600"}).ok
+    began, keys = now(), list(words)
+
+    def search(n):
+        sleep_until(began + n / 2)
+        return site.at(n // 6 % 3).search(keys[n % 6], q=" OR ".join(random.sample(words[keys[n % 6]], 4))).status
+
+    statuses = side_by_side(24, search)
+    expect(set(statuses) == {200}, f"the searches got {statuses}")
+
+
+@bug(169)
+@takes(30, cores=6, load_cores=3)
+def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
+    """3,000 writes of one span a second go through one node, which takes them all while nobody searches."""
+    site = rig.cluster(fail=0)
+    Quiet(rig, site)
+    make = with_new_ids(site, [span(MARK, 1, {"text": prose(100)})])
+    statuses = steady(site.port(0), make, rate=3000, seconds=12)
+    expect(set(statuses) == {200}, f"the writes got {statuses}")

@@ -67,6 +67,39 @@ class Quiet:
         return statistics.median(self._searches) * 1000
 
 
+async def _exchange(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: bytes) -> int:
+    writer.write(request)
+    head = (await reader.readuntil(b"\r\n\r\n")).lower()
+    await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+    return int(head[9:12])
+
+
+def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> Counter[int]:
+    """Sends `make(n)` on a schedule, however long the answers take, and returns their statuses."""
+    idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
+
+    async def send(n: int) -> int:
+        try:
+            connection = idle.pop() if idle else await asyncio.open_connection("127.0.0.1", port)
+            status = await _exchange(*connection, make(n))
+        except (OSError, EOFError, IndexError):
+            return 0
+        idle.append(connection)
+        return status
+
+    async def send_all() -> Counter[int]:
+        began, sent = now(), []
+        for n in range(rate * seconds):
+            await asyncio.sleep(max(0, began + n / rate - now()))
+            sent.append(asyncio.create_task(send(n + 1)))
+        statuses = Counter(await asyncio.gather(*sent))
+        for _, writer in idle:
+            writer.close()
+        return statuses
+
+    return asyncio.run(send_all())
+
+
 def flood(
     rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: int, first: int = 0
 ) -> Callable[[], Counter[int]]:
@@ -81,10 +114,7 @@ def flood(
                 reader, writer = await asyncio.open_connection("127.0.0.1", site.ports[i % len(site.ports)])
                 while now() < end:
                     n += 1
-                    writer.write(make(n))
-                    head = (await reader.readuntil(b"\r\n\r\n")).lower()
-                    seen[int(head[9:12])] += 1
-                    await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+                    seen[await _exchange(reader, writer, make(n))] += 1
             except (OSError, EOFError, IndexError):
                 seen[0] += 1
                 await asyncio.sleep(0.1)
