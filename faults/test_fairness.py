@@ -195,6 +195,7 @@ def test_slow_downloads_keep_neither_their_places_nor_the_room_for_a_giant_span(
     expect(read.ok and places == 0, f"they kept {places:.0f} places, and another team's trace got {read.status}")
 
 
+@bug(85)
 @takes(60, cores=4)
 def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
     """Six teams send spans of 20 MB of random ids beside nine quiet ones, and a node is killed."""

@@ -25,7 +25,7 @@ But the machine's load moved between 20 and 130, and a build without the fixes p
 So those runs measured the machine.
 
 With all three fixes there was one run, side by side at 28 MB/s on two cores each. The backlog was gone 35 s after the nodes returned, with a p99 of 0.7 s from then on. Without them it never went, and the p99 rose to 44 s.
-The script still failed, with 12.4 s where it allows 10. The two tests of a fleet stay marked until they have been judged on nine free cores.
+The script still failed, with 12.4 s where it allows 10. The two tests of a fleet have since passed on nine free cores. They stay marked until they have been seen to fail there without the fixes.
 
 ## Cost
 

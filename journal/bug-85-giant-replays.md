@@ -17,6 +17,11 @@ Only a team with more than its share of the tails waits for room, and it holds n
 
 The tester also saw giant tails rebuilt several times before their seal. That is left: keeping them would make the next giant request of a quiet cluster wait for the seal.
 
+## It is still open
+
+The script passed with that fix, and so did the test in one full run of CI. In the next a quiet team waited 19.6 s, longer than any wait seen before the fix. The cause is not known, nor whether that was a search or a write.
+The test is unchanged, and is marked as expected to fail again.
+
 ## Cost
 
 Giant tails are rebuilt one at a time, where one could be unpacked while another was indexed. Up to five replays run at once on a node of 1 GiB, two of them of 1 MiB of text at most.
