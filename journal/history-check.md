@@ -245,8 +245,8 @@ as on a free core. Two victims still starve a proxy that has so little. That run
 
 **The load does not reach shared pages.** Tails share a page only with three open extents, and a writer takes 5 MB/s for each core. So a
 separate client with a plain model sent 40 MB/s of filler beside spans that it replaced, and had four or five writers in nearly every round. With a bug
-planted, so that a tail which gave a replaced span was not asked again, 67 of 200 answers were wrong. The real code had none in 892. Giving
-`history` such a load is still to do.
+planted, so that a tail which gave a replaced span was not asked again, 67 of 200 answers were wrong. The real code had none in 892.
+`history` [now reaches them](#answers-that-rest-on-many-spans-and-a-retention).
 
 **Floods could not be judged on that machine**, whose host took up to half of the CPU. Side by side, a flood of cheap searches took the others' median to
 32, 21 and 21 ms with `751130b`, and to 708, 235 and 28 ms with the new code; unloaded medians ranged from 5 to 470 ms. `unavailable` had a refusal
@@ -254,6 +254,23 @@ after 5.56 s at a load of over 100. No node of 1 GiB passed 901 MiB.
 
 `distinct-words` ended in a 503 in all five runs of the `quick` profile. Its client gives up after 30 s, and on that machine even `751130b` took 22 s to find and read
 the four spans that it had acknowledged. Another optimised build of the new code took 25 s, so the likely cause is a slower build and a thin margin.
+
+## Answers that rest on many spans, and a retention
+
+A plain hit proves that its request was saved, and an absence that it was not. A sum or a `TRACE` proves neither, so it has another rule.
+Its answer depends only on which spans there are and on their stages, and no order of requests changes a span's highest stage. The other reads have
+already settled most requests. The checker tries every subset of those that are left, with the deletions in flight and each possible cutoff,
+and one must give the whole answer. It gives up after scanning a million spans, and counts that answer as not judged.
+
+A retention is judged without a limit on time. The wall clock bounds the cutoff from above. A saved span that a read lacks bounds it from below, for that
+page and all later ones. It is set only once, because a setting whose reply was lost may take effect later and move the cutoff back. It has a team of its own,
+so the others' spans must still last for the whole run.
+
+A second writer took 10 MB/s, which a test can't afford. `--writer-rate` lowers that to 32 KiB/s on all nodes but one. The rate of a group's leader counts, so a team
+also goes back to one writer now and then.
+
+Two runs of 240 s with every kind of fault, on three and five nodes (seeds 42 and 41), had 75 faults and no violation. They judged 3,683 such answers, and left 9 open.
+The test in CI took 84 s, and 83 s beside it with the earlier load.
 
 ## Earlier runs
 

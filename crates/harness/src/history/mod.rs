@@ -6,6 +6,7 @@
 pub mod check;
 pub mod faults;
 pub mod load;
+pub mod questions;
 pub mod record;
 pub mod report;
 pub mod spans;
@@ -42,7 +43,7 @@ pub struct Options {
     /// Scales how long faults, and the rests between them, last.
     #[arg(long, default_value_t = 1.0)]
     pub pace: f64,
-    /// How many teams write and read.
+    /// How many teams write and read, besides a small one that has a retention.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
     pub teams: u16,
     /// The spans a second that writers aim at.
@@ -65,10 +66,10 @@ pub struct Options {
 pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (mut report, mut violations) = (Report::default(), 0);
     let mut judge = |history: &History| {
-        let found = block_in_place(|| check::check(history));
+        let check::Verdict { violations: found, unjudged } = block_in_place(|| check::check(history));
         report::print_violations(history, &found);
         violations += found.len();
-        report.add(history);
+        report.add(history, unjudged);
         if history.faults.is_empty() {
             report::print_gaps(history);
         }
@@ -138,9 +139,10 @@ async fn finish(cluster: &Cluster, load: &Arc<Load>, clients: JoinSet<()>) -> Hi
     }
     if is_whole() {
         match timeout(Duration::from_secs(120), cluster.flush()).await {
-            Ok(Ok(())) => _ = tokio::join!(load.sweep(), load.wait_for_purges()),
+            Ok(Ok(())) => _ = tokio::join!(load.sweep(), load.wait_for_purges(), load.wait_for_expiry()),
             failed => load.history.lock().breakdowns.push(format!("the last flush failed: {failed:?}")),
         }
     }
+    load.allow_for_the_wall_clock();
     std::mem::take(&mut *load.history.lock())
 }

@@ -11,6 +11,7 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::faults::Kind;
+use super::questions::{Question, Tallies};
 use super::spans::{Draft, Scope};
 
 const VERSION: u32 = 1;
@@ -35,6 +36,9 @@ pub struct Attempt {
     pub status: u16,
     /// The retry hint, if there was one.
     pub retry_after_ms: Option<u64>,
+    /// How many spans of an ingest request were rejected.
+    #[serde(default)]
+    pub rejected: u64,
     /// What went wrong.
     pub note: String,
 }
@@ -113,6 +117,32 @@ pub struct Count {
     pub attempt: Attempt,
     /// The answer, if there was one.
     pub total: Option<u64>,
+}
+
+/// One attempt at a question.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// Whose key asked.
+    pub team: usize,
+    /// What.
+    pub question: Question,
+    /// The request, its hits and its total.
+    pub page: Page,
+    /// The rest of the answer.
+    pub tallies: Tallies,
+}
+
+/// A retention that was in force for the whole run.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Retention {
+    /// Whose it is.
+    pub team: usize,
+    /// Its length.
+    pub seconds: u64,
+    /// Once it was set, spans that start before this had expired.
+    pub least: u64,
+    /// At the start of the record, no clock gave a later cutoff than this.
+    pub most: u64,
 }
 
 /// The deletion of one trace.
@@ -197,6 +227,11 @@ pub struct History {
     pub reads: Vec<Read>,
     /// Counts.
     pub counts: Vec<Count>,
+    /// Questions.
+    #[serde(default)]
+    pub inquiries: Vec<Inquiry>,
+    /// The one team's retention.
+    pub retention: Option<Retention>,
     /// Deletions.
     pub deletions: Vec<Deletion>,
     /// Keys.
@@ -213,6 +248,16 @@ impl History {
     /// The span that a copy is.
     pub fn draft(&self, copy: CopyId) -> &Draft {
         &self.batches[copy.0].drafts[copy.1]
+    }
+
+    /// A team's spans that start at this or later can't have expired by then.
+    pub fn highest_cutoff(&self, team: usize, time: Time) -> u64 {
+        self.retention.filter(|it| it.team == team).map_or(0, |it| it.most.saturating_add(time.saturating_mul(1_000)))
+    }
+
+    /// The earliest that a team's spans with this start can expire.
+    pub fn earliest_expiry(&self, team: usize, start: u64) -> Time {
+        self.retention.filter(|it| it.team == team).map_or(NEVER, |it| start.saturating_sub(it.most) / 1_000)
     }
 
     /// Writes it to a file.

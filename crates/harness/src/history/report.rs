@@ -107,6 +107,8 @@ pub struct Report {
     requests: usize,
     answers: usize,
     hits: usize,
+    inquiries: usize,
+    unjudged: usize,
     deletions: usize,
     keys: usize,
     /// By kind, and by whether exactly one node failed: each fault's outage and its time to recover.
@@ -120,7 +122,7 @@ pub struct Report {
 
 impl Report {
     /// Adds a run, and prints its faults that missed a goal.
-    pub fn add(&mut self, history: &History) {
+    pub fn add(&mut self, history: &History, unjudged: usize) {
         let saved = history.batches.iter().filter(|batch| acknowledged(&batch.attempts) != NEVER);
         let pages = || history.reads.iter().flat_map(|read| &read.pages).filter(|page| page.attempt.succeeded());
         self.runs += 1;
@@ -128,6 +130,9 @@ impl Report {
         self.requests += attempts(history).count();
         self.answers += pages().count() + history.counts.iter().filter(|count| count.total.is_some()).count();
         self.hits += pages().map(|page| page.hits.len()).sum::<usize>();
+        self.inquiries +=
+            history.inquiries.iter().filter(|inquiry| inquiry.page.attempt.succeeded()).count() - unjudged;
+        self.unjudged += unjudged;
         self.deletions += history.deletions.len();
         self.keys += history.keys.len();
         let mut previous_end = 0;
@@ -169,10 +174,11 @@ impl Report {
 
     /// Prints the sums.
     pub fn print(&self) {
-        let Report { runs, spans, requests, answers, hits, deletions, keys, .. } = self;
+        let Report { runs, spans, requests, answers, hits, inquiries, unjudged, deletions, keys, .. } = self;
         let faults: usize = self.outages.values().map(Vec::len).sum();
         println!("{runs} run(s): {faults} faults, {spans} spans acknowledged, {requests} requests");
         println!("checked {answers} answers with {hits} spans in them, {deletions} deletions and {keys} revoked keys");
+        println!("and {inquiries} answers with TRACE, sums or counts; {unjudged} more had too many possible snapshots");
         if faults == 0 {
             return;
         }

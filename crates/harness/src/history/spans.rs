@@ -14,13 +14,16 @@ use crate::rng::{Rng, mix};
 
 /// The traces in a chapter.
 pub const TRACES: u8 = 8;
+/// How many lots spans are dealt into.
+pub const LOTS: u8 = 16;
 const SERVICE: &str = "history";
 /// A word that every span has.
 pub const EVERYWHERE: &str = "tidemark";
 /// Queries that every span matches.
-pub const ALWAYS: [&str; 5] = ["", EVERYWHERE, "\"of the work\"", "\"in the midst of the\"", "@stage:>=0"];
+pub const ALWAYS: [&str; 6] =
+    ["", EVERYWHERE, "\"of the work\"", "\"in the midst of the\"", "@stage:>=0", r#"@phase:REGEX("(^| )open$")"#];
 /// Queries that only a span which is still running matches. A finished one has a near miss of each.
-pub const WHILE_RUNNING: [&str; 8] = [
+pub const WHILE_RUNNING: [&str; 11] = [
     "\"still running\"",
     "\"midst of the work\"",
     "\"in the midst of the work\"",
@@ -29,6 +32,9 @@ pub const WHILE_RUNNING: [&str; 8] = [
     "@stage:<1",
     "Unfinished",
     "pend*",
+    r#"REGEX("c\d+ still run+ing$")"#,
+    r#"@phase:REGEX("^op.n")"#,
+    r#"@note:REGEX("g\s(?i)UNFIN")"#,
 ];
 /// The text that each of those matches, if it gives a snippet.
 const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
@@ -40,9 +46,14 @@ const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
     None,
     Some("Unfinished"),
     Some("pending"),
+    Some("still running"),
+    Some("open"),
+    Some("Unfin"),
 ];
-const FIRST_START: u64 = 1_750_000_000 * NANOS;
-const NANOS: u64 = 1_000_000_000;
+/// When the first chapter begins. Each other begins a second after the last.
+pub const FIRST_START: u64 = 1_750_000_000 * NANOS;
+/// One second, in a span's times.
+pub const NANOS: u64 = 1_000_000_000;
 
 /// What hits are ordered by: start time, trace id and span id.
 pub type SortKey = (u64, u128, u64);
@@ -73,6 +84,11 @@ impl Identity {
         let within = rng.below(300) as u64 * (NANOS / 100) + u64::from(self.span % 2);
         let start = FIRST_START + u64::from(self.chapter) * NANOS + within - early;
         (start, trace_id(self.chapter, self.trace), u64::from(self.span / 2) + 1)
+    }
+
+    /// A number that it shares with a few spans of its trace.
+    pub fn lot(self) -> u8 {
+        (self.span % u16::from(LOTS)) as u8
     }
 }
 
@@ -110,6 +126,16 @@ impl Draft {
         self.id.key().0 + u64::from(self.stage) * NANOS
     }
 
+    /// A double to add up.
+    pub fn cost(&self) -> f64 {
+        f64::from(self.id.lot()) / 4.0 - f64::from(self.stage)
+    }
+
+    /// As hits name it.
+    pub fn status(&self) -> &'static str {
+        if self.stage == 0 { "ok" } else { "error" }
+    }
+
     /// Words that only equal drafts share.
     fn own_words(&self) -> String {
         let Identity { chapter, trace, span } = self.id;
@@ -141,6 +167,8 @@ impl Draft {
                 otlp::text("phase", phase),
                 otlp::text("note", note),
                 otlp::attribute("stage", Value::IntValue(self.stage.into())),
+                otlp::attribute("lot", Value::IntValue(self.id.lot().into())),
+                otlp::attribute("cost", Value::DoubleValue(self.cost())),
             ],
             status: Some(Status { code: if self.stage == 0 { 1 } else { 2 }, ..Status::default() }),
             ..Span::default()
@@ -156,7 +184,17 @@ impl Draft {
             && hit.name == Draft::name(copy)
             && hit.service == SERVICE
             && hit.parent_span_id.is_none()
-            && hit.status == if self.stage == 0 { "ok" } else { "error" }
+            && hit.status == self.status()
+    }
+
+    /// Whether each snippet is a short stretch of this copy's value in the field that it names, in either reading.
+    pub fn has_texts(&self, copy: CopyId, snippets: &[Snippet]) -> bool {
+        let attributes = self.span(copy).attributes;
+        snippets.iter().all(|Snippet { field, text }| {
+            let value = attributes.iter().find(|it| it.key == *field).and_then(|it| it.value.as_ref()?.value.as_ref());
+            let Some(Value::StringValue(value)) = value else { return false };
+            text.chars().count() <= 400 && (value.contains(text) || value.replace(r"\n", "\n").contains(text))
+        })
     }
 
     /// Whether a span that was read back is this copy, as it was sent.
@@ -287,5 +325,17 @@ mod tests {
         assert!(!is_shown(true, &["pending"; 4]));
         assert!(!is_shown(true, &["pending", "tidemark c9 still"]), "that is another span's");
         assert!(!is_shown(false, &["pending"]), "that is under a NOT");
+    }
+
+    #[test]
+    fn every_snippet_must_come_from_its_own_hit() {
+        let draft = Draft { id: Identity { chapter: 8, trace: 0, span: 0 }, stage: 0, size: 1_000 };
+        let has = |field: &str, text: &str| {
+            draft.has_texts(CopyId(0, 0), &[Snippet { field: field.into(), text: text.into() }])
+        };
+        assert!(has("output.value", "c8 still running") && has("note", "pending\nUnfinished"));
+        assert!(!has("output.value", "c8 running still"), "that is another copy's");
+        assert!(!has("input.value", "c8 still running") && !has("other", "c8"));
+        assert!(has("output.value", &draft.own_words()[..400]) && !has("output.value", &draft.own_words()[..401]));
     }
 }

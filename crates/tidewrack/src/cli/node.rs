@@ -83,6 +83,10 @@ pub struct Args {
     /// The certificate's PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    // It gives a trickle several writers. In production it would only make searches ask more nodes.
+    /// For tests: the bytes a second that one writer should take from a team [default: 5MiB a core, up to 12MiB]
+    #[arg(long, env = "TIDEWRACK_WRITER_RATE", value_name = "SIZE", value_parser = settings::writer_rate)]
+    writer_rate: Option<u64>,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -227,6 +231,7 @@ impl Args {
             segment_max_spans: self.tuning.segment_max_spans.map_or(usual.segment_max_spans, Into::into),
             seal_after: self.tuning.seal_after.unwrap_or(usual.seal_after),
             replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),
+            writer_rate: self.writer_rate,
             scratch: self.data_dir.clone(),
             ..usual
         }

@@ -99,6 +99,10 @@ fn size(text: &str) -> Result<u64, String> {
     text.parse().map(|size: ByteSize| size.0).map_err(|_| "expected a size such as 512MiB or 2GiB".to_owned())
 }
 
+pub fn writer_rate(text: &str) -> Result<u64, String> {
+    Some(size(text)?).filter(|rate| (1..=1 << 30).contains(rate)).ok_or_else(|| "expected 1B to 1GiB".to_owned())
+}
+
 fn memory_limit(text: &str) -> Result<u64, String> {
     Some(size(text)?).filter(|&bytes| bytes >= MIN_MEMORY).ok_or_else(|| "a node needs at least 1GiB".to_owned())
 }

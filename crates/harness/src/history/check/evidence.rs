@@ -18,7 +18,7 @@ pub struct Times {
 
 /// One span, and all copies of it that were sent.
 pub struct Entry {
-    key: SortKey,
+    pub key: SortKey,
     pub id: Identity,
     pub copies: Vec<CopyId>,
 }
@@ -39,6 +39,17 @@ pub struct Index<'a> {
     pub spans: Vec<BTreeMap<u32, Chapter>>,
 }
 
+/// What one page says of a retention's cutoff.
+pub struct Reach {
+    /// The request.
+    pub start: Time,
+    pub end: Time,
+    /// The cutoff was at least this, since a span just before it was saved and is hidden.
+    pub least: u64,
+    /// The start of the oldest span shown.
+    pub oldest: Option<u64>,
+}
+
 /// What one read showed.
 #[derive(Default)]
 pub struct Evidence {
@@ -56,6 +67,8 @@ pub struct Evidence {
     pub shown: BTreeSet<(Trace, Time)>,
     /// Deleted traces that a page hid, with the page's end.
     pub hidden: BTreeSet<(Trace, Time)>,
+    /// One for each page.
+    pub reaches: Vec<Reach>,
     pub violations: Vec<Violation>,
 }
 
@@ -110,12 +123,15 @@ impl<'a> Index<'a> {
             let shown: HashSet<_> = hits.keys().map(|id| (read.team, id.chapter, id.trace)).collect();
             let deleted = shown.iter().filter(|trace| self.deletions.contains_key(trace));
             evidence.shown.extend(deleted.map(|&trace| (trace, page.attempt.start)));
+            let oldest = hits.keys().map(|id| id.key().0).min();
+            let mut reach = Reach { start: page.attempt.start, end: page.attempt.end, least: 0, oldest };
             for entry in self.between(read, after, until) {
                 match hits.get(&entry.id) {
                     Some(&copy) => self.weigh_hit(entry, copy, &mut evidence),
-                    None => self.weigh_absence(read, page, entry, &shown, &mut evidence),
+                    None => self.weigh_absence(read, &mut reach, entry, &shown, &mut evidence),
                 }
             }
+            evidence.reaches.push(reach);
             after = last;
         }
         self.check_totals(read, &pages, &mut evidence);
@@ -202,8 +218,15 @@ impl<'a> Index<'a> {
             .any(|attempt| attempt.succeeded() && Some(attempt.start) > settled && attempt.end < evidence.start)
     }
 
-    /// A span that is absent was not saved, unless a deletion or a copy that doesn't match may explain it.
-    fn weigh_absence(&self, read: &Read, page: &Page, entry: &Entry, shown: &HashSet<Trace>, evidence: &mut Evidence) {
+    /// A span that is absent was not saved, unless a deletion, a retention or a copy that doesn't match may explain it.
+    fn weigh_absence(
+        &self,
+        read: &Read,
+        page: &mut Reach,
+        entry: &Entry,
+        shown: &HashSet<Trace>,
+        evidence: &mut Evidence,
+    ) {
         let end = evidence.end;
         let sent = || {
             entry
@@ -213,28 +236,32 @@ impl<'a> Index<'a> {
                 .map(|&copy| (copy, self.history.draft(copy)))
         };
         let trace = (read.team, entry.id.chapter, entry.id.trace);
-        let may_be_deleted = !shown.contains(&trace)
-            && self.deletions.get(&trace).is_some_and(|deletion| deletion.sent <= page.attempt.end);
+        let may_be_deleted =
+            !shown.contains(&trace) && self.deletions.get(&trace).is_some_and(|deletion| deletion.sent <= page.end);
+        let may_have_expired = entry.key.0 < self.history.highest_cutoff(read.team, page.end);
         for (copy, draft) in sent().filter(|(_, draft)| read.scope.matches(draft)) {
             if sent().any(|(_, rival)| rival.stage >= draft.stage && !read.scope.matches(rival)) {
                 continue;
             }
-            if !may_be_deleted {
-                evidence.missing.insert(copy.0, copy);
-            } else if self.batches[copy.0].acknowledged < evidence.start {
-                evidence.hidden.insert((trace, page.attempt.end));
+            let was_saved = self.batches[copy.0].acknowledged < evidence.start;
+            match (may_be_deleted, may_have_expired) {
+                (false, false) => _ = evidence.missing.insert(copy.0, copy),
+                (true, false) if was_saved => _ = evidence.hidden.insert((trace, page.end)),
+                (false, true) if was_saved => page.least = page.least.max(entry.key.0 + 1),
+                _ => {}
             }
         }
     }
 
-    /// Every page's count is the number of hits on all pages, unless a deletion fell between them.
+    /// Every page's count is the number of hits on all pages, unless a deletion or an expiry fell between them.
     fn check_totals(&self, read: &Read, pages: &[&Page], evidence: &mut Evidence) {
         let last = pages[pages.len() - 1];
         let is_between = |(&(team, chapter, _), deletion): (&Trace, &Times)| {
             let covered = read.scope.chapters.is_none_or(|(first, last)| (first..=last).contains(&chapter));
             team == read.team && covered && deletion.sent <= last.attempt.end && deletion.acknowledged >= evidence.start
         };
-        if pages.len() > 1 && self.deletions.iter().any(is_between) {
+        let expires = self.history.retention.is_some_and(|retention| retention.team == read.team);
+        if pages.len() > 1 && (expires || self.deletions.iter().any(is_between)) {
             return;
         }
         let hits = pages.iter().map(|page| page.hits.len() as u64).sum();

@@ -5,6 +5,8 @@
 //! all of that fits one order of instants.
 
 mod evidence;
+mod expiry;
+mod inquiries;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +15,8 @@ use std::collections::HashMap;
 use rayon::prelude::*;
 
 use evidence::{Evidence, Index, Trace};
+use expiry::Cutoffs;
+use inquiries::Finding;
 
 use super::record::{Attempt, History, NEVER, Time, acknowledged, first_sent};
 
@@ -37,10 +41,14 @@ pub enum Promise {
     LastCopy,
     /// Replies hold only matching spans as they were sent, in order, with the right counts.
     Exact,
+    /// Conditions on the trace, sums and counts by a field equal a scan of one snapshot.
+    Scan,
     /// No team sees another's spans.
     OwnTeam,
     /// A deleted trace stays hidden.
     Deleted,
+    /// A span that has expired stays hidden, with all older ones, and an ingest reply counts those that it dropped.
+    Expired,
     /// A key works until it is revoked, and never after.
     Revoked,
     /// A node without a majority answers nothing.
@@ -62,8 +70,16 @@ pub struct Violation {
     pub detail: String,
 }
 
-/// All violations, earliest first.
-pub fn check(history: &History) -> Vec<Violation> {
+/// What a history comes to.
+pub struct Verdict {
+    /// All violations, earliest first.
+    pub violations: Vec<Violation>,
+    /// How many inquiries had too many possible snapshots to be judged.
+    pub unjudged: usize,
+}
+
+/// Judges a history.
+pub fn check(history: &History) -> Verdict {
     let index = Index::new(history);
     let mut reads: Vec<_> = (0..history.reads.len()).into_par_iter().filter_map(|read| index.evidence(read)).collect();
     let mut found = Vec::from_iter(reads.iter_mut().flat_map(|read| std::mem::take(&mut read.violations)));
@@ -72,12 +88,15 @@ pub fn check(history: &History) -> Vec<Violation> {
     reads.iter().for_each(|read| check_snapshot(&index, &bounds, read, &mut blame));
     check_order(&bounds, &reads, &mut blame);
     check_deletions(&index, &reads, &mut blame);
-    (0..history.teams).for_each(|team| check_counts(&index, &bounds, team, &mut blame));
+    let cutoffs = Cutoffs::new(history, &reads);
+    expiry::check(history, &cutoffs, &reads, &mut blame);
+    (0..history.teams).for_each(|team| check_counts(&index, &bounds, &cutoffs, team, &mut blame));
+    let unjudged = check_inquiries(&index, &bounds, &cutoffs, &mut blame);
     check_keys(history, &mut blame);
     check_replies(history, &mut blame);
     history.breakdowns.iter().for_each(|what| blame(Promise::Recovers, NEVER, what.clone()));
     found.sort_by_key(|violation| violation.time);
-    found
+    Verdict { violations: found, unjudged }
 }
 
 trait Blame: FnMut(Promise, Time, String) {}
@@ -170,18 +189,31 @@ fn check_deletions(index: &Index, reads: &[Evidence], blame: &mut impl Blame) {
     }
 }
 
+/// Returns how many could not be judged.
+fn check_inquiries(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, blame: &mut impl Blame) -> usize {
+    let answered = index.history.inquiries.par_iter().enumerate().filter(|(_, it)| it.page.attempt.succeeded());
+    let findings: Vec<_> =
+        answered.map(|(number, it)| (number, it, inquiries::judge(index, bounds, cutoffs, it))).collect();
+    for (number, inquiry, finding) in &findings {
+        if let Finding::Wrong(detail) = finding {
+            blame(Promise::Scan, inquiry.page.attempt.start, format!("inquiry {number}: {detail}"));
+        }
+    }
+    findings.iter().filter(|(.., finding)| matches!(finding, Finding::Open)).count()
+}
+
 /// A count lies between the spans that must have been there and those that can have been.
-fn check_counts(index: &Index, bounds: &Bounds, team: usize, blame: &mut impl Blame) {
+fn check_counts(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, team: usize, blame: &mut impl Blame) {
     let [mut surely_saved, mut maybe_saved, mut maybe_gone, mut surely_gone] = [const { Vec::new() }; 4];
     for entry in index.spans[team].values().flat_map(|chapter| &chapter.entries) {
         let first = |times: &[Time]| entry.copies.iter().map(|copy| times[copy.0]).min().unwrap_or(NEVER);
         let (surely, maybe) = (first(&bounds.saved_by), first(&bounds.unsaved_until));
         surely_saved.push(surely);
         maybe_saved.push(maybe);
-        if let Some(deletion) = index.deletions.get(&(team, entry.id.chapter, entry.id.trace)) {
-            maybe_gone.push(surely.max(deletion.sent));
-            surely_gone.push(maybe.max(deletion.acknowledged));
-        }
+        let deletion = index.deletions.get(&(team, entry.id.chapter, entry.id.trace));
+        let (sent, acknowledged) = deletion.map_or((NEVER, NEVER), |deletion| (deletion.sent, deletion.acknowledged));
+        maybe_gone.push(surely.max(sent.min(index.history.earliest_expiry(team, entry.key.0))));
+        surely_gone.push(maybe.max(acknowledged.min(cutoffs.passed(team, entry.key.0))));
     }
     for times in [&mut surely_saved, &mut maybe_saved, &mut maybe_gone, &mut surely_gone] {
         times.sort_unstable();
@@ -218,7 +250,8 @@ pub fn attempts(history: &History) -> impl Iterator<Item = &Attempt> {
     let writes = history.batches.iter().filter(|batch| !batch.forbidden).flat_map(|batch| &batch.attempts);
     let reads = history.reads.iter().flat_map(|read| &read.pages).map(|page| &page.attempt);
     let deletions = history.deletions.iter().flat_map(|deletion| &deletion.attempts);
-    writes.chain(reads).chain(deletions).chain(history.counts.iter().map(|count| &count.attempt))
+    let inquiries = history.inquiries.iter().map(|inquiry| &inquiry.page.attempt);
+    writes.chain(reads).chain(inquiries).chain(deletions).chain(history.counts.iter().map(|count| &count.attempt))
 }
 
 fn check_replies(history: &History, blame: &mut impl Blame) {

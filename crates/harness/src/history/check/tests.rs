@@ -3,7 +3,8 @@
 use super::Promise::*;
 use super::*;
 use crate::history::faults::Kind;
-use crate::history::record::{Batch, CopyId, Count, Deletion, Fault, KeyLife, Page, Read};
+use crate::history::questions::{Condition, Question, Sign, Tallies};
+use crate::history::record::{Batch, CopyId, Count, Deletion, Fault, Inquiry, KeyLife, Page, Read, Retention};
 use crate::history::spans::{Draft, Identity, Quote, Scope};
 
 type During = (Time, Time);
@@ -55,7 +56,8 @@ impl History {
 
     #[track_caller]
     fn breaks(self, expected: &[Promise]) {
-        let found = check(&self);
+        let Verdict { violations: found, unjudged } = check(&self);
+        assert_eq!(unjudged, 0);
         assert_eq!(Vec::from_iter(found.iter().map(|violation| violation.promise)), expected, "{found:#?}");
     }
 }
@@ -174,4 +176,147 @@ fn teams_keys_majorities_and_statuses() {
     saved().with(|history| history.faults.push(cut(5))).breaks(&[]);
     saved().with(|history| history.faults.push(cut(7))).breaks(&[Majority]);
     new().write((1, 2), 500, &[(0, 1)]).breaks(&[Status]);
+}
+
+fn start(span: u16) -> u64 {
+    Identity { chapter: 0, trace: 0, span }.key().0
+}
+
+/// Three spans, from the oldest to the newest.
+fn in_order() -> [u16; 3] {
+    let mut spans = [0, 2, 4];
+    spans.sort_by_key(|&span| start(span));
+    assert!(spans.is_sorted_by(|&a, &b| start(a) + 1_000_000 < start(b)));
+    spans
+}
+
+impl History {
+    /// Asks team 0 for a count under conditions on the trace.
+    fn ask(mut self, during: During, conditions: &[Condition], total: u64) -> History {
+        let question =
+            Question { scope: CHAPTER, conditions: conditions.into(), by_trace: false, tallied: false, limit: 0 };
+        let page = Page { total: Some(total), ..self.page(during, &[]) };
+        self.inquiries.push(Inquiry { team: 0, question, page, tallies: Tallies::default() });
+        self
+    }
+
+    /// Gives team 0 a retention, whose cutoff reaches this span at 100 at the earliest.
+    fn expiring(mut self, span: u16) -> History {
+        self.retention = Some(Retention { team: 0, seconds: 1, least: 1, most: start(span) - 100_000 });
+        self
+    }
+}
+
+fn trace(first: Sign, then: Option<Sign>) -> [Condition; 1] {
+    [Condition { first, then, negated: false }]
+}
+
+#[test]
+fn a_pattern_is_judged_like_any_query() {
+    let pattern = |history: &mut History| {
+        history.reads[0].scope = Scope { running: Some(true), wording: 8, ..CHAPTER };
+        assert!(history.reads[0].scope.search(1).q.contains("REGEX("));
+    };
+    let saved = || new().write((1, 2), 200, &[(0, 0), (2, 1)]);
+    saved().read((5, 6), &[(0, 0)]).with(pattern).breaks(&[]);
+    saved().read((5, 6), &[]).with(pattern).breaks(&[Durable]);
+    saved().read((5, 6), &[(0, 0), (0, 1)]).with(pattern).breaks(&[Exact]);
+}
+
+#[test]
+fn a_condition_on_the_trace_is_judged_by_the_snapshot_of_its_hits() {
+    let (has, lacks) = (trace(Sign::Stage(2), None), [Condition { first: Sign::Stage(2), then: None, negated: true }]);
+    let saved = || new().write((1, 2), 200, &[(0, 1), (2, 2)]);
+    saved().ask((3, 4), &has, 2).ask((3, 4), &lacks, 0).breaks(&[]);
+    saved().ask((3, 4), &has, 1).ask((3, 4), &lacks, 2).breaks(&[Scan, Scan]);
+    // One request replaces the span that met the condition, and adds another.
+    let changed = || saved().write((5, 8), 200, &[(2, 3), (4, 1)]);
+    changed().ask((6, 7), &has, 2).ask((6, 7), &has, 0).ask((9, 10), &has, 0).breaks(&[]);
+    changed().ask((3, 4), &has, 0).ask((6, 7), &has, 3).ask((9, 10), &has, 2).breaks(&[Scan, Scan, Scan]);
+    let deleted = || saved().delete((5, 8));
+    deleted().ask((6, 7), &has, 2).ask((6, 7), &has, 0).ask((9, 10), &has, 0).breaks(&[]);
+    deleted().ask((3, 4), &has, 0).ask((9, 10), &has, 2).breaks(&[Scan, Scan]);
+}
+
+#[test]
+fn then_wants_a_strictly_later_start() {
+    let [old, young, _] = in_order();
+    let then = |first, then| trace(Sign::Stage(first), Some(Sign::Stage(then)));
+    let saved = || new().write((1, 2), 200, &[(old, 2), (young, 3)]);
+    saved().ask((3, 4), &then(2, 3), 2).ask((3, 4), &then(3, 2), 0).ask((3, 4), &then(2, 2), 0).breaks(&[]);
+    saved().ask((3, 4), &then(2, 3), 0).ask((3, 4), &then(3, 2), 2).ask((3, 4), &then(2, 2), 2).breaks(&[Scan; 3]);
+}
+
+#[test]
+fn sums_counts_and_hits_by_trace_are_those_of_one_snapshot() {
+    let answered = |change: fn(&mut Inquiry)| {
+        let history = new().write((1, 2), 200, &[(0, 0), (2, 0)]).write((3, 9), 200, &[(0, 3)]).ask((4, 5), &[], 1);
+        let sums = [("@stage", 0.0), ("@cost", 0.5)].map(|(field, sum)| (field.into(), Some(sum)));
+        let counts = [("@stage=0", 2), ("status=ok", 2), ("@lot=0", 1), ("@lot=2", 1)];
+        history.with(|history| {
+            let inquiry = &mut history.inquiries[0];
+            (inquiry.question.by_trace, inquiry.question.tallied, inquiry.question.limit) = (true, true, 5);
+            inquiry.page.hits = vec![CopyId(0, usize::from(start(2) < start(0)))];
+            inquiry.tallies.sums = sums.into();
+            inquiry.tallies.counts = counts.map(|(value, spans)| (value.into(), (spans, Some(1)))).into();
+            change(inquiry);
+        })
+    };
+    answered(|_| {}).breaks(&[]);
+    // This sum is right for the later snapshot, and all else for the earlier.
+    answered(|it| _ = it.tallies.sums.insert("@stage".into(), Some(3.0))).breaks(&[Scan]);
+    answered(|it| _ = it.tallies.sums.remove("@cost")).breaks(&[Scan]);
+    answered(|it| _ = it.tallies.counts.insert("status=ok".into(), (3, Some(1)))).breaks(&[Scan]);
+    answered(|it| _ = it.tallies.counts.insert("status=ok".into(), (2, Some(2)))).breaks(&[Scan]);
+    answered(|it| it.page.hits[0].1 ^= 1).breaks(&[Scan]);
+    answered(|it| it.page.total = Some(2)).breaks(&[Scan]);
+}
+
+#[test]
+fn an_answer_with_too_many_possible_snapshots_is_counted_and_not_blamed() {
+    let history = (0..70).fold(new(), |history, span| history.write((1, 2), 0, &[(span, 1)]));
+    let Verdict { violations, unjudged } = check(&history.ask((3, 4), &[], 70));
+    assert_eq!((violations.len(), unjudged), (0, 1));
+}
+
+#[test]
+fn a_span_expires_no_sooner_than_its_time_and_only_in_its_own_team() {
+    let [old, young, _] = in_order();
+    let saved = || new().write((1, 2), 200, &[(old, 1), (young, 1)]).expiring(old);
+    let without_it = |during| saved().read(during, &[(0, 1)]).count(during, 1).ask(during, &[], 1);
+    without_it((110, 120)).breaks(&[]);
+    without_it((80, 90)).breaks(&[Whole, Fresh, Scan]);
+    without_it((110, 120)).with(|history| history.retention.as_mut().unwrap().team = 1).breaks(&[Whole, Fresh, Scan]);
+    saved().read((110, 120), &[(0, 0), (0, 1)]).count((110, 120), 2).ask((110, 120), &[], 2).breaks(&[]);
+}
+
+#[test]
+fn an_expired_span_stays_hidden_with_all_older_ones() {
+    let [old, young, _] = in_order();
+    let saved = || new().write((1, 2), 200, &[(old, 1), (young, 1)]).expiring(young);
+    saved().read((110, 120), &[(0, 0)]).breaks(&[Expired]);
+    let with_it = |during| {
+        saved().read((110, 120), &[(0, 1)]).read(during, &[(0, 0), (0, 1)]).count(during, 2).ask(during, &[], 2)
+    };
+    with_it((115, 140)).breaks(&[]);
+    with_it((130, 140)).breaks(&[Expired, Once, Scan]);
+    let from_the_start = |history: &mut History| history.retention.as_mut().unwrap().least = start(old) + 1;
+    let late = new().write((1, 2), 0, &[(old, 1)]).expiring(young).with(from_the_start);
+    late.read((3, 4), &[(0, 0)]).breaks(&[Expired]);
+}
+
+#[test]
+fn an_ingest_reply_counts_the_spans_that_had_expired() {
+    let [old, young, _] = in_order();
+    let resent = |during, rejected| {
+        let history = new().write((1, 2), 200, &[(old, 1)]).expiring(old).read((110, 120), &[]);
+        history
+            .write(during, 200, &[(old, 1), (young, 1)])
+            .with(|history| history.batches[1].attempts[0].rejected = rejected)
+    };
+    resent((130, 140), 1).breaks(&[]);
+    resent((130, 140), 0).breaks(&[Expired]);
+    resent((130, 140), 2).breaks(&[Expired]);
+    resent((115, 140), 0).breaks(&[]);
+    new().write((1, 2), 200, &[(0, 1)]).with(|history| history.batches[0].attempts[0].rejected = 1).breaks(&[Expired]);
 }

@@ -19,6 +19,9 @@ use crate::cluster::{Cluster, Setup, process, set_faults};
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// Short-lived extents and small segments keep sealing and compaction busy. `--up-arg` overrides these.
 const TUNING: [(&str, &str); 3] = [("--seal-after", "3s"), ("--cores", "2"), ("--disk-cache", "64MiB")];
+/// A team gets a writer for each so many bytes a second, unless the last node leads its group. So it mostly has
+/// several, and their number changes when another node takes the lead.
+const WRITER_RATE: &str = "32KiB";
 /// For how long a starved node is stopped at a time, and then runs.
 const STARVED: (Duration, Duration) = (Duration::from_millis(190), Duration::from_millis(10));
 
@@ -110,6 +113,9 @@ fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &
         "TIDEWRACK_SECRET": token, "TIDEWRACK_ADMIN_TOKEN": token,
         "AWS_ACCESS_KEY_ID": "tidewrack", "AWS_SECRET_ACCESS_KEY": "tidewrack", "AWS_SESSION_TOKEN": "",
     });
+    if node + 1 < setup.nodes {
+        env["TIDEWRACK_WRITER_RATE"] = json!(WRITER_RATE);
+    }
     drag.environment(node).into_iter().for_each(|(name, value)| env[name] = json!(value));
     json!({ "url": url, "data_dir": data_dir, "argv": argv, "env": env })
 }

@@ -1,5 +1,6 @@
 //! The clients. They record what happens, and judge nothing but whether a span in a reply equals one that was sent.
 
+mod expiry;
 mod probes;
 mod reads;
 mod visitors;
@@ -22,8 +23,12 @@ use crate::rng::Rng;
 
 /// How long a client waits for one reply: well past the time in which a node must refuse.
 const SILENCE: Duration = Duration::from_secs(12);
+/// The docs give a deletion a minute once all is sealed, and an expiry seconds. The rest is for a slow machine.
+const SETTLED_WITHIN: Duration = Duration::from_secs(180);
 const CHAPTER_SPANS: usize = 300;
 const WRITERS_A_TEAM: usize = 3;
+/// The spans a second of the team with a retention.
+const FLEETING_RATE: f64 = 90.0;
 
 /// What all clients share.
 pub struct Load {
@@ -41,15 +46,16 @@ pub struct Load {
 }
 
 impl Load {
-    /// Makes new teams, so that a cluster can be checked more than once.
-    pub async fn new(cluster: &Cluster, teams: usize) -> anyhow::Result<Arc<Load>> {
+    /// Makes new teams, so that a cluster can be checked more than once: so many, and one with a retention.
+    pub async fn new(cluster: &Cluster, lasting: usize) -> anyhow::Result<Arc<Load>> {
+        let teams = lasting + 1;
         let (began, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         let mut made = Vec::new();
         for team in 0..teams {
             made.push(cluster.team(&format!("history-{since_epoch}-{team}")).await?);
         }
         let history = History { began: since_epoch, nodes: cluster.nodes().len(), teams, ..History::default() };
-        Ok(Arc::new(Load {
+        let load = Load {
             history: Mutex::new(history),
             client: Client::with_keepalive(cluster.client.urls().to_vec(), Some(Duration::from_secs(1))),
             sdk_client: cluster.client.clone(),
@@ -58,7 +64,9 @@ impl Load {
             chapters: Mutex::new(vec![vec![Vec::new()]; teams]),
             began,
             stopping: AtomicBool::new(false),
-        }))
+        };
+        load.set_retention().await?;
+        Ok(Arc::new(load))
     }
 
     /// Starts every client. The writers together aim at `rate` spans a second.
@@ -66,16 +74,18 @@ impl Load {
         let (mut clients, mut seeds) = (JoinSet::new(), Rng::new(&[seed]));
         let mut rng = || Rng::new(&[seeds.bits()]);
         for team in 0..self.teams.len() {
+            let is_lasting = team != self.fleeting_team();
+            let rate = if is_lasting { rate / (self.teams.len() - 1) as f64 } else { FLEETING_RATE };
             for _ in 0..WRITERS_A_TEAM {
-                let share = rate / (self.teams.len() * WRITERS_A_TEAM) as f64;
-                clients.spawn(self.clone().write_forever(team, share, rng()));
+                clients.spawn(self.clone().write_forever(team, rate / WRITERS_A_TEAM as f64, rng()));
             }
             for rest in [None, None, Some(4_000), Some(400_000)] {
                 clients.spawn(self.clone().read_forever(team, rest, rng()));
             }
             clients.spawn(self.clone().quote_forever(team, rng()));
             clients.spawn(self.clone().delete_forever(team, rng()));
-            for node in 0..self.nodes() {
+            clients.spawn(self.clone().inquire_forever(team, rng()));
+            for node in (0..self.nodes()).filter(|_| is_lasting) {
                 clients.spawn(self.clone().probe_forever(Probe::Search, node, team, rng()));
                 clients.spawn(self.clone().probe_forever(Probe::Write, node, team, rng()));
                 clients.spawn(self.clone().probe_forever(Probe::Sdk, node, team, rng()));
@@ -110,10 +120,15 @@ impl Load {
         self.chapters.lock()[team].len() as u32 - 1
     }
 
-    /// Mostly a chapter that is being written, and otherwise any.
+    /// Mostly a chapter that is being written, and otherwise any that may still be there.
     fn some_chapter(&self, team: usize, rng: &mut Rng) -> u32 {
         let last = self.last_chapter(team);
-        let back = if rng.chance(0.6) { rng.below(2) } else { rng.below(last as usize + 1) };
+        let back = match team == self.fleeting_team() {
+            true if rng.chance(0.4) => expiry::LIFE as usize + rng.below(3),
+            _ if rng.chance(0.6) => rng.below(2),
+            true => rng.below(2 * expiry::LIFE as usize),
+            false => rng.below(last as usize + 1),
+        };
         last.saturating_sub(back as u32)
     }
 

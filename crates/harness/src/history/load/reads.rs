@@ -11,7 +11,8 @@ use tokio::time::Instant;
 
 use super::{Load, SILENCE, nap};
 use crate::client::{Call, Hit, Reply, Search};
-use crate::history::record::{Attempt, CopyId, Count, Page, Read};
+use crate::history::questions::{Question, Tallies};
+use crate::history::record::{Attempt, CopyId, Count, Inquiry, Page, Read};
 use crate::history::spans::{self, Draft, Quote, Scope, TRACES};
 use crate::otlp;
 use crate::rng::Rng;
@@ -48,7 +49,7 @@ impl Load {
     }
 
     /// One attempt at one page, and the reply.
-    async fn page(&self, team: usize, search: &Search, node: usize, patience: Duration) -> (Page, Reply) {
+    pub(super) async fn page(&self, team: usize, search: &Search, node: usize, patience: Duration) -> (Page, Reply) {
         let call = Call::post("/v1/search", &self.teams[team].api_key, search);
         let (attempt, body) = self.attempt(node, &call, patience).await;
         let mut page = Page { attempt, ..Page::default() };
@@ -79,7 +80,11 @@ impl Load {
         let search = scope.search(limit);
         let (mut page, reply) = self.page(team, &search, node, patience).await;
         for hit in reply.hits.iter().filter(|_| search.snippets) {
-            if self.named(&hit.name).is_some_and(|(draft, _)| !scope.is_shown(&draft, &hit.snippets)) {
+            // The text of a giant takes too long to make again.
+            let is_right = |(draft, copy): (Draft, CopyId)| {
+                scope.is_shown(&draft, &hit.snippets) && (draft.size > 100_000 || draft.has_texts(copy, &hit.snippets))
+            };
+            if !self.named(&hit.name).is_none_or(is_right) {
                 let (name, snippets) = (&hit.name, &hit.snippets);
                 page.garbled.push(format!("the hit {name:?} of {:?} has the snippets {snippets:?}", search.q));
             }
@@ -192,6 +197,19 @@ impl Load {
         }
     }
 
+    async fn inquire(&self, team: usize, chapter: u32, rng: &mut Rng) {
+        let question = Question::draw(chapter, rng);
+        let (page, reply) = self.page(team, &question.search(), rng.below(self.nodes()), SILENCE).await;
+        self.history.lock().inquiries.push(Inquiry { team, question, page, tallies: Tallies::of(&reply) });
+    }
+
+    pub(super) async fn inquire_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
+        while self.is_running() {
+            nap(&mut rng, 100).await;
+            self.inquire(team, self.some_chapter(team, &mut rng), &mut rng).await;
+        }
+    }
+
     /// Counts every team's spans on every node, and then reads them all.
     pub async fn sweep(&self) {
         for team in 0..self.teams.len() {
@@ -199,8 +217,10 @@ impl Load {
                 futures::future::join_all((0..self.nodes()).map(|node| self.count(team, query, node))).await;
             }
             let read = async |first: u32| {
-                let scope = Scope { chapters: Some((first, first + 7)), ..Scope::default() };
-                if !self.search_all(team, scope, 10_000, 0, &mut Rng::new(&[first.into()])).await {
+                let (scope, mut rng) =
+                    (Scope { chapters: Some((first, first + 7)), ..Scope::default() }, Rng::new(&[first.into()]));
+                self.inquire(team, first, &mut rng).await;
+                if !self.search_all(team, scope, 10_000, 0, &mut rng).await {
                     self.history.lock().breakdowns.push(format!("team {team} could not read {scope:?} at the end"));
                 }
             };

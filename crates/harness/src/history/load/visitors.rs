@@ -7,14 +7,11 @@ use hyper::Method;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use super::{Load, SILENCE, nap};
+use super::{Load, SETTLED_WITHIN, SILENCE, nap};
 use crate::client::{Call, Export, Search, Team};
 use crate::history::record::KeyLife;
 use crate::history::spans::{self, Draft, Identity};
 use crate::rng::Rng;
-
-/// The docs give a deletion a minute once all is sealed. The rest is for a slow machine.
-const PURGED_WITHIN: Duration = Duration::from_secs(180);
 
 impl Load {
     fn visitor_prefix(&self) -> String {
@@ -63,7 +60,7 @@ impl Load {
             if waiting.as_ref().is_ok_and(Vec::is_empty) {
                 return;
             }
-            if began.elapsed() > PURGED_WITHIN {
+            if began.elapsed() > SETTLED_WITHIN {
                 return self.history.lock().breakdowns.push(format!("deletions were never finished: {waiting:?}"));
             }
             sleep(Duration::from_millis(500)).await;

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{CHAPTER_SPANS, Load, SILENCE, nap};
 use crate::client::{Call, Export, Search, Team};
-use crate::history::record::{Attempt, Batch, Deletion, KeyLife, NEVER, acknowledged};
+use crate::history::record::{Attempt, Batch, Deletion, KeyLife, NEVER, SECOND, acknowledged};
 use crate::history::spans::{self, Draft, Identity, Scope, TRACES};
 use crate::rng::Rng;
 
@@ -21,7 +21,9 @@ impl Load {
     /// Draws spans that the team has never sent, in one trace or in many.
     pub(super) fn fresh(&self, team: usize, count: usize, rng: &mut Rng) -> Vec<Draft> {
         let chapters = &mut self.chapters.lock()[team];
-        if chapters[chapters.len() - 1].len() >= CHAPTER_SPANS {
+        if team == self.fleeting_team() {
+            chapters.resize((self.now() / SECOND) as usize + 1, Vec::new());
+        } else if chapters[chapters.len() - 1].len() >= CHAPTER_SPANS {
             chapters.push(Vec::new());
         }
         let chapter = chapters.len() - 1;
@@ -83,8 +85,8 @@ impl Load {
 
     pub(super) fn record_send(&self, batch: usize, (mut attempt, body): (Attempt, Bytes)) -> Attempt {
         match ExportTraceServiceResponse::decode(body).map(|reply| reply.partial_success.unwrap_or_default()) {
-            Ok(partial) if partial.rejected_spans == 0 => {}
-            // No span is invalid, so this is recorded as a status that the checker won't accept.
+            Ok(partial) if partial.rejected_spans >= 0 => attempt.rejected = partial.rejected_spans as u64,
+            // This is recorded as a status that the checker won't accept.
             other => (attempt.status, attempt.note) = (206, format!("{other:?}")),
         }
         self.history.lock().batches[batch].attempts.push(attempt.clone());

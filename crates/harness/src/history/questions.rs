@@ -1,0 +1,193 @@
+//! Searches whose answer rests on more than one span: conditions on the trace, sums, and counts by a field.
+//!
+//! Each answer follows from which spans there are and from the stage of each, so a plain scan of those gives it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::spans::{Draft, Identity, LOTS, Scope, TRACES, WHILE_RUNNING};
+use crate::client::{Reply, Search};
+use crate::rng::Rng;
+
+type Field<T> = (&'static str, fn(&Draft) -> T);
+
+/// The doubles are quarters, so no order of adding them rounds.
+const SUMMED: [Field<f64>; 2] = [("@stage", |draft| draft.stage.into()), ("@cost", Draft::cost)];
+const COUNTED: [Field<String>; 3] = [
+    ("@stage", |draft| draft.stage.to_string()),
+    ("@lot", |draft| draft.id.lot().to_string()),
+    ("status", |draft| draft.status().into()),
+];
+
+/// Something that about one span of a trace has, and that a replacement can give or take.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum Sign {
+    /// It is at this stage.
+    Stage(u8),
+    /// It is in this lot and still running, as asked by this one of [`WHILE_RUNNING`].
+    Running(u8, usize),
+    /// The same, but finished.
+    Finished(u8, usize),
+}
+
+impl Sign {
+    fn draw(rng: &mut Rng) -> Sign {
+        let (lot, wording) = (rng.below(LOTS.into()) as u8, rng.below(WHILE_RUNNING.len()));
+        *rng.pick(&[Sign::Stage(2), Sign::Stage(3), Sign::Running(lot, wording), Sign::Finished(lot, wording)])
+    }
+
+    fn query(self) -> String {
+        match self {
+            Sign::Stage(stage) => format!("@stage:={stage}"),
+            Sign::Running(lot, wording) => format!("@lot:={lot} {}", WHILE_RUNNING[wording]),
+            Sign::Finished(lot, wording) => format!("@lot:={lot} NOT {}", WHILE_RUNNING[wording]),
+        }
+    }
+
+    fn is_on(self, draft: &Draft) -> bool {
+        match self {
+            Sign::Stage(stage) => draft.stage == stage,
+            Sign::Running(lot, _) => draft.id.lot() == lot && draft.stage == 0,
+            Sign::Finished(lot, _) => draft.id.lot() == lot && draft.stage > 0,
+        }
+    }
+}
+
+/// `TRACE(first)` or `TRACE(first THEN then)`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Condition {
+    /// What some span of the trace has.
+    pub first: Sign,
+    /// What one that starts strictly later has.
+    pub then: Option<Sign>,
+    /// Whether it stands under a `NOT`.
+    pub negated: bool,
+}
+
+impl Condition {
+    fn query(self) -> String {
+        let then = self.then.map_or(String::new(), |then| format!(" THEN {}", then.query()));
+        format!("{}TRACE({}{then})", if self.negated { "NOT " } else { "" }, self.first.query())
+    }
+
+    fn holds(self, trace: &[&Draft]) -> bool {
+        let starts = |sign: Sign| trace.iter().filter(move |draft| sign.is_on(draft)).map(|draft| draft.id.key().0);
+        let is_followed = |first| self.then.is_none_or(|then| starts(then).any(|start| start > first));
+        starts(self.first).min().is_some_and(is_followed) != self.negated
+    }
+}
+
+/// One search of one chapter.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Question {
+    /// What its spans must match by themselves.
+    pub scope: Scope,
+    /// What their traces must match.
+    pub conditions: Vec<Condition>,
+    /// Whether it lists and counts traces.
+    pub by_trace: bool,
+    /// Whether it asks for sums, and for counts by fields.
+    pub tallied: bool,
+    /// The most hits.
+    pub limit: usize,
+}
+
+/// What a reply says, besides its hits.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tallies {
+    /// By field, unless it is no number.
+    pub sums: BTreeMap<String, Option<f64>>,
+    /// By `field=value`, how many spans, and in how many traces. Those that the reply does not list are under the field alone.
+    pub counts: BTreeMap<String, (u64, Option<u64>)>,
+}
+
+impl Tallies {
+    /// Those in a reply.
+    pub fn of(reply: &Reply) -> Tallies {
+        let sums = reply.sums.iter().map(|(field, sum)| (field.clone(), sum.as_f64())).collect();
+        let mut counts = BTreeMap::new();
+        for (field, counted) in &reply.counts {
+            counts.extend(counted.values.iter().map(|it| (format!("{field}={}", it.value), (it.count, it.traces))));
+            counts.extend((counted.other > 0).then(|| (field.clone(), (counted.other, None))));
+        }
+        Tallies { sums, counts }
+    }
+}
+
+/// All that is judged of a reply.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Answer {
+    /// The number of matches.
+    pub total: Option<u64>,
+    /// Its sums and counts.
+    pub tallies: Tallies,
+    /// Each hit, and its stage.
+    pub hits: Vec<(Identity, u8)>,
+}
+
+impl Question {
+    /// Any question about a chapter.
+    pub fn draw(chapter: u32, rng: &mut Rng) -> Question {
+        let scope = Scope {
+            chapters: Some((chapter, chapter)),
+            running: *rng.pick(&[None, None, Some(true), Some(false)]),
+            wording: rng.below(WHILE_RUNNING.len()),
+            oldest_first: rng.chance(0.5),
+            ..Scope::default()
+        };
+        let count = *rng.pick(&[0, 1, 1, 1, 2]);
+        let condition = |_| Condition {
+            first: Sign::draw(rng),
+            then: rng.chance(0.5).then(|| Sign::draw(rng)),
+            negated: rng.chance(0.3),
+        };
+        let conditions = (0..count).map(condition).collect();
+        let (by_trace, tallied) = (rng.chance(0.3), count == 0 || rng.chance(0.6));
+        Question { scope, conditions, by_trace, tallied, limit: *rng.pick(&[0, 5, 50]) }
+    }
+
+    /// The search that asks it.
+    pub fn search(&self) -> Search {
+        let mut search = Search { count: true, snippets: false, ..self.scope.search(self.limit) };
+        search.q.extend(self.conditions.iter().map(|condition| format!(" {}", condition.query())));
+        search.group_by = self.by_trace.then_some("trace");
+        if self.tallied {
+            search.sum = SUMMED.map(|(field, _)| field.into()).into();
+            search.count_by = COUNTED.map(|(field, _)| field.into()).into();
+        }
+        search
+    }
+
+    /// The right answer, given the chapter's spans, oldest first.
+    pub fn answer(&self, spans: &[Draft]) -> Answer {
+        let qualifies = Vec::from_iter((0..TRACES).map(|trace| {
+            let trace = Vec::from_iter(spans.iter().filter(|draft| draft.id.trace == trace));
+            self.conditions.iter().all(|condition| condition.holds(&trace))
+        }));
+        let is_match = |draft: &&Draft| qualifies[usize::from(draft.id.trace)] && self.scope.matches(draft);
+        let mut matches = Vec::from_iter(spans.iter().filter(is_match));
+        let tallies = if self.tallied { self.tally(&matches) } else { Tallies::default() };
+        if !self.scope.oldest_first {
+            matches.reverse();
+        }
+        let mut listed = BTreeSet::new();
+        matches.retain(|draft| !self.by_trace || listed.insert(draft.id.trace));
+        let hits = matches.iter().take(self.limit).map(|draft| (draft.id, draft.stage)).collect();
+        Answer { total: Some(matches.len() as u64), tallies, hits }
+    }
+
+    fn tally(&self, matches: &[&Draft]) -> Tallies {
+        let sums = SUMMED.map(|(field, number)| (field.into(), Some(matches.iter().copied().map(number).sum())));
+        let mut counts = BTreeMap::new();
+        for (field, value) in COUNTED {
+            let mut traces = BTreeMap::<_, Vec<_>>::new();
+            matches.iter().for_each(|draft| traces.entry(value(draft)).or_default().push(draft.id.trace));
+            for (value, of) in traces {
+                let distinct = self.by_trace.then(|| BTreeSet::from_iter(&of).len() as u64);
+                counts.insert(format!("{field}={value}"), (of.len() as u64, distinct));
+            }
+        }
+        Tallies { sums: sums.into(), counts }
+    }
+}
