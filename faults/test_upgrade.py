@@ -1,14 +1,21 @@
-"""The data of an earlier release is served from the first moment."""
+"""The data of an earlier release is served whole, from the first moment."""
 
 import shutil
 from contextlib import closing
 from pathlib import Path
 
-from rig import expect, takes
-from rig.otlp import span
+import pytest
+
+from rig import expect, takes, wait
+from rig.api import ADMIN, PATIENCE
+from rig.otlp import SECOND, span
 from rig.proxies import HOLD, StoreProxy
 
-SAMPLE = Path(__file__).with_name("samples") / "bucket-v1"
+SAMPLES = Path(__file__).with_name("samples")
+SAMPLE = SAMPLES / "bucket-v1"
+START = 1_750_000_000 * SECOND
+STANDING = {1: "first", 2: "finished", 3: "first", 4: "tied", 7: "second", 8: "finished", 10: "third"}
+"""The spans that are left in the samples `changed-vN`, by their ids, with the word of the copy that stands."""
 
 
 def write_sample(rig, binary):
@@ -41,3 +48,103 @@ def test_text_is_searched_before_the_segments_of_the_first_release_are_rewritten
     assert site.count(key) == 80
     got = site.count(key, "word1", seconds=10)
     expect(got == 1, f"a lone search for a word gets: {got}")
+
+
+def copies(word, *numbers, seconds=0):
+    """Spans 5, 6 and 9 are in traces that get deleted."""
+    traces, end = {5: 2, 6: 2, 9: 3}, START + (1 + seconds) * SECOND
+    return [span(traces.get(n, 1), n, {"text": f"{word} copy {n}"}, start=START + n, end=end) for n in numbers]
+
+
+def write_changed_sample(rig, binary, version):
+    """How the samples were made, with a build of each release. Spans were replaced and deleted after their seal and
+    before it, and the bucket was copied while their old copies were still there. 0.1.0 had no backups."""
+    site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1, "--seal-after", "10min"])
+    site.binary, sample = binary, SAMPLES / f"changed-v{version}"
+    site.serve(0)
+    key = site.team("acme")
+    site.put(key, copies("first", 1, 2, 3, 4, 5, 6))
+    site.flush()
+    site.put(key, copies("second", 7, 8, 9) + copies("tied", 4))
+    site.put(key, copies("finished", 2, 8, seconds=5))
+    site.delete(key, 3)
+    site.flush()
+    site.put(key, copies("third", 10))
+    site.delete(key, 2)
+    site.flush()
+    site.pause(0)
+    shutil.copytree(site.store_folder() / "live", sample / "bucket")
+    if version > 1:
+        site.must("backup", "--store-url", site.bucket, "--to", site.store_url("backup"))
+        shutil.copytree(site.store_folder() / "backup", sample / "backup")
+    (sample / "api-key").write_text(key)
+
+
+def is_write(method):
+    return method not in ("GET", "HEAD")
+
+
+def kill_after_each_write(site, proxy, *command):
+    """Runs a command again and again. Each run is killed once one more of its writes has landed than the last's."""
+    for allowed in range(100):
+        writes = iter(range(allowed))
+        proxy.rule = lambda method, _, writes=writes: HOLD if is_write(method) and next(writes, None) is None else None
+        process = site.spawn("command", site.lane.load_cores, [site.binary, *command])
+        assert wait(lambda: proxy.held or site.has_exited("command"), PATIENCE)
+        site.kill("command")
+        proxy.release()
+        if process.returncode >= 0:
+            proxy.rule = lambda *_: None
+            assert allowed > 0
+            expect(process.returncode == 0, f"after {allowed} kills, {command[0]} says: {site.log('command')[-300:]}")
+            return
+    raise AssertionError("it never ends")
+
+
+def expect_whole(site, key, when):
+    reply = site.trace(key, 1, as_json=True)
+    expect(reply.ok, f"{when}, the trace gets {reply.status}")
+    spans = [it for group in reply.json["resourceSpans"] for scope in group["scopeSpans"] for it in scope["spans"]]
+    texts = [it["attributes"][0]["value"]["stringValue"] for it in spans]
+    expect(texts == [f"{word} copy {n}" for n, word in STANDING.items()], f"{when}, the trace has {texts}")
+    counts = [site.count(key, q) for q in ("", "copy", "first", "second", "third", "finished", '"tied copy 4"')]
+    expect(counts == [7, 7, 2, 1, 1, 2, 1], f"{when}, the counts are {counts}")
+
+
+@takes(70)
+@pytest.mark.parametrize(
+    "source", ["v1/bucket", "v2/bucket", "v3/bucket", "v2/backup", "v3/backup", "v2/updated", "v3/updated"]
+)
+def test_replaced_and_deleted_spans_stay_so_through_a_restore_with_kills(rig, source):
+    """An `updated` backup is the release's, after today's command has made another of the same bucket over it."""
+    version, kind = source.split("/")
+    site, sample = rig.site(seeds=1, latency="0", fail=0), SAMPLES / f"changed-{version}"
+    key = (sample / "api-key").read_text()
+    shutil.copytree(sample / ("bucket" if kind == "bucket" else "backup"), site.store_folder() / "live")
+    shutil.copytree(sample / "bucket", site.store_folder() / "source")
+    site.kill("store0")
+    site.start_store()
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    if kind == "updated":
+        kill_after_each_write(
+            site, proxy, "backup", "--store-url", site.store_url("source"), "--to", proxy.url("/live")
+        )
+    kill_after_each_write(site, proxy, "restore", "--store-url", proxy.url("/live"), "--yes")
+
+    # The new node is killed at its first checkpoint, which lands afterwards, and then as it uploads a segment.
+    for part in ("/checkpoints/", "/data/"):
+        proxy.rule = lambda method, target, part=part: HOLD if is_write(method) and part in target else None
+        site.start(0, bucket=proxy.url("/live"))
+        if part == "/data/":
+            expect_whole(site, key, "after one kill")
+            site.put(key, copies("first", 2, 3, 5) + copies("second", 8, 9) + copies("first", 1, seconds=5))
+            site.once("POST", "/v1/admin/flush", ADMIN, timeout=1)
+        assert wait(lambda: proxy.held, PATIENCE), f"it wrote nothing to {part}"
+        site.kill(0)
+        proxy.release()
+    proxy.rule = lambda *_: None
+    site.serve(0, bucket=proxy.url("/live"))
+    expect_whole(site, key, "after old copies were sent again")
+    site.flush()
+    assert site.compact(PATIENCE) and wait(lambda: site.status("acme")["upgrade_pending_bytes"] == 0, PATIENCE)
+    expect_whole(site, key, "after a merge")
