@@ -177,7 +177,11 @@ mod tests {
         assert!(matches!(gather(0, 200), Err(Fault::Final(Error::Invalid(cause))) if cause.contains("--memory-limit")));
         let first = gather(0, 40).unwrap();
         assert!(matches!(gather(1, 40), Err(Fault::Final(Error::Overloaded(_)))), "the first holds its memory");
-        assert!(gather(0, 40).is_ok(), "but does not keep it from its own request");
+        let (more, refusal): (Vec<_>, Vec<_>) = (0..8).map(|_| gather(0, 40)).partition(Result::is_ok);
+        assert!(!more.is_empty(), "but does not keep it from its own request");
+        assert!(40 * more.len() <= 4 * (engine.shares().search >> 20), "which borrows at most four shares");
+        assert!(matches!(refusal[..], [Err(Fault::Final(Error::Invalid(_))), ..]), "and is then refused for good");
+        drop(more);
         assert_eq!(first.finish().snippets.len(), 40);
         assert!(gather(1, 40).is_ok());
     }

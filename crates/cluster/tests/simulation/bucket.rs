@@ -98,6 +98,8 @@ struct Weather {
     doubling: f64,
     /// A copy of each since they were asked for.
     echoes: Option<Vec<Echo>>,
+    /// Whether its objects were handed out.
+    is_exposed: bool,
 }
 
 fn injected() -> Error {
@@ -124,6 +126,7 @@ impl Bucket {
             jammed: Vec::new(),
             doubling: 0.0,
             echoes: None,
+            is_exposed: false,
         };
         Self {
             objects: Arc::default(),
@@ -136,7 +139,9 @@ impl Bucket {
     /// A healthy bucket with what this one holds at this instant.
     pub fn copy(&self) -> Self {
         let sent = Arc::new(Mutex::new(self.sent.lock().clone()));
-        Self { objects: Arc::new(self.objects.fork()), sent, ..Self::new(self.weather.lock().rng.fork()) }
+        let copy = Self { objects: Arc::new(self.objects.fork()), sent, ..Self::new(self.weather.lock().rng.fork()) };
+        copy.weather.lock().is_exposed = self.may_be_damaged();
+        copy
     }
 
     /// The store as one process sees it, or as the test does.
@@ -283,7 +288,13 @@ impl Bucket {
 
     /// The objects themselves, to damage them.
     pub fn objects(&self) -> &InMemory {
+        self.weather.lock().is_exposed = true;
         &self.objects
+    }
+
+    /// Whether a test has had the means to damage what it stores.
+    pub fn may_be_damaged(&self) -> bool {
+        self.weather.lock().is_exposed
     }
 
     async fn serve<T>(self, verb: Verb, path: Path, act: impl Future<Output = Result<T>>) -> Result<T> {

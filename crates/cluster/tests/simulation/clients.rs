@@ -126,6 +126,8 @@ impl World {
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
         assert!(took <= ANSWER_WITHIN || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
+        let is_final = matches!(error, Some(Error::Damaged(_)));
+        assert!(!is_final || self.bucket.may_be_damaged(), "a passing failure got no retry hint: {error:?}");
         match outcome {
             Err(error @ (Error::Unavailable(_) | Error::Damaged(_) | Error::Overloaded(_))) => {
                 tracing::info!(%error, "{} refused a request of {class:?} after {took:?}", via.addr);

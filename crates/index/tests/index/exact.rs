@@ -328,13 +328,14 @@ impl Case {
         let keep = Keep { filters, ..self.keep() };
         let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
         assert!(cost.memory <= merge_memory_within(&segments, keep.memory));
+        let held = self.check_written(written.unwrap(), &copies, &keep);
         if self.last_saved.is_multiple_of(3) {
             let keep = Keep { is_lean: true, gram_bytes: None, ..keep.clone() };
             let (written, cost) = self.shelf.measure(merge(&self.shelf, &segments, &keep, &mut self.shelf.output()));
             assert!(cost.memory <= lean_merge_memory(&segments, keep.memory));
             return self.check_written(written.unwrap(), &copies, &keep);
         }
-        self.check_written(written.unwrap(), &copies, &keep)
+        held
     }
 }
 

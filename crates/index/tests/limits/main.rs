@@ -138,7 +138,7 @@ impl Case {
             if text.is_empty() {
                 let read = self.run(&format!("{kind} spans"), 0, async |meter| source.spans(meter, &places).await);
                 assert!(read.unwrap().iter().all(|read| spans.iter().any(|span| span.key == read.key && span == read)));
-            } else if *expected > 0 && !text.starts_with("NOT") && search.query.has_snippets() {
+            } else if *expected > 0 && !text.starts_with("NOT") && !text.contains(":=") && !text.contains(":>") {
                 let read = async |meter: &Meter| source.snippets(meter, &search.query, &places).await.unwrap();
                 for snippets in self.run(&format!("{shown} snippets"), 0, read) {
                     assert!(!snippets.is_empty() && snippets.iter().all(|snippet| snippet.text.len() <= 16 << 10));

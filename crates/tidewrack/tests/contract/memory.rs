@@ -1,6 +1,9 @@
 //! A node of 1 GiB stays inside it, and keeps serving, whatever clients do.
 
-use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
+use std::{
+    sync::{LazyLock, Mutex, MutexGuard, PoisonError},
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use opentelemetry_proto::tonic::{common::v1::any_value::Value::BytesValue, trace::v1::Span};
@@ -135,7 +138,20 @@ fn all_that_a_request_held_is_free_once_its_client_leaves() {
     // A download that is not read keeps its place for only a second.
     eventually("both to hold something", || budgets()[..3].iter().all(|&used| used > 0.0).then_some(()));
     drop((download, upload));
-    eventually("all to be free", || (budgets() == [0.0; 5]).then_some(()));
+    let until_free = || eventually("all to be free", || (budgets() == [0.0; 5]).then_some(()));
+    until_free();
+    // So only a place that is free within that second was freed by the leaving. A slow try shows nothing.
+    eventually("a place to be freed at once", || {
+        let (sent, download) = (Instant::now(), team.raw(&format!("GET {}", trace_path(1)), ""));
+        let is_early = || sent.elapsed() < Duration::from_secs(1);
+        eventually("a part", || (used("download_bytes") > 0.0).then_some(()));
+        let had_a_place = used("scan_places") > 0.0;
+        drop(download);
+        eventually("the place", || (used("scan_places") == 0.0).then_some(()));
+        let was_freed = had_a_place && is_early();
+        until_free();
+        was_freed.then_some(())
+    });
     assert_eq!(cluster.metric("tidewrack_http_stalled_total"), stalled_before, "it took a timeout");
 }
 
@@ -159,10 +175,15 @@ fn a_long_name_that_every_hit_repeats_is_refused_before_it_fills_memory() {
     let team = cluster.team();
     let spans = document(&"-".repeat(400_000), (1..=4_000).map(|number| span(1, number, "short")));
     assert_eq!(team.export("application/json", "identity", spans.to_string()).status, 200);
+    let search = json!({"limit": 4_000});
+    // Beside other tests' floods the node may starve, and ask for a retry. Without them the first answer must be final.
+    let retried = team.post("/v1/search", search.clone());
     let calm = crate::appetites::FLOODS.write().unwrap();
-    let reply = Reply::of(team.request(Method::POST, "/v1/search").json(&json!({"limit": 4_000})));
+    let first = Reply::of(team.request(Method::POST, "/v1/search").json(&search));
     drop(calm);
-    assert_eq!((reply.status, reply.text().contains("--memory-limit")), (400, true), "{}", reply.text());
+    for reply in [retried, first] {
+        assert_eq!((reply.status, reply.text().contains("--memory-limit")), (400, true), "{}", reply.text());
+    }
     assert_eq!(team.find(json!({"limit": 2})), [4_000, 3_999]);
     assert_inside_limit(&cluster);
 }

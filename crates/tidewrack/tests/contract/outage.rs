@@ -100,6 +100,23 @@ fn a_cluster_that_has_lost_every_disk_names_the_way_out() {
 }
 
 #[test]
+fn a_cluster_whose_majority_has_lost_its_disks_names_the_way_out() {
+    let cluster = Cluster::start(&[]);
+    cluster.team().save([span(1, 1, "hello")]);
+    for node in [1, 2] {
+        cluster.kill(node);
+        std::fs::remove_dir_all(cluster.node(node)["data_dir"].as_str().unwrap()).unwrap();
+    }
+    let _nodes = [1, 2].map(|node| cluster.revive(node, &[]));
+    for node in 0..3 {
+        let url = format!("{}/readyz", cluster.node(node)["url"].as_str().unwrap());
+        eventually("advice", || {
+            http().get(&url).send().ok()?.text().ok().filter(|text| text.contains("`tidewrack accept-loss`"))
+        });
+    }
+}
+
+#[test]
 fn status_and_metrics_show_who_searches_and_that_the_bucket_is_down() {
     let cluster = Cluster::start(&[]);
     let (team, _idle) = (cluster.team(), cluster.team());

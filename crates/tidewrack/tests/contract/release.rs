@@ -20,7 +20,7 @@ use tempfile::TempDir;
 
 use crate::{
     client::*,
-    cluster::{BINARY, Cluster, Ports, Process, eventually, up_argv},
+    cluster::{BINARY, Cluster, Ports, Process, eventually, until_ready_at, up_argv},
 };
 
 /// A node's peer port is its identity, so the sample needs the ports that it was made with.
@@ -94,6 +94,10 @@ fn resume(sample: &Path) {
         let queries = ["", "\"sealed café\"", "\"at last\"", "你好", "running OR deleted"];
         assert_eq!(queries.map(|q| team.count(q)), [3, 1, 1, 1, 0]);
     };
+    check();
+    cluster.kill(0);
+    let _node = cluster.revive(0, &[]);
+    until_ready_at(cluster.node(0)["url"].as_str().unwrap());
     check();
     let left = || cluster.admin().get("/v1/admin/status").ok()["upgrade_pending_bytes"].clone();
     eventually("the end of the rewriting", || (left() == 0).then_some(()));

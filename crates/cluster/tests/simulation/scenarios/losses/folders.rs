@@ -74,13 +74,18 @@ fn folders_that_name_no_node_outlast_a_start_under_other_addresses() {
             others.iter().for_each(|other| world.boot(other));
             wait(15_000).await;
             for (owner, other) in owners.iter().zip(&others) {
+                assert!(!world.files(other).contains_key("address"), "{} took the folder", other.addr);
                 world.switch_off(other);
                 world.sim.disk(&owner.addr).roll_back(&world.sim.disk(&other.addr).image());
             }
             world.start_all().await;
             assert_eq!(world.spans().await, [span(1)]);
-            let is_claimed = |owner: &Rc<Machine>| world.files(owner).contains_key("address");
-            world.until("the folders are claimed", async || owners.iter().all(is_claimed).then_some(())).await;
+            // A folder is claimed once the extents that it may hold are sealed, which its node's start sets off.
+            let is_claimed = |owner: &Rc<Machine>| {
+                world.files(owner).get("address").is_some_and(|file| file.starts_with(owner.addr.as_str().as_bytes()))
+            };
+            let claimed = async || owners.iter().all(is_claimed).then_some(());
+            world.until_within(seconds(5), "the folders are claimed", claimed).await;
         });
     }
 }
