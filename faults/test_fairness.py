@@ -13,7 +13,7 @@ from collections import deque
 
 import pytest
 
-from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.client import PROTOBUF, call, open_trace, raw_post
 from rig.load import Quiet, expect_within_2x, flood, steady
 from rig.otlp import prose, random_ids, request, span
@@ -195,7 +195,6 @@ def test_slow_downloads_keep_neither_their_places_nor_the_room_for_a_giant_span(
     expect(read.ok and places == 0, f"they kept {places:.0f} places, and another team's trace got {read.status}")
 
 
-@bug(85)
 @takes(60, cores=4)
 def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
     """Six teams send spans of 20 MB of random ids beside nine quiet ones, and a node is killed."""
@@ -244,6 +243,26 @@ def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
         user.result()
     assert not stale, f"counts lacked acknowledged spans: {stale}"
     expect(max(waits) <= 3 and peak <= 1024, f"a quiet team waited {max(waits):.1f} s; the peak was {peak} MiB")
+
+
+@takes(30, cores=3)
+def test_giant_seals_that_wait_for_the_store_stop_no_other_teams_writes(rig):
+    """Each has its tail in use until its uploads have ended, and two such tails are more than all may take."""
+    site = rig.single(latency="0", fail=0)
+    loud, quiet = site.teams(4, "loud"), site.team("quiet")
+    giants = [request([span(1, 1, {"output.value": random_ids(22_000_000)})]) for _ in loud]
+    assert call(site.store_port(), "PUT", "/_faults", body={"latency_ms": "2000"}).ok
+    for key, giant in zip(loud, giants, strict=True):
+        background(site.ask, "POST", "/v1/traces", key, giant, None, 20)
+    ceiling = 1.5 * site.metric('tidewrack_budget_limit{budget="tail_bytes"}')
+    if not wait(lambda: site.metric('tidewrack_budget_used{budget="tail_bytes"}') > ceiling, 40):
+        missed("two giant tails were never in use together")
+    replies = []
+    for n in range(1, 21):
+        replies.append(site.post(quiet, [span(n, n, {"text": prose(50)})]))
+        time.sleep(0.25)
+    refused = [reply for reply in replies if not reply.ok]
+    expect(not refused, f"{len(refused)} of 20 small writes were refused: {refused[:1]}")
 
 
 @bug(168)

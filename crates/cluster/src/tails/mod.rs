@@ -159,8 +159,11 @@ impl Tails {
 
     /// One that waits for a giant to go doesn't count, or two could wait for each other.
     fn has_giant(&self) -> bool {
-        let is_giant = |entry: &Entry| entry.held.memory.bytes() > self.growth.giant_memory();
-        self.entries.lock().values().any(|entry| is_giant(entry) && !entry.held.waiting.load(Ordering::Relaxed))
+        self.entries.lock().values().any(|entry| self.is_giant(entry) && !entry.held.waiting.load(Ordering::Relaxed))
+    }
+
+    fn is_giant(&self, entry: &Entry) -> bool {
+        entry.held.memory.bytes() > self.growth.giant_memory()
     }
 
     /// Drops spare tails while over budget, least lately used first. Returns the memory of each team's tails.
@@ -201,7 +204,22 @@ impl Tails {
         let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
         let mut full_since = self.full_since.lock();
         *full_since = (total > self.budget).then(|| full_since.unwrap_or_else(Instant::now));
-        total <= self.budget || (own <= self.budget / 4 / teams.len() && total < self.ceiling())
+        drop(full_since);
+        total <= self.budget
+            || (own <= self.budget / 4 / teams.len() && total < self.ceiling())
+            || self.is_bystander(team, 0)
+    }
+
+    /// Whether the team may add so much text because what fills the memory is others' giant tails, or those that only their
+    /// readers keep. Their own turns bound those, and a seal has its tail in use for as long as the bucket takes.
+    fn is_bystander(&self, team: TeamId, text: usize) -> bool {
+        let (teams, now, growth) = (self.trim(), Instant::now(), text * Tail::GROWTH);
+        let (own, share) = (teams.get(&team).copied().unwrap_or(0), self.budget / teams.len().max(1));
+        let is_kept = |entry: &&Entry| entry.spare_from.is_none_or(|at| at > now) && !self.is_giant(entry);
+        let kept: usize = self.entries.lock().values().filter(is_kept).map(|entry| entry.held.memory.bytes()).sum();
+        // A node that is short as a whole has room only for trifles.
+        let is_modest = own + growth <= share / 4 || (own <= share && self.engine.spare_memory() > growth);
+        is_modest && kept + growth <= self.budget && !self.growth.is_giant(text)
     }
 
     /// Waits until the team may add to its tails.
@@ -225,7 +243,7 @@ impl Tails {
     /// Waits for the turn to index a part. Otherwise any number of parts could find the same room, and all grow into it.
     pub async fn turn_to_grow(&self, work: &Work, bytes: usize) -> Result<Turn, Overloaded> {
         let turn = self.growth.turn(work, bytes).await?;
-        work.turn(self.below_ceiling(|| false)).await?;
+        work.turn(self.below_ceiling(|| self.is_bystander(work.team(), bytes))).await?;
         Ok(turn)
     }
 
@@ -244,7 +262,30 @@ impl Tails {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use tidewrack_engine::Class;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn tails_that_are_giant_or_only_in_use_stop_no_small_write_of_another_team() {
+        let engine = crate::test_engine();
+        let budget = engine.shares().tails;
+        let may_write = |(each, open), team, text| {
+            let (tails, work) = (Tails::new(&engine, Gauge::default()), engine.work(team, Class::Ingest));
+            let _in_use = Vec::from_iter((0..2 * budget / each).map(|n| {
+                let held = tails.entry(stream(1 + n as u32 % 2, n as u64), open);
+                held.memory.set(each);
+                held
+            }));
+            tails.has_room_for(team) && tails.turn_to_grow(&work, text).now_or_never().is_some()
+        };
+        for full in [(budget, true), (budget, false), (budget / 4, false)] {
+            assert!(may_write(full, 3, 100_000), "{full:?}");
+            assert!(!may_write(full, 1, 100) && !may_write(full, 3, budget / 8), "{full:?}");
+        }
+        assert!(!may_write((budget / 4, true), 3, 100), "nothing else bounds the tails that writes fill");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_tail_that_is_being_kept_is_kept_longer() {
