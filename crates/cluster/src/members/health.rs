@@ -186,10 +186,15 @@ impl Call for Witness {
         };
         let once = || members.try_once(test, members.witnesses(), read.clone(), test.patience().1);
         if test == Test::Cpu {
+            // An idle node wakes on time even where it could get no work done. The tries outlast the trial that shows this.
+            members.cx.network.is_starved();
             for _ in 1..WITNESS_SPELLS {
                 if once().await.is_err() {
                     return Ok((false, Vec::new()));
                 }
+            }
+            if members.cx.network.is_starved() {
+                return Ok((false, Vec::new()));
             }
         }
         let tries = 0..if matches!(test, Test::Bucket(_) | Test::Permission(_)) { WITNESS_TRIES } else { 1 };

@@ -2,8 +2,8 @@
 //!
 //! A peer is alive as long as any byte arrives from it on any lane, so neither a slow handler nor a full link looks
 //! like a failure. Silence is counted in the watchdog's own ticks rather than by the clock: if this process stalls, so
-//! does the count, and the sockets are read again before the next tick. If its ticks are late again and again, it is short
-//! of CPU, as its peers then mostly are too, and it allows them a longer silence.
+//! does the count, and the sockets are read again before the next tick. If its ticks are late again and again, or it fails a
+//! [trial](super::starvation), it is short of CPU, as its peers then mostly are too, and it allows them a longer silence.
 //!
 //! Well before a peer counts as failed it is *quiet*, which tells callers to ask another as well. For that the
 //! connection of their calls is pinged itself, since it may be stuck while others work, as when large packets are dropped.
@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::frame::{Kind, exchange};
 use super::handshake::Credentials;
 use super::link::{Link, Ticket};
+use super::starvation::TRIAL;
 use super::turns::Turns;
 use super::{Addr, Lane, NetError};
 
@@ -44,6 +45,9 @@ const SILENT_TICKS: u32 = 9;
 const PUNCTUAL: Duration = Duration::from_millis(6);
 const LATENESS_PER_TICK: Duration = Duration::from_micros(500);
 const LONGEST_SILENCE_TICKS: u32 = 50;
+/// After so long a silence a node tries whether it is starved. It then allows the longest.
+const TRIAL_TICKS: u32 = 4;
+const _: () = assert!(TRIAL.as_millis() < TICK.as_millis() * (SILENT_TICKS - TRIAL_TICKS - 1) as u128);
 /// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
 const DEAD_LINK_TICKS: u32 = 200;
 /// A suspect that nobody calls is probed at the full rate for a minute, then once a second, and in the end forgotten.
@@ -228,7 +232,8 @@ impl Peer {
     fn tick(self: &Arc<Self>, usual_lateness: Duration) -> bool {
         let state = &mut *self.state.lock();
         let more = usual_lateness.saturating_sub(PUNCTUAL).div_duration_f64(LATENESS_PER_TICK) as u32;
-        state.allowance = more.min(LONGEST_SILENCE_TICKS - SILENT_TICKS);
+        let is_starved = !state.suspect && state.silence >= TRIAL_TICKS && self.turns.starvation.check();
+        state.allowance = if is_starved { u32::MAX } else { more }.min(LONGEST_SILENCE_TICKS - SILENT_TICKS);
         let (pause, was_quiet, was_suspect) = (state.pause(), state.is_quiet(), state.suspect);
         let is_watched = self.count_silence(state);
         if !was_suspect && state.pause() == 0 && (state.usual_pause()..SILENT_TICKS - 1).contains(&pause) {

@@ -9,6 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::starvation::Starvation;
+
 const SPACING: Duration = Duration::from_millis(20);
 
 /// The usual lateness follows the ticks of about this long.
@@ -19,6 +21,7 @@ const SLOW_TO_FORGET: f64 = 8.0;
 const LATEST: Duration = Duration::from_millis(50);
 
 pub(super) struct Turns {
+    pub starvation: Starvation,
     started: Instant,
     last: Mutex<Option<Instant>>,
     /// How late ticks usually come, and when the last that counted was due.
@@ -28,7 +31,8 @@ pub(super) struct Turns {
 impl Default for Turns {
     fn default() -> Self {
         let started = Instant::now();
-        Turns { started, last: Mutex::default(), lateness: Mutex::new((Duration::ZERO, started)) }
+        let lateness = Mutex::new((Duration::ZERO, started));
+        Turns { starvation: Starvation::default(), started, last: Mutex::default(), lateness }
     }
 }
 

@@ -1,0 +1,71 @@
+//! Finds out whether this node would get CPU time if it had work.
+//!
+//! Its timers don't show that: the kernel wakes an idle thread promptly, however small a share of a core a busy one gets.
+//! So a thread computes for a moment, when someone asks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// A node is starved if it can't compute for the first within the second. That is several of the kernel's time slices.
+const WORK: Duration = Duration::from_millis(15);
+pub(super) const TRIAL: Duration = Duration::from_millis(150);
+/// A longer gap between two readings of the clock was spent off the core.
+const LONGEST_STEP: Duration = Duration::from_micros(100);
+const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Starvation(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    /// When the latest trial began, and whether it has passed.
+    trial: Option<(Instant, Arc<AtomicBool>)>,
+    is_starved: bool,
+}
+
+impl Starvation {
+    /// What the last trial that has ended showed. Another begins if that is old, so the answer is current after [`TRIAL`].
+    pub fn check(&self) -> bool {
+        let State { trial, is_starved } = &mut *self.0.lock();
+        if let Some((began, passed)) = trial {
+            *is_starved = !passed.load(Relaxed) && (*is_starved || began.elapsed() > TRIAL);
+        }
+        if trial.as_ref().is_none_or(|(began, _)| began.elapsed() > BETWEEN_TRIALS) {
+            let (began, passed) = (Instant::now(), Arc::<AtomicBool>::default());
+            let verdict = passed.clone();
+            let compute = move || verdict.store(can_compute(began, Instant::now), Relaxed);
+            *trial = std::thread::Builder::new().name("trial".into()).spawn(compute).ok().map(|_| (began, passed));
+        }
+        *is_starved
+    }
+}
+
+fn can_compute(began: Instant, mut clock: impl FnMut() -> Instant) -> bool {
+    let (mut last, mut worked) = (began, Duration::ZERO);
+    while worked < WORK && last < began + TRIAL {
+        let now = clock();
+        worked += Some(now - last).filter(|step| *step <= LONGEST_STEP).unwrap_or_default();
+        last = now;
+    }
+    worked >= WORK
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_prompt_first_slice_does_not_pass_the_trial() {
+        let passes_among = |others: u32| {
+            let (began, step, mut steps) = (Instant::now(), Duration::from_micros(10), 0);
+            can_compute(began, || {
+                steps += 1;
+                began + step * (steps + steps / 300 * 300 * others)
+            })
+        };
+        assert_eq!([0, 7, 15, 37].map(passes_among), [true, true, false, false]);
+    }
+}
