@@ -1,5 +1,6 @@
 """Ingest keeps up with a load that it can take, and recovers from a backlog."""
 
+import itertools
 import os
 import time
 
@@ -86,24 +87,45 @@ def test_overlapping_large_requests_get_no_small_ones_refused(rig):
     expect(not refused, f"{len(refused)} of {sent} small requests were refused, at seconds {sorted(set(refused))}")
 
 
-@bug(88)
-@takes(45, cores=2)
-def test_starved_nodes_do_not_take_each_other_for_dead(rig):
-    """Eight nodes that expect two cores each share one with 30 busy programs, under a flood of writes. None fails."""
-    site, mark = rig.cluster(8), 0x1122334455667788
+def starve(rig, site):
+    """Has nodes that expect two cores each share one with 30 busy programs. The result floods them with writes of 260 KB."""
+    mark, floods = 0x1122334455667788, itertools.count()
     sent = raw_post(
         "/v1/traces", site.team("loud"), request([span(mark, i, {"text": prose(2000)}) for i in range(1, 21)])
     )
-
-    def verdicts_of_death():
-        return sum(site.log(node).count("is unreachable") for node in range(8))
-
     for n in range(30):
         site.spawn(f"busy{n}", site.lane.node_cores, ["sh", "-c", "while :; do :; done"])
-    before = verdicts_of_death()
-    statuses = flood(rig, site, lambda n: sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big")), 200, 30)()
-    taken = verdicts_of_death() - before
-    expect(not taken, f"nodes took a peer for dead {taken} times; the flood got {statuses}")
+
+    def make(n):
+        return sent.replace(mark.to_bytes(8, "big"), n.to_bytes(8, "big"))
+
+    return lambda at_once, seconds: flood(rig, site, make, at_once, seconds, first=next(floods) * 200_000)()
+
+
+@takes(45, cores=2)
+def test_starved_nodes_do_not_take_each_other_for_dead(rig):
+    """None fails, and none is worse off than the others."""
+    site = rig.cluster(8)
+
+    def logged(words):
+        return sum(site.log(node).count(words) for node in range(8))
+
+    write = starve(rig, site)
+    before = logged("is unreachable")
+    statuses = write(200, 30)
+    taken, sick = logged("is unreachable") - before, logged("is starved of CPU")
+    expect(
+        not taken and not sick,
+        f"nodes took a peer for dead {taken} times, and themselves for sick {sick}; the flood got {statuses}",
+    )
+
+
+@bug(88)
+@takes(55, cores=2)
+def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(rig):
+    write = starve(rig, rig.cluster(8))
+    usual, flooded = write(24, 20), write(200, 20)
+    expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
 
 
 @takes(30)
