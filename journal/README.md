@@ -197,7 +197,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [82](bug-82-work-before-the-door.md) | Searches that never reached a door slowed other teams up to 75x |
 | [83](bug-83-small-writes.md) | A flood of small writes slowed other teams 2.9-5.9x |
 | [84](bug-84-slow-downloads.md) | One slow download got other teams' reads refused |
-| [85](bug-85-giant-replays.md) | Rebuilding giant tails failed other teams' searches |
+| [85](bug-85-giant-replays.md) | Giant tails failed other teams' searches and writes |
 | [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
@@ -205,7 +205,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
 | [88](bug-88-not-shown.md) | Late refusals, gaps after a failure and unreadable giant spans did not show |
 | [88](bug-88-overload-leads.md) | Stalled uploads got other teams' slow requests closed |
-| [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead |
+| [88](bug-88-starved-nodes.md) | Starved nodes took each other for dead. Open: they save little of a flood |
 | [88](bug-88-waits-of-a-count.md) | Each step of a count could wait 2 s |
 | [89](bug-89-text-search-after-upgrade.md) | Text searches got 503s after the upgrade from 0.1.0 |
 | [90](bug-90-dropped-tail-and-any-404.md) | A deflate body's tail was dropped, and `export` took any 404 for a deletion |

@@ -22,18 +22,40 @@ The same nodes also called themselves sick, about ten times in that run, as "sta
 
 A thread that only answers pings was not tried. It would vouch for a node whose event loop hangs.
 
+## A second cause
+
+With those fixes, nodes still took a peer for dead in 2 runs of 15, about 4 s into the flood, and called themselves sick 2 to 15 times in every run.
+
+Both verdicts rested on timers. But the kernel wakes an idle thread promptly, however small a share of a core a busy one gets. So the team's writer was late and its idle peers were not, though all had the same fortieth of a core.
+They allowed it too short a silence, and as witnesses they passed.
+
+Now a node tries what it would get: a thread must compute for 15 ms within 150 ms (`mesh/src/net/starvation.rs`). It does so when a peer has been silent for 200 ms, and when it is asked to be a witness.
+One that fails allows the longest silence, and is no witness. No run has had either verdict since.
+
+A wrong guess was that a wait for the node's own lane counts as lag, and makes it rest. It does count, but no node rested in those 15 runs.
+
 ## Cost
 
 A node that is short of CPU, or was in the last ten seconds or so, takes up to 2.5 s to find a frozen peer dead. One that was killed still refuses connections at once.
+A trial takes 15 ms of CPU, at most once a second.
 
 ## What is left
 
-Nine runs on a busy machine had no verdict of death. One of the next two, on a quieter machine, had one about 4 s into the flood. Its cause was not found; the usual lateness may not have risen yet.
-So the fault test is still expected to fail now and then. In those two runs nodes also still called themselves sick, eight and four times.
+These nodes can save about 20 of the test's writes a second, so they must refuse most of a flood. But they save far less than they can. In 30 s:
 
-These nodes refuse most writes. Of 1,400 to 3,100 in 30 s, 0 to 38 were acknowledged in the nine runs and 243 and 979 in the two, against 0 to 166 in five runs before the change.
+| Connections | Saved | Refused |
+|---|---|---|
+| 8 | 229 to 319 | 6 to 8 |
+| 24 | 544 to 640 | 0 |
+| 64 | 227 to 660 | 245 to 443 |
+| 200 | 0 to 384 | 1,300 to 2,400 |
 
-## Test
+The door narrows for the time that requests spend in the engine's queues. Here they wait in event loops and for commits, which it doesn't see. In the worst runs it stayed wide, and nearly every write ran into its deadline.
 
-`starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, the unit test of `turns.rs`, and the simulation's
-`sickness::a_starved_node_is_not_sick_for_the_lucky_moments_of_starved_peers`.
+An attempt had the door count all of a slow write's stay as queueing. Seven runs then saved 0 to 291 (median 78), against 0 to 42 in six runs without it. So the narrowest door is not enough, and the change was dropped, since
+an outage would narrow the door for all teams too. A profile of these nodes is flat, with under 5% in copying bodies. Elections are not the cause either: runs with few of them saved 72 to 119.
+
+## Tests
+
+`starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, the unit tests of `turns.rs` and `starvation.rs`, and the simulation's
+`sickness::a_starved_node_is_not_sick_for_the_lucky_moments_of_starved_peers`. `starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take` is expected to fail.
