@@ -1,12 +1,14 @@
 """`accept-loss` gives up only what no remaining node holds, and leaves a cluster that works."""
 
+import contextlib
 import itertools
 import random
 import shutil
+import socket
 import threading
 import time
 
-from rig import background, bug, expect, takes, wait
+from rig import background, expect, takes, wait
 from rig.api import ADMIN
 from rig.client import call
 from rig.otlp import NOW, SECOND, batch, request, span
@@ -173,10 +175,9 @@ def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
     assert b"acme" in site.must("status", "--dir", folder)
 
 
-@bug(149)
 @takes(60)
 def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
-    """Version 2 times out, and version 1 is then sent again. A checkpoint does not say what that resend had repeated."""
+    """Version 2 times out, and version 1 is then sent again. That resend leaves no copy of its own."""
     site = rig.site(disk_cache="0", flags=["--replicas", 3, "--memory-cache", 0])
     site.start(0, 1, 2, flags=["--roles", "ledger"])
     site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
@@ -201,3 +202,24 @@ def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
     time.sleep(2)
     site.must("accept-loss", "--yes", node=3)
     expect(node.count(key, "first") == 1, "the version that timed out stands")
+
+
+@takes(30)
+def test_a_node_of_an_earlier_release_is_not_taken_for_lost(rig):
+    """Such a node does not answer through the bucket. A socket with its greeting stands in for it."""
+    site = rig.site()
+    site.serve(0, 1, 2)
+    site.kill(1, 2)
+
+    def greet(listener):
+        with contextlib.suppress(OSError):
+            while True:
+                with listener.accept()[0] as peer, contextlib.suppress(OSError):
+                    peer.sendall(b"tidewrk\x02" + bytes(64))
+
+    with socket.create_server(("127.0.0.1", site.peer_port(1))) as listener:
+        background(greet, listener)
+        time.sleep(3)
+        tried = site.cli("accept-loss", "--yes", node=0)
+        listener.shutdown(socket.SHUT_RDWR)
+    expect(b"another release" in tried.stderr, f"accept-loss says: {tried.stdout + tried.stderr!r}")

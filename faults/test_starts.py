@@ -1,6 +1,8 @@
 """A node starts, and stops, without an operator's help, also after a mistake or a fault."""
 
 import http.client
+import json
+import shutil
 import struct
 import threading
 import time
@@ -166,3 +168,19 @@ def test_options_that_were_accepted_still_start_a_cluster_that_has_grown(rig):
     site.wipe(4)
     site.start(*range(5), flags=replicas)
     expect(site.ready(*range(5), seconds=20), "the nodes don't start again")
+
+
+@takes(40)
+def test_up_keeps_its_bucket_when_the_node_folders_are_lost(rig):
+    site = rig.site()
+    folder = site.dir / "up"
+    site.start_up("--store-url", site.bucket)
+    site.must("team", "create", "acme", "--dir", folder)
+    site.must("flush", "--dir", folder)
+    assert wait((folder / "cluster.json").exists, PATIENCE)
+    site.stop("up")
+    shutil.rmtree(folder / "node-0")
+    site.env["TIDEWRACK_SECRET"] = json.loads((folder / "founding.json").read_text())["secret"]
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.start_up()
+    expect(b"acme" in site.must("status", "--dir", folder), "`up` serves a new cluster")

@@ -268,6 +268,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [147](bug-147-page-freezes-on-many-matches.md) | The page froze on an array with many matches, and marked their siblings |
 | [148](bug-148-dead-gateway-stops-expiry.md) | A single node's dead gateway stopped all expiry |
 | [149](bug-149-timed-out-version-after-a-loss.md) | `accept-loss` put a timed-out version over an acknowledged one |
+| [150](bug-150-lost-segment-locks-a-team.md) | After `accept-loss`, one lost segment made its whole team unreadable |
+| [151](bug-151-up-forgets-its-bucket.md) | `up` forgot its bucket once the node folders were empty |
+| [152](bug-152-deposed-leaders-log.md) | `accept-loss` believed the end of a deposed leader's log |
+| [153](bug-153-second-loss-of-strays.md) | A second loss gave up strays that a remaining node still held |
+| [154](bug-154-lost-deeds-of-a-restored-cluster.md) | With its last deeds lost, a restored cluster's bucket looked empty |
 | [160](bug-160-last-seals-before-a-restore.md) | The rescue after a restore missed the last seals |
 | [161](bug-161-refused-writes-after-a-loss.md) | `accept-loss` saved writes that had got a 401, and part of a request |
 | [162](bug-162-held-spans-of-the-first-release.md) | From a checkpoint of 0.1.0, `accept-loss` dropped spans that all holders had |

@@ -20,6 +20,18 @@ Nothing could seal the extents. `accept-loss` foresaw giving up no batches, and 
 
 Groups that lack a majority still wait. `/readyz` names them, and both putting the folders back and `accept-loss` lose nothing.
 
+## Putting them back may not be enough
+
+Six nodes of `9941ae1` or `751130b` were upgraded on shuffled folders, which were put back after 2 to 20 s. Of 24 runs:
+
+| Runs | What happened |
+|---|---|
+| 17 | All were ready again, with every span |
+| 6 | The cluster had recovered as it was, so the folders had their new addresses, and the nodes refused to start on the old ones. They say which address each needs |
+| 1 | Some groups had worked meanwhile, and their copies no longer lay with their voters once the folders were back. They waited, and `/readyz` named them |
+
+The last case was repeated twice, and `accept-loss` with every node running then brought back every span. Nothing was lost or answered wrongly. It is not prevented, since a group that has a majority can't tell that its folders are mixed up.
+
 ## Not taken
 
 Refusing a folder whose journal has extents of other holders. A node that copied an extent to seal it has those too.

@@ -16,9 +16,9 @@ A flush waits for them and then seals again, or gets a 503 once none has been sa
 
 ## Test
 
-`a_flush_after_a_loss_waits_for_the_strays` in the simulation. `strays_yield_to_what_clients_send_after_the_loss_and_outlast_a_second` had relied on such a flush succeeding, and now wants the refusal. No test covers the drain.
+`a_flush_after_a_loss_waits_for_the_strays` in the simulation. `strays_yield_to_what_clients_send_after_the_loss_and_outlast_a_second` had relied on such a flush succeeding, and now wants the refusal. `a_drain_waits_for_the_strays_that_its_node_holds` covers the drain.
 
 ## A second find
 
 The first fix passed over the strays of a team with a damaged segment, as searches already did. That mark outlasts the repair by minutes, so the next tester put the segment back, flushed, and lost
-1,645 spans from a backup. Flushes and searches now wait for all strays. A team whose strays a damaged segment holds up can't be searched until that is put back. Test: `strays_hold_up_searches_and_flushes_beside_a_damaged_segment`.
+1,645 spans from a backup. Flushes and searches now wait for all strays. That shut a team out for good if the segment was lost, which is [bug 150](bug-150-lost-segment-locks-a-team.md). Test: `strays_hold_up_searches_and_flushes_beside_a_damaged_segment`.

@@ -4,26 +4,35 @@
 
 **How it showed.** Version 1 of a span timed out, and version 2 with the same end was acknowledged. After a power cut and the loss of one disk of three, `accept-loss` brought version 1 back for good.
 
-**Cause.** What a [stray](bug-102-holders-spans-dropped.md) had seen was guessed from the commits of its extent's earlier batches, but batches don't commit in order. Nothing ordered the batches of two extents either.
+**Cause.** Nothing in the journals said in which order [strays](bug-102-holders-spans-dropped.md) were committed, or whether.
 
-**Fix** (`ledger/notes.rs`). Each log record ends with a note of its request, which has the sequence number that its commit is first proposed with. A request that is overtaken, and commits with a later number,
-writes a batch with only that number before it is acknowledged. So a stray is settled by the same number as its commit was.
+**First fix, in part.** Each log record got a note with the sequence number that its gateway had seen, and strays went by that. It is exact between acknowledged requests. But a failed request through a gateway that knew of every commit outranked a later one through a gateway that was behind.
 
-| Related mistake | Now |
+**Fix** (`ledger/notes.rs`). Order matters only between *rivals*: copies of one span with equal ends. A request that meets a rival, in the ledger or in its own extent, writes a *receipt* with its sequence number before it is acknowledged.
+That is its place. Any other request was the first or was never acknowledged, and takes the earliest place that it can have had. A request that failed before another began has seen less than that one's receipt, so it yields.
+
+| Case | Now |
 |---|---|
-| Strays of several writers went by their extents' numbers | They go by what they had seen, which is exact for acknowledged requests. Ties go by the gateways' clocks |
-| A second loss kept only the first list of an extent that had stayed open | A loss closes every extent of its group |
-| A second loss turned the order of strays that were being saved again upside down | Their notes keep their turns |
-| Records of released formats have no note | The guess stays, but never reaches a commit of a later batch |
+| A failed version, then an update, an exact resend or a retry, through any gateway and writer | The later one has a receipt |
+| A failed version, then the span's first copy in the same extent | The writer sees the rival, so it has a receipt too |
+| The same in another extent, or a failed part that reaches its writer late | Neither has a receipt, and the one that began later stands. A batch inherits a place from its extent only as far as that was known when it began |
+| The later one is an exact resend that the checkpoint has | Checkpoints name up to 1,024 resent spans of a team, and have the number of the last other resend (`ledger/account/resends.rs`). A stray without a receipt that is older than that replaces no equal end |
+| The failed one is in the end of a deposed leader's log | See [bug 152](bug-152-deposed-leaders-log.md) |
+| Records of released formats have no note | They are taken to follow their extent's earlier commits, but never a commit of a later batch |
 
-**Not taken.** Dropping all strays if most voters survive: an old disk looks whole, and the holders are then all that has the spans. Reading the ledger before each write: a round trip for every request.
+## What can't be known
 
-**Still open.** A request that failed has no commit to order it by.
+1. **Two rivals without receipts.** F and V have a span that the team has never saved, and go to two extents through two gateways. In one history F fails, and V is then acknowledged. In the other V fails, and F is then acknowledged.
+   The one commit is in the lost end, and no node has seen both requests. So every remaining disk is the same in both, but for the clock readings, which wrong clocks can make the same too. The clocks decide, and the report counts those spans.
+   The same holds in one extent if the failed part arrives last: an update whose receipt is lost looks like that.
+2. **A receipt may be lost** with a majority of the holders. A batch without one is then either a failed request or an acknowledged update. It replaces what it is known to follow, so that no acknowledged version yields to a guess,
+   and an unnamed resend does not count against it. The report says when so many holders are lost.
 
-- If its lost seconds also have a later, acknowledged version at another writer, and that one's gateway knew of fewer commits, the failed one stands.
-- A failed request may replace a version that was sent again, unchanged, after it. Checkpoints would have to list such resends. `faults/test_accept_loss.py` has a test that is expected to fail.
-- If a request commits and still fails, and its retry goes through a gateway that is behind, both may yield to the version before.
+**Not taken.** A receipt for every request would settle the first case, but adds a round to the journals to every write, and leaves the second. Dropping all strays if most voters survive: an old disk looks whole.
+Going by the clocks alone: two acknowledged versions may be a millisecond apart.
 
-**Cost.** About 35 bytes in each log record, in format 4. An update of equal end that is overtaken waits for one more write to the journals. `accept-loss` reads the unlisted records once more.
+**Cost.** About 35 bytes in each log record, in format 4. A request with an update of equal end or an exact resend waits for one more small write to the journals. A writer looks each span up in its extent.
+`accept-loss` reads the unlisted records once more, and holds 16 bytes for each of their spans.
 
-**Tests.** In the simulation's `losses/strays.rs`, `a_request_that_was_given_up_…`, `the_last_acknowledged_version_stands_…` and `a_second_loss_keeps_…`; and those of `ledger/notes.rs`.
+**Tests.** The simulation's `losses/versions.rs`; in `losses/strays.rs`, `a_request_that_was_given_up_…`, `the_last_acknowledged_version_stands_…` and `a_second_loss_keeps_…`; those of `ledger/notes.rs`; and
+`a_timed_out_version_does_not_undo_a_later_resend_after_a_loss` in `faults/test_accept_loss.py`.

@@ -13,7 +13,8 @@ The fix of [bug 125](bug-125-copy-of-the-bucket.md) forgot each verdict, so 2 s 
 
 ## Fix
 
-A node that one which has passed has outweighed stays aside until such a node sees its token. The drain of one of a pair waits up to 4 s for the other to have passed, and otherwise gets a 503.
+A node that one which has passed has outweighed stays aside until such a node sees its token. A drain waits up to 4 s for a node that stays to have passed, and otherwise gets a 503. It looks again before the node leaves.
+At first it did so only in a cluster of two, and a node could still be drained onto several new ones that had a copy.
 
 A restart forgets the verdict. So if most voters start on a copy while the running nodes are silent, they still decide, as after a power cut.
 

@@ -12,3 +12,5 @@ cluster waited for `accept-loss`.
 **Cost.** One sync for each such file at a start.
 
 **Test.** `losses::folders::a_folder_that_was_just_copied_back_outlasts_a_power_cut`, in the simulation. It failed before the fix.
+
+It once failed for another reason: its power cut fell between a write to the disk's `probe` and that write's sync, as in 2 of 800 timings. That file holds no data, so the test leaves it out.

@@ -37,6 +37,12 @@ impl Fault {
         Self::Elsewhere(cause.to_string())
     }
 
+    /// The objects that it names as gone or corrupt.
+    pub fn objects(&self) -> Vec<u128> {
+        let (Self::Moved(cause) | Self::Corrupt(cause) | Self::Elsewhere(cause)) = self else { return Vec::new() };
+        cause.split(' ').filter_map(|word| u128::from_str_radix(word, 16).ok()).collect()
+    }
+
     /// A reply of the wrong kind or shape, which only a node of another version would send.
     pub fn garbled() -> Self {
         Self::elsewhere("a message between nodes was not understood; do they run the same version?")

@@ -29,6 +29,7 @@ pub const NUMBERINGS: u64 = 2_047;
 #[allow(missing_docs)]
 pub enum Service {
     RootGroup = 0,
+    Leaping = 3,
     TeamGroups = 4,
     Notes = 7,
     Beat = 8,

@@ -223,6 +223,7 @@ impl Copier<'_> {
                     durable: newest.durable,
                     teams: teams.into_values().collect(),
                     revoked: newest.revoked,
+                    resends: newest.resends,
                 });
             }
             obstacle = "its objects are replaced faster than they are copied".into();

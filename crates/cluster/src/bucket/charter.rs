@@ -1,5 +1,7 @@
 //! A cluster's identity, and the names of its records.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
@@ -96,6 +98,16 @@ impl Charter {
         let (names, own) = (store.list_named("").await?, self.name(""));
         let is_anothers = |name: &String| name.split('/').nth(1) == Some("checkpoints") && !name.starts_with(&own);
         Ok(names.contains(&self.name(FORMED)) && !names.iter().any(is_anothers))
+    }
+
+    /// The cluster that has taken this one's place, as the records beside the deeds show: it has formed, and has the only
+    /// checkpoints. Its secret is unknown, so the charter serves to read the bucket, and no node.
+    pub(super) async fn unrecorded_successor(&self, store: &Store) -> Result<Option<Self>, StoreError> {
+        let names = store.list_named("").await?;
+        let owners = names.iter().filter_map(|name| u64::from_str_radix(name.split_once("/checkpoints/")?.0, 16).ok());
+        let [id] = Vec::from_iter(BTreeSet::from_iter(owners))[..] else { return Ok(None) };
+        let successor = Self { id, proof: [u8::MAX; 32], ..self.clone() };
+        Ok((id != self.id && names.contains(&successor.name(FORMED))).then_some(successor))
     }
 
     pub(super) fn restored_name(&self, group: u32) -> String {

@@ -12,7 +12,8 @@
 //! ```
 //!
 //! A deed that is corrupt is void, since its writer may have died before it saw that. Should a sound one be lost, the
-//! one before it counts again, and no step back along these arrows gives up anything. The first has none before it, so its
+//! one before it counts again, and no step back along these arrows gives up anything. Nor is a cluster passed over whose
+//! deeds are all lost, once it has the only checkpoints. The first has none before it, so its
 //! holder repeats it as the second. If none is whole, a node of the only cluster in the bucket writes both again.
 //!
 //! Earlier releases know only the record `charter`. It holds just the format's byte, so that they refuse the bucket.
@@ -103,7 +104,7 @@ impl Deed {
                 Ok(Some(title @ Title { stage: Stage::Earlier(_), .. })) => {
                     return Ok(Some(Self { number, title: earlier.unwrap_or(title) }));
                 }
-                Ok(Some(Title { charter, stage: Stage::Restored { from, .. } }))
+                Ok(Some(Title { charter, stage: Stage::Restored { from, .. } | Stage::Restoring(from) }))
                     if charter.is_formed(store).await? =>
                 {
                     return Ok(Some(Self { number, title: Title { charter, stage: Stage::Succeeded(from.charter) } }));
@@ -120,9 +121,14 @@ impl Deed {
     /// That of a bucket that must have one, and whose endpoints must be listed as they were. If `with_gaps`, some of them
     /// may have been emptied. Nothing is written.
     pub async fn required(store: &Store, with_gaps: bool) -> Result<Self, StartError> {
-        let deed =
+        let mut deed =
             Self::read(store).await?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
-        endpoints::fit(store).await?.require(with_gaps).map(|()| deed)
+        endpoints::fit(store).await?.require(with_gaps)?;
+        let old = deed.title.origin().charter.clone();
+        if let Some(charter) = old.unrecorded_successor(store).await? {
+            deed.title = Title { charter, stage: Stage::Succeeded(old) };
+        }
+        Ok(deed)
     }
 
     /// Whether nobody has the bucket, or has saved anything in it. A founder may have died before it saw that its

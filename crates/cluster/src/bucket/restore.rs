@@ -257,10 +257,14 @@ pub async fn damaged(store: &Store, objects: Vec<Object>, quick: bool) -> Result
 
 fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
     let segments = || views(checkpoints).flat_map(|view| view.segments.values());
+    let strays = match views(checkpoints).flat_map(|view| view.settings.unsaved()).map(|it| it.batches).sum::<u32>() {
+        0 => String::new(),
+        batches => format!(" what `accept-loss` had yet to save again of {batches} batches,"),
+    };
     format!(
         "The bucket holds {} teams with their keys, and about {} spans in {} segments: what was saved before the last \
          flush, and most of what was sealed since.\n\
-         A restore loses the rest: {} spans that were unsealed at the last checkpoints, and all spans, teams, keys and \
+         A restore loses the rest: {} spans that were unsealed at the last checkpoints,{strays} and all spans, teams, keys and \
          deletions that came after them. So a deleted trace may be back. So may a key or a team, if it was revoked or \
          deleted while the bucket was down or after this backup was made: check `tidewrack key list`. \
          A request that was partly sealed is partly kept. The old nodes must be stopped \

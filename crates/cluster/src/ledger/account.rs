@@ -1,6 +1,7 @@
 //! All that the ledger knows of one team: its view, and the state that only commits need.
 
 mod bulk;
+mod resends;
 mod turns;
 
 use std::{
@@ -11,6 +12,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
+pub use self::resends::Resends;
 use self::{bulk::Bulk, turns::Turns};
 use super::{
     Answer, Change, Done, Part, Refusal, Settings, TeamId, Tick, View,
@@ -50,6 +52,25 @@ pub struct Staged {
     pub parts: BTreeMap<(u64, u32), Arc<Part>>,
 }
 
+/// What became of a request.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Applied {
+    /// The cutoff of retention that judged its spans.
+    pub retain_from: u64,
+    /// Its sequence number, if it is a commit.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub saved: u64,
+    /// Whether it met a copy of equal end, and so needs a [receipt](super::notes).
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub has_rival: bool,
+}
+
+impl Applied {
+    pub(super) fn by(view: &View) -> Self {
+        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false }
+    }
+}
+
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Account {
     pub view: View,
@@ -60,8 +81,8 @@ pub struct Account {
     /// Kept for good, so that a retry never revives a trace or a key.
     pub deleted: Deleted,
     pub revoked: Arc<BTreeSet<[u8; 32]>>,
-    /// Requests that were applied lately, in two generations, each with the cutoff of retention that judged it.
-    pub applied: [Arc<BTreeMap<u64, u64>>; 2],
+    /// Requests that were applied lately, in two generations.
+    pub applied: [Arc<BTreeMap<u64, Applied>>; 2],
     pub spread: Spread,
     /// (clock, sealed through) and (clock, sequence), oldest first.
     floors: VecDeque<(u64, u64)>,
@@ -75,6 +96,9 @@ pub struct Account {
     /// The latest parts that had too many of them to list.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub repeated_in_bulk: Bulk,
+    /// The last sequence number of one that has been dropped from `repeats`.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    repeats_forgotten: u64,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub turns: Turns,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
@@ -170,15 +194,15 @@ impl Account {
     }
 
     pub fn was_applied(&self, request: u64) -> bool {
-        self.judged_by(request).is_some()
+        self.outcome_of(request).is_some()
     }
 
-    pub fn judged_by(&self, request: u64) -> Option<u64> {
+    pub fn outcome_of(&self, request: u64) -> Option<Applied> {
         self.applied.iter().find_map(|generation| generation.get(&request).copied())
     }
 
     pub fn remember(&mut self, request: u64) {
-        Arc::make_mut(&mut self.applied[0]).insert(request, self.view.settings.retain_from);
+        Arc::make_mut(&mut self.applied[0]).insert(request, Applied::by(&self.view));
     }
 
     pub fn change_keys(
@@ -219,6 +243,7 @@ impl Account {
         }
         self.deleted.insert(trace, ());
         self.change(Change::Delete(trace));
+        self.forget_deleted_strays();
         Ok(Done::Plain)
     }
 
@@ -257,6 +282,7 @@ impl Account {
         self.turns.tick(now);
         self.repeated_in_bulk.tick();
         self.raise_floor(now);
+        self.let_go_of_originals();
         self.raise_horizon(now);
         self.follow_clocks(tick);
         self.spread.tick(tick);
@@ -288,7 +314,7 @@ impl Account {
         }
         if self.floor > before {
             self.recent.forget_through(self.floor);
-            self.repeats.forget_through(self.floor);
+            self.forget_repeats();
         }
     }
 

@@ -6,8 +6,9 @@ use tidewrack_mesh::Addr;
 
 use super::{
     Advice, Change, Content, Done, Extent, Part, Refusal,
-    account::{Account, Staged},
+    account::{Account, Applied, Staged},
     settle::{Fate, Origin, Settled},
+    strays::Sight,
 };
 
 /// A team's writes are refused while it has more unsealed extents than this for each of its writers.
@@ -115,24 +116,29 @@ impl Account {
         seen: Option<u64>,
         context: Context,
     ) -> Result<Done, Refusal> {
-        if let Some(retain_from) = self.judged_by(request) {
-            return Ok(Done::Saved { advice: self.advice(), retain_from });
+        if let Some(applied) = self.outcome_of(request) {
+            return Ok(Done::Saved { advice: self.advice(), applied });
         }
         let earlier = self.staged.get(&request).map(|stage| &stage.parts);
         let (is_admitted, is_whole) = (earlier.is_some(), earlier.map_or(0, BTreeMap::len) == staged);
         parts.extend(earlier.into_iter().flat_map(BTreeMap::values).cloned());
         let allowed = if is_whole { self.check_key(key) } else { Err(Refusal::Gone) };
         let allowed = allowed.and_then(|_| self.may_commit(&parts, is_admitted, context));
-        let Some(settled) = allowed.map(|()| self.settle(&parts, seen, Origin::Client)).transpose() else {
+        let sight = seen.map(|through| Sight { through, also: None });
+        let Some(settled) = allowed.map(|()| self.settle(&parts, sight, Origin::Client)).transpose() else {
             return Ok(Done::Overtaken(self.advice()));
         };
         self.unstage(request);
-        self.save(parts, settled?);
-        self.remember(request);
-        Ok(Done::Saved { advice: self.advice(), retain_from: self.view.settings.retain_from })
+        let (settled, mut applied) = (settled?, Applied::by(&self.view));
+        if seen.is_some() {
+            (applied.saved, applied.has_rival) = (self.view.sequence + 1, settled.has_rival);
+        }
+        self.save(parts, settled);
+        Arc::make_mut(&mut self.applied[0]).insert(request, applied);
+        Ok(Done::Saved { advice: self.advice(), applied })
     }
 
-    pub(super) fn save(&mut self, parts: Vec<Arc<Part>>, Settled { fates, marks }: Settled) {
+    pub(super) fn save(&mut self, parts: Vec<Arc<Part>>, Settled { fates, marks, .. }: Settled) {
         self.spread.inflow += parts.iter().map(|part| part.bytes).sum::<u64>();
         let (saved, mut batches) = (self.view.sequence + 1, Vec::new());
         for (part, fates) in parts.into_iter().zip(fates) {

@@ -10,7 +10,7 @@ use tidewrack_mesh::{Addr, raft::Machine};
 
 use super::{
     Answer, Change, Command, Done, ExtentSummary, Query, Refusal, TeamCommand, TeamId, Tick, View,
-    account::{Account, Deleted},
+    account::{Account, Deleted, Resends},
     commit::Context,
     epoch::{self, Epoch},
     object_maker,
@@ -70,6 +70,8 @@ pub struct Checkpoint {
     /// The hashes of the keys that were revoked, for the teams that have any.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub revoked: BTreeMap<TeamId, Arc<BTreeSet<[u8; 32]>>>,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub resends: BTreeMap<TeamId, Resends>,
 }
 
 impl Ledger {
@@ -101,6 +103,7 @@ impl Ledger {
                 }
                 let mut account = Account::restored(view, deleted);
                 account.revoked = checkpoint.revoked.get(&account.view.team).cloned().unwrap_or_default();
+                account.recall(checkpoint.resends.get(&account.view.team).cloned().unwrap_or_default());
                 self.accounts.insert(account.view.team, Arc::new(account));
             }
         }
@@ -115,7 +118,9 @@ impl Ledger {
         let teams = self.accounts.values().map(|account| (account.view.clone(), account.deleted.clone()));
         let revoked = self.accounts.iter().map(|(&team, account)| (team, account.revoked.clone()));
         let revoked = revoked.filter(|(_, keys)| !keys.is_empty()).collect();
-        Checkpoint { durable: self.durable, teams: teams.collect(), revoked }
+        let resends = self.accounts.iter().map(|(&team, account)| (team, account.resends()));
+        let resends = resends.filter(|(_, resends)| *resends != Resends::default()).collect();
+        Checkpoint { durable: self.durable, teams: teams.collect(), revoked, resends }
     }
 
     /// Each team's view, and how many identities and marks it holds.
@@ -284,7 +289,8 @@ impl Ledger {
             TeamCommand::Bury { epoch, segment, burial, clean_through } => {
                 account.bury(epoch, segment, burial, clean_through)
             }
-            TeamCommand::Salvage { stray, part } => account.salvage(stray, part, context),
+            TeamCommand::Salvage { stray, part, left_out } => account.salvage(stray, part, left_out, context),
+            TeamCommand::Relist => Ok(account.relist_strays()),
             TeamCommand::Postpone { undecided } => {
                 account.change_settings(|settings| settings.undecided.extend(undecided));
                 Ok(Done::Plain)
@@ -303,7 +309,8 @@ impl Ledger {
     /// An extent that this log has not reached is not sealed: a checkpoint may list it once a loss is accepted.
     fn is_sealed(&self, team: TeamId, extent: u64) -> bool {
         let view = self.accounts.get(&team).map(|account| &account.view);
-        let needs = |view: &View| view.extents.contains_key(&extent) || view.settings.strays.contains_key(&extent);
+        let needs =
+            |view: &View| view.extents.contains_key(&extent) || view.settings.originals.all.contains_key(&extent);
         view.is_none_or(|view| !view.may_issue(extent) && !needs(view))
     }
 

@@ -136,7 +136,8 @@ impl Account {
         }
         self.swap(Swap { marks, ..Swap::default() });
         if last {
-            (self.floor, self.recent, self.repeats) = (self.view.sequence, Recent::default(), Recent::default());
+            (self.floor, self.recent) = (self.view.sequence, Recent::default());
+            self.forget_repeats();
             self.change_settings(|settings| settings.lost.clear());
         }
         Ok(Done::Plain)

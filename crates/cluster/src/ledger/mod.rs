@@ -12,6 +12,7 @@ pub mod epoch;
 mod group;
 mod identities;
 mod jobs;
+pub mod left_out;
 mod leftovers;
 mod lineage;
 pub mod notes;
@@ -38,7 +39,7 @@ pub mod scale;
 #[cfg(test)]
 mod tests;
 
-pub use account::{Deleted, MAX_PURGING};
+pub use account::{Applied, Deleted, MAX_PURGING, Resends};
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use leftovers::Leftovers;
 pub use records::*;

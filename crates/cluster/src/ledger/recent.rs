@@ -95,6 +95,21 @@ impl Recent {
         part.spans.iter().map(newest).collect()
     }
 
+    /// All of them, in no order.
+    pub fn copies(&self) -> impl Iterator<Item = (SpanKey, Copy)> {
+        let runs = self.runs.iter().flat_map(|Run { saved, part, .. }| {
+            part.spans.iter().map(|&(key, version)| (key, Copy { saved: *saved, version }))
+        });
+        self.few.iter().map(|(&key, &copy)| (key, copy)).chain(runs)
+    }
+
+    /// Records one copy, unless a newer one is here.
+    pub fn insert(&mut self, key: SpanKey, copy: Copy) {
+        if self.few.get(&key).is_none_or(|other| other.saved < copy.saved) {
+            self.few.insert(key, copy);
+        }
+    }
+
     /// Records the spans of a part that stood.
     pub fn add(&mut self, saved: u64, mut part: Arc<Part>, stood: &[bool]) {
         if stood.contains(&false) || !part.sealed.is_empty() {

@@ -176,6 +176,7 @@ pub enum TeamCommand {
     Salvage {
         stray: (u64, u32),
         part: Arc<Part>,
+        left_out: Option<super::left_out::LeftOut>,
     },
     /// A repair leaves the marks of these lost sequence numbers for later.
     Postpone {
@@ -187,6 +188,8 @@ pub enum TeamCommand {
         marks: Vec<Mark>,
         decided: BTreeSet<u64>,
     },
+    /// The segments that spans of strays were left out for can be read again. A late one only costs time.
+    Relist,
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
@@ -266,10 +269,10 @@ pub enum Done {
     /// The number of the new team, extent or job.
     Id(u64),
     Write(Advice),
-    /// The request is committed, without its spans that start before `retain_from`.
+    /// The request is committed.
     Saved {
         advice: Advice,
-        retain_from: u64,
+        applied: super::Applied,
     },
     /// The commit changed nothing, since it would undo a request that it had not seen, or it is another's turn. It may be proposed again.
     Overtaken(Advice),

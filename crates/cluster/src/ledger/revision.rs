@@ -108,7 +108,13 @@ mod tests {
         let seen_at = roster.version;
         let nodes = vec![("a".into(), Some(Profile::default()))];
         assert!(roster.apply(RootCommand::Liveness { seen_at, nodes, ends_drains: true }));
-        let leap = |seen_at| RootCommand::Leap { epoch: 1, lost: vec!["a".into()], voters: Vec::new(), seen_at };
+        let leap = |seen_at| RootCommand::Leap {
+            epoch: 1,
+            lost: vec!["a".into()],
+            voters: Vec::new(),
+            seen_at,
+            recalled: Vec::new(),
+        };
         assert!(!roster.apply(leap(Some(seen_at))));
         assert!(roster.apply(leap(Some(roster.version))));
     }

@@ -88,6 +88,9 @@ pub enum RootCommand {
         /// The roster version that it was decided on, unless it is forced into the log.
         #[serde(with = "tidewrack_index::stored::since_4")]
         seen_at: Option<u64>,
+        /// These serve again, though they were being drained or had left.
+        #[serde(with = "tidewrack_index::stored::since_4")]
+        recalled: Vec<Addr>,
     },
     Voters {
         seen_at: u64,
@@ -179,7 +182,7 @@ impl Machine for Roster {
                 self.pass(&node, Standing::Serving, Standing::Draining);
             }
             RootCommand::Drained(node) => self.pass(&node, Standing::Draining, Standing::Left),
-            RootCommand::Leap { epoch, lost, voters, seen_at }
+            RootCommand::Leap { epoch, lost, voters, seen_at, recalled }
                 if epoch > epoch::of(self.version) && seen_at.is_none_or(|seen| seen == self.version) =>
             {
                 epoch::advance(&mut version, epoch);
@@ -187,6 +190,8 @@ impl Machine for Roster {
                     member.changed = version;
                     if lost.contains(node) {
                         member.standing = Standing::Left;
+                    } else if recalled.contains(node) {
+                        member.standing = Standing::Serving;
                     }
                 }
                 let listed = Arc::make_mut(&mut self.voters);

@@ -7,7 +7,7 @@ use std::{cell::LazyCell, collections::BTreeSet, sync::Arc};
 
 use tidewrack_index::Mark;
 
-use super::{Part, account::Account};
+use super::{Part, account::Account, strays::Sight};
 
 /// The ledger remembers the spans of a part that [repeat](Fate::Repeats) others one by one, unless they are more than this.
 const NAMED_REPEATS: usize = 512;
@@ -34,12 +34,14 @@ pub struct Settled {
     pub fates: Vec<Vec<Fate>>,
     /// They name the loser wherever a span meets an earlier copy.
     pub marks: Vec<Mark>,
+    /// Whether one of those copies has an equal end, so that their order matters.
+    pub has_rival: bool,
 }
 
 impl Account {
-    /// `None` if it would undo a request after the one `seen`. Without that it follows the rules of formats 2 and 3.
+    /// `None` if it would undo a request that it has not `seen`. Without that it follows the rules of formats 2 and 3.
     /// A request has each identity once, so its parts are settled against earlier requests only.
-    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<u64>, origin: Origin) -> Option<Settled> {
+    pub(super) fn settle(&self, parts: &[Arc<Part>], seen: Option<Sight>, origin: Origin) -> Option<Settled> {
         let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
         let doubtful = LazyCell::new(|| {
@@ -55,8 +57,8 @@ impl Account {
             !doubtful.contains(&saved) && !damaged.iter().any(|it| within(start, it.starts) && within(saved, it.saved))
         };
         // Until a loss is mended, a stray may yet replace a copy, and a mark may hide it for nothing.
-        let is_mended = settings.strays.is_empty() && settings.undecided.is_empty();
-        let (mut all_fates, mut marks) = (Vec::new(), Vec::new());
+        let is_mended = !settings.awaits_strays() && settings.undecided.is_empty();
+        let (mut all_fates, mut marks, mut has_rival) = (Vec::new(), Vec::new(), false);
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
             let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
@@ -67,6 +69,7 @@ impl Account {
                     continue;
                 }
                 let earlier = recent.or(sealed).filter(|copy| key.start >= settings.cutoff_for(copy.saved));
+                has_rival |= earlier.is_some_and(|copy| copy.version.end == version.end);
                 let fate = match (earlier, seen) {
                     _ if self.deleted.contains(&key.trace) => Fate::Loses,
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
@@ -76,8 +79,8 @@ impl Account {
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
-                        let is_repeated = self.repeated_in_bulk.may_have_since(seen, &key);
-                        match (is_repeated || sent.any(|copy| copy.saved > seen), origin) {
+                        let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key);
+                        match (is_repeated || sent.any(|copy| !seen.covers(copy.saved)), origin) {
                             (true, Origin::Client) => return None,
                             (true, Origin::Stray) => Fate::Loses,
                             (false, _) => Fate::Stands,
@@ -96,7 +99,7 @@ impl Account {
             all_fates.push(fates);
         }
         marks.shrink_to_fit();
-        Some(Settled { fates: all_fates, marks })
+        Some(Settled { fates: all_fates, marks, has_rival })
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

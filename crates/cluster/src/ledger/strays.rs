@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
 use super::{
-    Change, Done, Extent, Ledger, Part, Refusal, TeamId, VOID, View, account::Account, commit::Context, epoch,
-    object_maker, settle::Origin,
+    Change, Done, Extent, Ledger, Part, Refusal, Settings, TeamId, VOID, View, account::Account, commit::Context,
+    epoch, left_out::LeftOut, notes::State, object_maker, settle::Origin,
 };
 
 /// What the remaining nodes hold of a group's teams.
@@ -39,18 +39,42 @@ pub struct Strays {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Run {
     pub batches: Range<u32>,
-    /// They replace the copies of equal end up to this sequence number.
-    pub seen: u64,
+    pub sight: Sight,
     /// That of the first.
     pub turn: Turn,
+}
+
+/// The copies of equal end that a batch replaces, by their sequence numbers.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Sight {
+    pub through: u64,
+    /// From the first of these, and before the second.
+    pub also: Option<(u64, u64)>,
+}
+
+impl Sight {
+    pub fn covers(self, saved: u64) -> bool {
+        saved <= self.through || self.also.is_some_and(|(start, end)| (start..end).contains(&saved))
+    }
+}
+
+/// All of a team's strays, also those that have been saved again. Holders keep them until the new copies are sealed, since
+/// those may have other holders.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Originals {
+    /// By extent.
+    pub all: Arc<BTreeMap<u64, Strays>>,
+    pub left_out: Option<LeftOut>,
+    /// The sequence number of the last new copy.
+    copied_through: u64,
 }
 
 /// Orders a team's strays as they were written.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Turn {
-    /// A sequence number that the team had reached before.
+    /// Its own sequence number, or else one that the team had reached before.
     pub seen: u64,
-    /// Milliseconds by its gateway's clock.
+    /// Milliseconds by its gateway's clock, or 0 if the number is its own.
     pub began: u64,
     pub extent: u64,
     pub batch: u32,
@@ -70,7 +94,7 @@ impl Turn {
 pub struct Stray {
     pub extent: u64,
     pub batch: u32,
-    pub seen: u64,
+    pub sight: Sight,
     pub turn: Turn,
 }
 
@@ -79,6 +103,26 @@ pub struct Stray {
 pub struct StraySummary {
     pub holders: Vec<Addr>,
     pub batches: u32,
+    /// They have been saved but for spans that are [left out](super::left_out).
+    pub is_left_out: bool,
+}
+
+impl Settings {
+    /// Whether a stray may yet replace a copy.
+    pub fn awaits_strays(&self) -> bool {
+        !self.strays.is_empty() || self.originals.left_out.is_some()
+    }
+
+    /// The strays that are not saved again, or may not be in full.
+    pub fn unsaved(&self) -> impl Iterator<Item = StraySummary> {
+        let is_left_out = self.strays.is_empty() && self.originals.left_out.is_some();
+        let strays = if is_left_out { &*self.originals.all } else { &self.strays };
+        strays.values().map(move |Strays { holders, runs }| StraySummary {
+            holders: holders.clone(),
+            batches: runs.iter().map(|run| run.batches.len() as u32).sum(),
+            is_left_out,
+        })
+    }
 }
 
 impl View {
@@ -111,12 +155,26 @@ impl View {
         unlisted
     }
 
+    /// Those of an extent's first `batches` that are not known to be committed. This view is at the end of a log, which may be
+    /// a deposed leader's. So only the `settled` one says which extents took no more commits.
+    pub fn in_doubt(&self, settled: &View, extent: u64, batches: u32) -> Vec<(u32, State)> {
+        let open = BTreeMap::from_iter([settled, self].into_iter().flat_map(|view| view.unlisted(extent, batches)));
+        let saved = self.extents.get(&extent).map(|listed| &listed.saved);
+        let state = |batch: u32| match (open.get(&batch), saved.map(|saved| saved.get(batch as usize).unwrap_or(&0))) {
+            (Some(_), Some(1..)) => Some(State::Logged),
+            (Some(&presumed), _) => Some(State::Unlisted { presumed }),
+            (None, Some(0)) => Some(State::ShutOut),
+            (None, _) => None,
+        };
+        (0..batches).filter(|_| !self.settings.deleted).filter_map(|batch| Some((batch, state(batch)?))).collect()
+    }
+
     /// The one whose turn it is.
     pub fn next_stray(&self) -> Option<Stray> {
         let last = self.settings.strays.iter().filter_map(|(&extent, strays)| {
-            let Run { batches, seen, turn } = strays.runs.last()?.clone();
+            let Run { batches, sight, turn } = strays.runs.last()?.clone();
             let turn = Turn { batch: turn.batch + batches.len() as u32 - 1, ..turn };
-            Some(Stray { extent, batch: batches.end - 1, seen, turn })
+            Some(Stray { extent, batch: batches.end - 1, sight, turn })
         });
         last.max_by_key(|stray| stray.turn)
     }
@@ -124,11 +182,7 @@ impl View {
 
 impl Ledger {
     pub(super) fn strays(&self) -> Vec<StraySummary> {
-        let all = self.views().flat_map(|(view, _)| view.settings.strays.values());
-        Vec::from_iter(all.map(|Strays { holders, runs }| StraySummary {
-            holders: holders.clone(),
-            batches: runs.iter().map(|run| run.batches.len() as u32).sum(),
-        }))
+        self.views().flat_map(|(view, _)| view.settings.unsaved()).collect()
     }
 
     /// Lists the strays that nodes hold, and gives up those of an earlier loss that none does any more. Whoever has batches of
@@ -142,18 +196,33 @@ impl Ledger {
         }
         for (&team, account) in &mut self.accounts {
             let held = holdings.extents.range((team, 0)..=(team, u64::MAX));
-            let (view, mut strays) = (&account.view, BTreeMap::new());
+            let (view, mut strays, mut originals) = (&account.view, BTreeMap::new(), BTreeMap::new());
+            let Originals { all: earlier, copied_through, .. } = &view.settings.originals;
+            let has_lost_copies = view.extents.iter().any(|(&id, extent)| {
+                let left = holdings.extents.get(&(team, id)).map_or(0, |&(batches, _)| batches as usize);
+                extent.saved.iter().skip(left).any(|saved| (1..=*copied_through).contains(saved))
+            });
             for (&(_, extent), (batches, holders)) in held.clone() {
-                let mut runs = match view.settings.strays.get(&extent) {
-                    Some(earlier) => earlier.runs.clone(),
-                    None => holdings.strays.get(&(team, extent)).cloned().unwrap_or_default(),
+                let left = |runs: Option<&Vec<Run>>| {
+                    let mut runs = runs.cloned().unwrap_or_default();
+                    runs.iter_mut().for_each(|run| run.batches.end = run.batches.end.min(*batches));
+                    runs.retain(|run| !run.batches.is_empty());
+                    (!runs.is_empty()).then(|| (extent, Strays { holders: holders.clone(), runs }))
                 };
-                runs.iter_mut().for_each(|run| run.batches.end = run.batches.end.min(*batches));
-                runs.retain(|run| !run.batches.is_empty());
-                strays.extend((!runs.is_empty()).then(|| (extent, Strays { holders: holders.clone(), runs })));
+                let all =
+                    left(earlier.get(&extent).map(|strays| &strays.runs).or(holdings.strays.get(&(team, extent))));
+                let waiting = match earlier.contains_key(&extent) && !has_lost_copies {
+                    true => left(view.settings.strays.get(&extent).map(|strays| &strays.runs)),
+                    false => all.clone(),
+                };
+                strays.extend(waiting);
+                originals.extend(all);
             }
             let account = Arc::make_mut(account);
-            account.change_settings(|settings| settings.strays = strays);
+            account.change_settings(|settings| {
+                settings.originals.left_out.take_if(|_| originals.is_empty());
+                (settings.strays, settings.originals.all) = (strays, originals.into());
+            });
             held.for_each(|(&(_, extent), (_, holders))| account.add_holders(extent, holders));
             // So the list is all that a second loss needs to know of them.
             if holdings.has_lost_its_end {
@@ -174,20 +243,63 @@ impl Account {
         }
     }
 
-    /// Commits a part that has the spans of a stray batch. That happens once, and only in its turn.
-    pub fn salvage(&mut self, stray: (u64, u32), part: Arc<Part>, context: Context) -> Result<Done, Refusal> {
+    pub(super) fn let_go_of_originals(&mut self) {
+        let (settings, originals) = (&self.view.settings, &self.view.settings.originals);
+        if !originals.all.is_empty()
+            && !settings.awaits_strays()
+            && self.view.sealed_through() >= originals.copied_through
+        {
+            self.change_settings(|settings| settings.originals = Originals::default());
+        }
+    }
+
+    /// Commits a part that has the spans of a stray batch, but for some that are `left_out`. That happens once, and only in its turn.
+    pub fn salvage(
+        &mut self,
+        stray: (u64, u32),
+        part: Arc<Part>,
+        left_out: Option<LeftOut>,
+        context: Context,
+    ) -> Result<Done, Refusal> {
         let next = self.view.next_stray().filter(|next| (next.extent, next.batch) == stray).ok_or(Refusal::Gone)?;
         let parts = vec![part];
         self.may_commit(&parts, false, context)?;
-        let settled = self.settle(&parts, Some(next.seen), Origin::Stray).ok_or(Refusal::Stale)?;
+        let settled = self.settle(&parts, Some(next.sight), Origin::Stray).ok_or(Refusal::Stale)?;
         self.save(parts, settled);
+        let copied_through = self.view.sequence;
         self.change_settings(|settings| {
+            // A cursor from while spans were left out would go on without them.
+            (settings.originals.copied_through, settings.horizon) = (copied_through, copied_through);
+            settings.originals.left_out =
+                settings.originals.left_out.take().into_iter().chain(left_out).reduce(LeftOut::and);
             if let Some(Strays { runs, .. }) = settings.strays.get_mut(&stray.0) {
                 runs.last_mut().into_iter().for_each(|run| run.batches.end = stray.1);
                 runs.retain(|run| !run.batches.is_empty());
             }
             settings.strays.retain(|_, strays| !strays.runs.is_empty());
         });
+        self.forget_deleted_strays();
         Ok(Done::Plain)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ledger::Content;
+
+    #[test]
+    fn only_the_settled_view_shuts_batches_out() {
+        let mut account = Account::new(1, "a".into());
+        let Done::Id(id) = account.open(Vec::new(), 0, 0, 0) else { panic!() };
+        let settled = account.view.clone();
+        account.change(Change::Commit(vec![(id, 0, Content { spans: 1, ..Content::NONE })], Vec::new()));
+        account.close(id);
+        account.open(Vec::new(), 0, 100, 0);
+        let (end, unlisted) = (&account.view, State::Unlisted { presumed: 0 });
+        assert_eq!(end.in_doubt(&settled, id, 2), [(0, State::Logged), (1, unlisted)]);
+        assert_eq!(end.in_doubt(&settled, id + 50, 1), [(0, unlisted)]);
+        assert_eq!(end.in_doubt(end, id, 2), [(1, State::ShutOut)]);
+        assert_eq!(end.in_doubt(end, id + 50, 1), []);
     }
 }

@@ -545,7 +545,10 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
     let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0) };
     for nonce in [101, 102] {
-        assert!(matches!(team.run(commit.clone()), Ok(Done::Saved { retain_from: 4_000, .. })));
+        assert!(matches!(
+            team.run(commit.clone()),
+            Ok(Done::Saved { applied: Applied { retain_from: 4_000, .. }, .. })
+        ));
         team.run(retain(None, nonce)).unwrap();
     }
 }

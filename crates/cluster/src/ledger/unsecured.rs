@@ -50,6 +50,11 @@ impl Ledger {
         self.unsecured.retain(|seal| seal.durable > durable);
     }
 
+    /// Their teams and extents.
+    pub fn unsecured_seals(&self) -> impl Iterator<Item = (TeamId, u64)> {
+        self.unsecured.iter().map(|seal| (seal.team, seal.id))
+    }
+
     pub(super) fn unsecured_of(&self, team: TeamId) -> Vec<Arc<Unsecured>> {
         self.unsecured.iter().filter(|seal| seal.team == team).cloned().collect()
     }

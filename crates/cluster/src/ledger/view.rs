@@ -180,6 +180,8 @@ pub struct Settings {
     /// By extent, the batches that wait to be saved again after a loss.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub strays: BTreeMap<u64, super::strays::Strays>,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub originals: super::strays::Originals,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

@@ -5,20 +5,30 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use tidewrack_mesh::Addr;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::{
     Error,
     base::fault::{Fault, Outcome},
-    ledger::root::{Member, Profile, RootCommand, Roster, Standing},
+    ledger::{
+        root::{Member, Profile, RootCommand, Roster, Standing},
+        strays::StraySummary,
+    },
 };
 
 const POLL: Duration = Duration::from_millis(200);
 /// A drain's caller is answered once nothing has moved for this long.
 const STUCK: Duration = Duration::from_secs(60);
+/// How long nodes that have just started get to compare their buckets.
+const COMPARING: Duration = Duration::from_secs(4);
+const NO_HEIR: &str = "the other nodes have not shown that they have the cluster's bucket";
 
 /// The member with this peer address or URL. A URL may have been handed on, so those that have left come last.
 fn find<'a>(roster: &'a Roster, name: &str) -> Result<(&'a Addr, &'a Member), Error> {
@@ -89,29 +99,42 @@ impl Members {
         let others = roster.members.iter().filter(|(other, it)| *other != node && it.takes_work() && !it.profile.sick);
         // A pair stops with either node, as a single one does, and is how that is moved.
         let is_pair = roster.members.values().filter(|member| member.standing != Standing::Left).count() == 2;
-        let mut others = others.filter(|(_, it)| !is_pair || !it.profile.roles.is_gateway());
-        if others.clone().count() < self.charter.replicas.unwrap_or(if is_pair { 1 } else { 3 }) {
+        let others = others.filter(|(_, it)| !is_pair || !it.profile.roles.is_gateway());
+        if others.count() < self.charter.replicas.unwrap_or(if is_pair { 1 } else { 3 }) {
             let cause = "too few working nodes would be left for the replicas; add a node first";
             return Err(Error::Invalid(cause.into()).into());
         }
-        // Left alone, a node on a copy of the bucket would take that for the cluster's.
-        if let Some((heir, _)) = others.next().filter(|_| is_pair) {
-            let shares = async {
-                while !self.ask_seats(heir).await.is_some_and(|heir| heir.shares_bucket) {
-                    tokio::time::sleep(Duration::from_millis(100)).await;
-                }
-            };
-            let doubt = |_| Fault::unavailable(format!("{heir} has not shown that it has the cluster's bucket"));
-            tokio::time::timeout(Duration::from_secs(4), shares).await.map_err(doubt)?;
-        }
+        let heir = async {
+            while !self.has_heir(roster, node).await {
+                sleep(POLL).await;
+            }
+        };
+        timeout(COMPARING, heir).await.map_err(|_| Fault::unavailable(NO_HEIR))?;
         self.move_on(roster, node, Standing::Draining).await
+    }
+
+    /// Whether a node that stays is known to have the cluster's bucket. It outweighs those on a copy, which left to themselves
+    /// would take that for the cluster's.
+    async fn has_heir(&self, roster: &Roster, node: &Addr) -> bool {
+        let others = roster.members.iter().filter(|(other, it)| *other != node && it.takes_work());
+        let heirs = others.filter(|(_, it)| !it.profile.roles.is_gateway()).map(|(heir, _)| self.ask_seats(heir));
+        let mut replies = FuturesUnordered::from_iter(heirs);
+        while let Some(reply) = replies.next().await {
+            if reply.is_some_and(|heir| heir.shares_bucket) {
+                return true;
+            }
+        }
+        false
     }
 
     /// Lets a draining node leave, or says what that waits for.
     async fn try_to_release(&self, roster: &Roster, node: &Addr) -> Outcome<Option<String>> {
         let placement = &Placement::new(roster.clone(), self.charter.replicas);
         // First, since they become extents.
-        if self.ledger.strays().await?.iter().any(|strays| strays.holders.contains(node)) {
+        let stays = |holder: &Addr| roster.members.get(holder).is_some_and(Member::takes_work);
+        let needs_it =
+            |it: &StraySummary| it.holders.contains(node) && !(it.is_left_out && it.holders.iter().any(stays));
+        if self.ledger.strays().await?.iter().any(needs_it) {
             return Ok(Some("it holds batches from before a loss that are not saved again yet".into()));
         }
         let outlawed = try_join_all((0..self.ledger.group_count).map(|group| self.enforce(placement, group))).await?;
@@ -129,6 +152,10 @@ impl Members {
         if !(0..).zip(roster.voters.iter()).all(has_moved) {
             let advice = "drain any node that is down for good, then this one again";
             return Ok(Some(format!("the node's groups have not moved yet; {advice}")));
+        }
+        // Again, since they may have been restarted meanwhile.
+        if !self.has_heir(roster, node).await {
+            return Ok(Some(NO_HEIR.into()));
         }
         self.move_on(roster, node, Standing::Left).await.map(|()| None)
     }

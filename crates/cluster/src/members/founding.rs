@@ -36,11 +36,16 @@ pub fn other_setting(failure: &impl ToString) -> Option<String> {
         cause if cause.contains("cluster secret") => Some(cause),
         cause if cause.contains("between nodes") => Some(format!("{cause}; give all the same --peer-tls and --seeds")),
         // Starting would convert this node's data, and stop the others from changing the bucket.
-        cause if cause.contains("speaks protocol") => {
+        cause if is_other_release(&cause) => {
             Some(format!("{cause}; stop every node before starting one of this release"))
         }
         _ => None,
     }
+}
+
+/// Whether a call failed because the peer runs another release.
+pub fn is_other_release(failure: &impl ToString) -> bool {
+    failure.to_string().contains("speaks protocol")
 }
 
 /// Finds or founds the node's cluster. While a seed runs, a node that needs the bucket for that waits out its outage.

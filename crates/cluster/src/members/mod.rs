@@ -24,11 +24,11 @@ use std::{
     time::Duration,
 };
 
-pub use founding::find_cluster;
+pub use founding::{find_cluster, is_other_release};
 pub use load::Load;
 use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix};
-pub use readiness::ADDRESS;
+pub use readiness::{ADDRESS, Leaping};
 pub use same_bucket::compare_buckets;
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};
@@ -41,7 +41,7 @@ use crate::{
         space,
     },
     bucket::Charter,
-    ledger::{TeamId, root::Roster, rule::Rule},
+    ledger::{TeamId, epoch::Epoch, root::Roster, rule::Rule},
     ledger_client::LedgerClient,
 };
 
@@ -71,6 +71,8 @@ pub struct Members {
     rule_found: Mutex<Option<Arc<Rule>>>,
     /// Once it has been ready, the groups in which it has been seen to vote since it was given their seats.
     seats_taken: Mutex<Option<BTreeSet<u32>>>,
+    /// The epoch that the cluster is being forced into, and when this node was told.
+    leaping: Mutex<Option<(Epoch, Instant)>>,
     /// Whether others have been found to have this node's bucket.
     shares_bucket: std::sync::atomic::AtomicBool,
     /// The groups whose voters this node is changing.
@@ -105,6 +107,7 @@ impl Members {
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
             rule_found: Mutex::default(),
             seats_taken: Mutex::default(),
+            leaping: Mutex::default(),
             shares_bucket: false.into(),
             moving: Mutex::default(),
             discovered: Mutex::default(),
@@ -135,6 +138,7 @@ impl Members {
     ) {
         self.cx.serve::<heartbeat::Report>(self);
         self.cx.serve::<seats::Seats>(self);
+        self.cx.serve::<Leaping>(self);
         self.cx.serve::<twins::WhoIs>(self);
         self.cx.serve::<health::Echo>(self);
         self.cx.serve::<health::Witness>(self);

@@ -2,10 +2,19 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Members, Placement, founding::other_setting, health::Echo};
+use crate::{
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
+    ledger::epoch::{self, Epoch},
+};
 
 /// How long a voter has to answer. Probes of `/readyz` often give up after a second.
 const PATIENCE: Duration = Duration::from_millis(400);
@@ -14,6 +23,25 @@ pub const ADDRESS: &str = "address";
 const WATCH: Duration = Duration::from_millis(500);
 const LOST: &str = "if a majority has lost its data for good, see `tidewrack accept-loss`, and if every data folder is \
                     lost, `tidewrack restore`";
+
+/// A command that has brought no new roster for this long has been broken off.
+const LEAP: Duration = Duration::from_secs(30);
+
+/// Tells a node that groups are about to be forced into this epoch. They may then have one voter, which its roster does not show.
+#[derive(Serialize, Deserialize)]
+pub struct Leaping(pub Epoch);
+
+impl Call for Leaping {
+    const SERVICE: Service = Service::Leaping;
+    type Server = Members;
+    type Reply = ();
+
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        let mut leaping = members.leaping.lock();
+        *leaping = leaping.max(Some((self.0, Instant::now())));
+        Ok(((), Vec::new()))
+    }
+}
 
 impl Members {
     pub fn note_started(&self) {
@@ -71,6 +99,10 @@ impl Members {
             return Err(step);
         }
         let placement = self.placement();
+        let leaping = *self.leaping.lock();
+        if leaping.is_some_and(|(next, told)| epoch::of(placement.roster.version) < next && told.elapsed() < LEAP) {
+            return Err("a loss is being accepted".into());
+        }
         if self.is_passed_over(&placement) {
             return Err("waiting for the roster to list this node as healthy".into());
         }

@@ -85,7 +85,7 @@ impl Parts {
             match count().await? {
                 0 => return self.seal_extents().await.map(|()| 0),
                 left if left < fewest => (fewest, progress) = (left, Instant::now()),
-                left if progress.elapsed() > WRITE_PATIENCE => return Ok(left),
+                left if progress.elapsed() > WRITE_PATIENCE => return self.seal_extents().await.map(|()| left),
                 _ => {}
             }
             sleep(POLL).await;
@@ -140,7 +140,7 @@ impl Parts {
         match &Vec::from_iter(needed.filter(|id| damaged.contains(id)))[..] {
             [] => Ok(()),
             lost @ [first, ..] => Err(Fault::unavailable(format!(
-                "all is sealed, but {} of the bucket's segments are missing or corrupt, such as {first:032x}; \
+                "all that can be is sealed, but {} of the bucket's segments are missing or corrupt, such as {first:032x}; \
                  `tidewrack restore` without --yes names them, so that you can put them back",
                 lost.len()
             ))),

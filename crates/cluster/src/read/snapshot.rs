@@ -183,9 +183,8 @@ impl Snapshot {
     /// A segment that is gone or corrupt, though the team still has it, is not worth asking for again.
     async fn lasting(&self, fault: Fault) -> Fault {
         let (Fault::Moved(cause) | Fault::Corrupt(cause)) = &fault else { return fault };
-        let named = cause.split(' ').filter_map(|word| u128::from_str_radix(word, 16).ok());
         let Ok(Current { view, .. }) = self.reading.views.latest(self.caller.team).await else { return fault };
-        match named.into_iter().any(|id| view.segments.contains_key(&id)) {
+        match fault.objects().into_iter().any(|id| view.segments.contains_key(&id)) {
             true => Error::Damaged(format!("{cause}; an operator must put it back into the bucket")).into(),
             false => fault,
         }

@@ -35,7 +35,7 @@ use crate::{
         fault::{Fault, Outcome},
     },
     ledger::{
-        Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId,
+        Advice, Answer, Applied, Done, Part, Query, Refusal, TeamCommand, TeamId,
         notes::{self, Note},
     },
     members::Placement,
@@ -113,6 +113,10 @@ struct Attempt {
     is_in_line: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
     again: bool,
+    /// Whether a part has met another version of a span in its extent, with an equal end.
+    has_rival: AtomicBool,
+    /// Where the last part was written. A receipt follows it.
+    written_at: Mutex<Option<Slot>>,
     /// Parts share this, but one that was refused has it alone.
     company: RwLock<()>,
 }
@@ -177,6 +181,10 @@ impl Writing {
         Ok((expired + repeats.iter().chain(&dropped).filter(|&&start| start < retain_from).count()) as u64)
     }
 
+    fn millis(&self) -> u64 {
+        (self.cx.wall_clock)() / 1_000_000
+    }
+
     fn gate(&self, team: TeamId) -> Arc<Gate> {
         let new = || Gate {
             advice: Mutex::default(),
@@ -208,8 +216,7 @@ impl Writing {
         }
         let mut again = false;
         loop {
-            let (id, seen, began) =
-                (self.cx.random.number(), gate.advice.lock().sequence, (self.cx.wall_clock)() / 1_000_000);
+            let (id, seen, began) = (self.cx.random.number(), gate.advice.lock().sequence, self.millis());
             let (writing, request) = (self.clone(), notes::Request { id, key: notes::tag(&caller.key), seen, began });
             let mut attempt = Attempt {
                 writing,
@@ -221,6 +228,8 @@ impl Writing {
                 floor: 0,
                 is_in_line: false,
                 again,
+                has_rival: AtomicBool::new(false),
+                written_at: Mutex::default(),
                 company: RwLock::default(),
             };
             match Box::pin(attempt.run(content)).await {
@@ -279,7 +288,7 @@ impl Attempt {
             self.write(&plan, self.note(0, 1), &Content::Packed(packed.clone()), writers).await?;
         let spans = part.spans.len();
         self.gate.note_spread(part.spans.iter().filter(|(key, _)| slot_of(key.trace) == slot).count(), spans);
-        let retain_from = self.commit(vec![part.clone()], 0, (plan.slot, writers)).await?;
+        let retain_from = self.commit(vec![part.clone()], 0, writers).await?;
         let expired = part.spans.partition_point(|(key, _)| key.start < retain_from);
         Ok(Saved { retain_from, spans, expired, repeats })
     }
@@ -298,13 +307,12 @@ impl Attempt {
             self.floor = self.stage(spans.len(), Vec::new()).await?;
         }
         let (count, at_once) = (plans.len(), if self.staged { PARTS_AT_ONCE } else { plans.len() });
-        let slot = plans[0].slot.clone();
         let written =
             stream::iter(plans).enumerate().map(|(at, plan)| self.save_part(plan, (at, count), spans, writers));
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let staged = count - parts.len();
-        let retain_from = self.commit(parts, staged, (slot, writers)).await?;
+        let retain_from = self.commit(parts, staged, writers).await?;
         Ok(Saved {
             retain_from,
             spans: spans.len(),
@@ -317,17 +325,17 @@ impl Attempt {
         Note::Part { request: self.request, at: at as u32, of: of as u32 }
     }
 
-    /// Returns the cutoff of retention that the spans were judged by. `slot` has taken one of the parts.
-    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, (slot, writers): (Slot, &[Addr])) -> Outcome<u64> {
+    /// Returns the cutoff of retention that the spans were judged by.
+    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, writers: &[Addr]) -> Outcome<u64> {
         let began = Instant::now();
         let mut seen = self.request.seen;
-        let retain_from = loop {
+        let Applied { retain_from, saved, has_rival } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
             match self.writing.ledger.propose(self.caller.team, commit).await? {
-                Done::Saved { advice, retain_from } => {
+                Done::Saved { advice, applied } => {
                     *self.gate.advice.lock() = advice;
-                    break retain_from;
+                    break applied;
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.
                 Done::Overtaken(Advice { sequence, .. }) => (seen, self.is_in_line) = (sequence, true),
@@ -338,10 +346,11 @@ impl Attempt {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         (self.staged, self.is_in_line) = (false, false);
-        // If the ledger's end were lost, nothing else would show that this came after what had overtaken it.
-        if seen > self.request.seen {
-            let (plan, note) =
-                (PartPlan { slot, spans: Vec::new(), bytes: 0 }, Note::Saw { request: self.request.id, seen });
+        // If the ledger's end were lost, nothing else would show that this came after its rivals.
+        if has_rival || *self.has_rival.get_mut() {
+            let note = Note::Receipt { request: self.request.id, saved, known: self.writing.millis() };
+            let slot = self.written_at.get_mut().take().ok_or_else(Fault::garbled)?;
+            let plan = PartPlan { slot, spans: Vec::new(), bytes: 0 };
             self.write(&plan, note, &Content::Spans(Arc::default()), writers).await.map_err(|fault| match fault {
                 // The caller would take a refusal by the ledger for one of the commit.
                 Fault::Ledger(_) => Fault::unavailable(fault.to_string()),
@@ -435,7 +444,10 @@ impl Attempt {
                 left[at].1 = false;
                 continue;
             }
-            left.remove(at);
+            let (node, _) = left.remove(at);
+            if outcome.is_ok() {
+                *self.written_at.lock() = Some(Slot { node: node.clone(), ..plan.slot.clone() });
+            }
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.
             let spill = is_refused(&outcome) && tries == 0 && self.writing.at_all_writers.usual() < CROWDED;
@@ -463,6 +475,7 @@ impl Attempt {
         let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |written| written.stages.stats);
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
         let written = outcome?;
+        self.has_rival.fetch_or(written.has_rival, Ordering::Relaxed);
         if began.elapsed() > SLOW {
             tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), stages = ?written.stages, "a part was slow");
         }

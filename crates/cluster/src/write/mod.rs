@@ -102,5 +102,6 @@ impl Writing {
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(balance::balance(self.clone()));
         self.cx.tasks.keep_running(salvage::salvage(self.clone()));
+        self.cx.tasks.keep_running(salvage::watch_left_out(self.clone()));
     }
 }

@@ -12,7 +12,7 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::notes::Note,
+    ledger::notes::{Note, Print},
 };
 
 /// How much of the journal is read at a time.
@@ -24,7 +24,7 @@ pub struct Notes(pub Vec<(u128, Range<u32>)>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Noted {
-    pub notes: Vec<(u128, u32, Note)>,
+    pub notes: Vec<(u128, u32, Note, Vec<Print>)>,
     /// Whether its disk is neither new nor unreadable in part. A restart alone raises no doubt.
     pub trusts_its_disk: bool,
 }
@@ -45,7 +45,9 @@ impl Call for Notes {
                     (batches.start, trusts_its_disk) = (batches.start + 1, false);
                 }
                 for (record, batch) in records.iter().zip(&mut batches) {
-                    notes.extend(Note::decode(Tail::note_of(record)).map(|note| (stream, batch, note)));
+                    let Some(note) = Note::decode(Tail::note_of(record)) else { continue };
+                    let spans = Tail::identities_of(record).await.unwrap_or_default();
+                    notes.push((stream, batch, note, spans.into_iter().map(Print::of).collect()));
                 }
             }
         }

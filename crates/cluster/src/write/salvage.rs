@@ -1,12 +1,16 @@
 //! Saves the [strays](crate::ledger::strays) of the groups that this node leads.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Class;
 use tidewrack_index::{Search, Source, Visible};
 use tidewrack_spans::{otlp::Span, query::Query as Text};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{Writing, split, wire::Content, writer::Write};
 use crate::{
@@ -14,12 +18,34 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
-    ledger::{Answer, Query, Refusal, TeamCommand, TeamId, View, epoch, notes::Note, strays::Stray},
+    bucket::restore::damaged,
+    ledger::{
+        Answer, Part, Query, Refusal, TeamCommand, TeamId, View, epoch, left_out::LeftOut, notes::Note, strays::Stray,
+    },
     tails::{self, Lender},
 };
 
 const ROUND: Duration = Duration::from_millis(500);
 const TEAMS_AT_ONCE: usize = 4;
+/// The least pause between looks at the segments that spans were left out for. It is at least so many times what a look took.
+const LOOK_PAUSE: (Duration, u32) = (Duration::from_secs(2), 20);
+
+/// Has the strays listed again of which spans were [left out](crate::ledger::left_out), once those can be settled.
+pub async fn watch_left_out(writing: Arc<Writing>) {
+    let mut took = Duration::ZERO;
+    loop {
+        sleep(LOOK_PAUSE.0.max(LOOK_PAUSE.1 * took)).await;
+        let began = Instant::now();
+        for view in Vec::from_iter((0..writing.ledger.group_count).flat_map(|group| writing.ledger.led_views(group))) {
+            let Some(left_out) = &view.settings.originals.left_out else { continue };
+            let segments = left_out.segments.iter().filter_map(|&id| view.object(id)).collect();
+            if damaged(writing.cx.engine.store(), segments, false).boxed().await.is_ok_and(|left| left.is_empty()) {
+                writing.ledger.propose(view.team, TeamCommand::Relist).await.ok();
+            }
+        }
+        took = began.elapsed().min(Duration::from_secs(3));
+    }
+}
 
 pub async fn salvage(writing: Arc<Writing>) {
     loop {
@@ -53,7 +79,7 @@ impl Writing {
             let holders = &view.settings.strays[&extent].holders;
             self.replica.complete(&self.cx, tails::stream(team, extent), batch + 1, holders).await?;
             let spans = self.spans_of(team, extent, batch).await?;
-            match self.save_stray(team, stray, spans).await {
+            match self.save_stray(&view, stray, spans).await {
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
                     self.members.compare_rules(self.ledger.group_of(team), rule).await?
                 }
@@ -87,8 +113,28 @@ impl Writing {
         Ok(spans)
     }
 
-    async fn save_stray(self: &Arc<Self>, team: TeamId, stray: Stray, spans: Vec<Span>) -> Outcome<()> {
-        let (note, stray) = (Note::Copy { seen: stray.seen, turn: stray.turn }, (stray.extent, stray.batch));
+    async fn save_stray(self: &Arc<Self>, view: &View, stray: Stray, mut spans: Vec<Span>) -> Outcome<()> {
+        let (mut segments, mut keys) = (BTreeSet::new(), Vec::new());
+        // Saved now, an older version would outrank one that waits.
+        spans.retain(|span| {
+            view.settings.originals.left_out.as_ref().is_none_or(|earlier| !earlier.may_have(&span.key))
+        });
+        let part = loop {
+            let fault = match self.write_stray(view.team, stray, spans.clone()).await {
+                Ok(part) => break part,
+                Err(fault) => fault,
+            };
+            let named = fault.objects().into_iter().find_map(|id| view.segments.get(&id));
+            let Some(sealed) = named.filter(|sealed| segments.insert(sealed.id())) else { return Err(fault) };
+            let may_be_there = |span: &mut Span| sealed.segment.may_start_within(&(span.key.start..=span.key.start));
+            keys.extend(spans.extract_if(.., may_be_there).map(|span| span.key));
+        };
+        let (stray, left_out) = ((stray.extent, stray.batch), LeftOut::of(segments, &keys));
+        self.ledger.propose(view.team, TeamCommand::Salvage { stray, part, left_out }).await.map(drop)
+    }
+
+    async fn write_stray(self: &Arc<Self>, team: TeamId, stray: Stray, spans: Vec<Span>) -> Outcome<Arc<Part>> {
+        let note = Note::Copy { sight: stray.sight, turn: stray.turn };
         let Answer::Advice(advice) = self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await?
         else {
             return Err(Fault::garbled());
@@ -103,6 +149,6 @@ impl Writing {
                 break;
             }
         }
-        self.ledger.propose(team, TeamCommand::Salvage { stray, part: written?.part }).await.map(drop)
+        Ok(written?.part)
     }
 }

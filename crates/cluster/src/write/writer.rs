@@ -75,6 +75,8 @@ pub struct Written {
     pub stages: Stages,
     /// The start times of the copies that the writer dropped from a packed request, in order.
     pub repeats: Vec<u64>,
+    /// Whether an earlier batch of the extent, committed or not, has another version of one of the spans with an equal end.
+    pub has_rival: bool,
 }
 
 /// A batch that a majority of its extent's holders has on disk.
@@ -83,6 +85,7 @@ struct Appended {
     batch: u32,
     /// In key order.
     spans: Vec<(SpanKey, Version)>,
+    has_rival: bool,
     stages: Stages,
 }
 
@@ -185,14 +188,14 @@ impl Writing {
             self.members.lag.note(write.bytes, began.elapsed());
             outcome
         };
-        let (Appended { extent, batch, spans, stages }, ((checked_through, checked_in, sealed), checking)) =
+        let (Appended { extent, batch, spans, has_rival, stages }, ((checked_through, checked_in, sealed), checking)) =
             futures::try_join!(append, check).map_err(|fault| match fault {
                 Fault::Moved(cause) => Fault::Elsewhere(cause),
                 other => other,
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
         let part = Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed };
-        Ok(Written { part: Arc::new(part), stages, repeats: Vec::new() })
+        Ok(Written { part: Arc::new(part), stages, repeats: Vec::new(), has_rival })
     }
 
     async fn append(self: &Arc<Self>, write: &Write, spans: &Arc<Vec<Span>>, work: &Work) -> Outcome<Appended> {
@@ -251,6 +254,7 @@ impl Writing {
             let (own, tail, work) = shared;
             let (prepared, draft) = tail.read().await.prepare(&spans).await;
             drop(spans);
+            let has_rival = tail.read().await.has_other_version(&prepared).await;
             let spans = prepared.identities().map(|(key, end, digest)| (key, Version { end, digest })).collect();
             let batch = {
                 let mut tail = tail.write().await;
@@ -273,9 +277,9 @@ impl Writing {
                 index.await;
                 replicating
             };
-            (batch, spans, cut, replicating)
+            (batch, spans, has_rival, cut, replicating)
         });
-        let (batch, spans, cut, replicating) = added.await;
+        let (batch, spans, has_rival, cut, replicating) = added.await;
         let (indexing, tail) = (cut.elapsed(), held.tail.read().await);
         self.tails.weigh(&held, &tail);
         if self.is_full(&own, &tail) {
@@ -286,7 +290,7 @@ impl Writing {
         // The reply waits for both, so a committed batch is always searchable on its writer.
         let outcome = replicating.majority().await;
         // A batch that has only a note is never committed.
-        claim.finish((outcome.is_ok() && !matches!(note, Note::Saw { .. })).then_some(batch));
+        claim.finish((outcome.is_ok() && !matches!(note, Note::Receipt { .. })).then_some(batch));
         if batch == 0 {
             self.setbacks.note((own.team, number), &outcome);
         }
@@ -295,6 +299,6 @@ impl Writing {
         }
         let stages =
             Stages { cutting: cut - began, indexing, replicating: cut.elapsed() - indexing, ..Stages::default() };
-        done.send(outcome.map(|()| Appended { extent: own.id, batch, spans, stages })).ok();
+        done.send(outcome.map(|()| Appended { extent: own.id, batch, spans, has_rival, stages })).ok();
     }
 }

@@ -125,6 +125,31 @@ impl Tail {
         skip_batch(&mut rest).map_or(&[], |_| rest.0)
     }
 
+    /// The key, end time and digest of each span of a log record. That needs none of the records before it.
+    pub async fn identities_of(record: &[u8]) -> Result<Vec<(SpanKey, u64, [u8; 16])>> {
+        let (mut record, pace) = (Cursor(record), &mut Pace::default());
+        codec::check_version("a log record", record.byte()?, VERSION)?;
+        let (number, entries) = (record.u32()?, unpack(&mut record, pace).await?);
+        let (bytes, mut spans) = (&mut Cursor(&entries), Vec::new());
+        for _ in 0..2 {
+            NameList::read_paced(bytes, pace).await?;
+        }
+        for _ in 0..2 * bytes.count()? {
+            bytes.u32()?;
+            pace.spent(10).await;
+        }
+        for _ in 0..bytes.count()? {
+            bytes.u32()?;
+            read_values(bytes, u32::MAX, u32::MAX, &mut Values::default(), pace).await?;
+        }
+        for _ in 0..bytes.count()? {
+            let span = read_span(bytes, number)?;
+            spans.push((span.key, span.end, span.digest));
+            read_values(bytes, u32::MAX, u32::MAX, &mut Values::default(), pace).await?;
+        }
+        Ok(spans)
+    }
+
     /// Reads the next batch, and checks every number that could make the tail panic later.
     pub(super) async fn read_record(&self, record: &[u8]) -> Result<Batch> {
         let (mut record, number, pace) = (Cursor(record), self.batches(), &mut Pace::default());

@@ -47,6 +47,8 @@ pub enum Left<M> {
     Log {
         /// The state at its end, as if all of it were committed.
         state: M,
+        /// The last state that is known to be committed. What follows may be a deposed leader's alone.
+        settled: M,
         /// Whether that or an earlier state passed the test.
         passed: bool,
     },
@@ -196,8 +198,9 @@ async fn read_copy<M: Machine>(
         last = batch.last().map(|entry| entry.log_id.clone());
         entries.extend(batch);
     }
-    let (state, passed) = replay::replay(file, entries, report.settled.last_log_id.clone(), test).await?;
-    Ok(Left::Log { state, passed })
+    let replay::Replayed { state, settled, passed } =
+        replay::replay(file, entries, report.settled.last_log_id.clone(), test).await?;
+    Ok(Left::Log { state, settled, passed })
 }
 
 impl Order {

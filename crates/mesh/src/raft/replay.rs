@@ -14,7 +14,14 @@ use super::{Former, Machine, format, wire};
 pub async fn to_the_end<M: Machine>(store: &Store) -> io::Result<M> {
     let file = store.snapshot_file().await?;
     let entries = store.read(|held| held.log.range(..).cloned().collect());
-    Ok(replay(file, entries, None, |_, _| true).await?.0)
+    Ok(replay(file, entries, None, |_, _| true).await?.state)
+}
+
+pub struct Replayed<M> {
+    pub state: M,
+    /// The last that is known to be committed.
+    pub settled: M,
+    pub passed: bool,
 }
 
 /// The state after a snapshot and the entries that follow it, and whether any state on the way passes `test`.
@@ -24,12 +31,15 @@ pub async fn replay<M: Machine>(
     entries: Vec<Entry>,
     settled: Option<LogId>,
     test: impl Fn(&M, bool) -> bool + Send + 'static,
-) -> io::Result<(M, bool)> {
+) -> io::Result<Replayed<M>> {
     offload(move || {
         let (meta, mut former, mut machine) = decode_machine::<M>(&file)?;
-        let mut passed = test(&machine, true);
+        let (mut passed, mut last_settled) = (test(&machine, true), None);
         for entry in entries.into_iter().filter(|entry| Some(&entry.log_id) > meta.last_log_id.as_ref()) {
             let EntryPayload::Normal(command) = entry.payload else { continue };
+            if Some(&entry.log_id) > settled.as_ref() && last_settled.is_none() {
+                last_settled = Some(former.as_ref().map_or_else(|| machine.clone(), |former| former.convert()));
+            }
             match (command.open(), &mut former) {
                 ((bytes, format::FORMER), Some(former)) => {
                     former.replay(wire::decode(bytes)?);
@@ -44,7 +54,8 @@ pub async fn replay<M: Machine>(
             }
             passed = passed || test(&machine, Some(entry.log_id) <= settled);
         }
-        Ok((former.map_or(machine, |former| former.convert()), passed))
+        let state = former.map_or(machine, |former| former.convert());
+        Ok(Replayed { settled: last_settled.unwrap_or_else(|| state.clone()), state, passed })
     })
     .await
 }

@@ -41,6 +41,11 @@ impl Bulk {
         self.forgotten = self.kept.pop_front().map_or(self.forgotten, |(saved, _)| saved);
     }
 
+    /// The sequence number of the latest.
+    pub fn last(&self) -> u64 {
+        self.kept.back().map_or(self.forgotten, |&(saved, _)| saved)
+    }
+
     /// Whether one that was saved after the sequence number `seen` is known to have this span.
     pub fn has_since(&self, seen: u64, key: &SpanKey) -> bool {
         let mut later = self.kept.iter().rev().take_while(|(saved, _)| *saved > seen);

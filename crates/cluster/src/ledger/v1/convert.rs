@@ -43,6 +43,7 @@ impl From<old::Checkpoint> for Checkpoint {
             durable: old.durable,
             teams: old.teams.into_iter().map(|(old, deleted)| (view(&old), deleted)).collect(),
             revoked: Default::default(),
+            resends: Default::default(),
         }
     }
 }

@@ -17,9 +17,9 @@ use crate::{
     base::fault::{Fault, Outcome},
     bucket::sound,
     ledger::{
-        Answer, Checkpoint, Command, ExtentSummary, Ledger, Query, TeamId, View,
+        Answer, Checkpoint, Command, ExtentSummary, Ledger, Query, Resends, TeamId, View,
         epoch::{self, Epoch},
-        notes::{self, Evidence, Note, Unlisted},
+        notes::{self, Evidence, Held, Note, Sifted},
         root::{Roster, Standing},
         strays::Holdings,
     },
@@ -29,15 +29,21 @@ use crate::{
 };
 
 const GROUPS_AT_ONCE: usize = 8;
+const TEAMS_AT_ONCE: usize = 8;
 
 pub struct Plan {
     pub root: Remains<Roster>,
     pub groups: Vec<Group>,
     pub silent: BTreeSet<Addr>,
+    /// The nodes whose drains are called off.
+    pub recalled: BTreeSet<Addr>,
     /// The batches that the groups list, and no node that answers holds.
     pub missing: u32,
     /// The batches that such nodes hold, and whose commits, if they had any, are lost with the ends of the logs.
     pub unlisted: u32,
+    /// What can't be known of their order, as in [`Sifted`].
+    pub left_to_clocks: usize,
+    pub may_lack_receipts: bool,
 }
 
 pub struct Group {
@@ -48,6 +54,10 @@ pub struct Group {
     extents: Vec<ExtentSummary>,
     /// What it goes on from, unless it has its majority.
     views: BTreeMap<TeamId, View>,
+    /// The same as far as it is known to be committed, as its seals are.
+    settled: BTreeMap<TeamId, View>,
+    seals: BTreeSet<(TeamId, u64)>,
+    resends: BTreeMap<TeamId, Resends>,
     /// The keys that its checkpoint has as revoked. A log's end may have revocations that were never committed.
     revoked: BTreeMap<TeamId, Arc<BTreeSet<[u8; 32]>>>,
     pub holdings: Holdings,
@@ -82,7 +92,18 @@ impl Plan {
             }
         };
         let silent = roll.silent(groups.iter().flat_map(|group| &group.remains.voters).chain(&root.voters));
-        let mut plan = Self { root, groups, silent, missing: 0, unlisted: 0 };
+        roll.refuse_other_releases(&silent)?;
+        let recalled = if silent.is_empty() { BTreeSet::new() } else { roll.needed_again() };
+        let mut plan = Self {
+            root,
+            groups,
+            silent,
+            recalled,
+            missing: 0,
+            unlisted: 0,
+            left_to_clocks: 0,
+            may_lack_receipts: false,
+        };
         let damaged = &plan.from(Source::Damaged) - given_up;
         if !damaged.is_empty() {
             return Err(Fault::Final(Error::Invalid(report::damage(&damaged))));
@@ -102,51 +123,30 @@ impl Plan {
 
     /// Reads the notes of the batches that nothing lists, and keeps those that may have been acknowledged.
     async fn find_strays(&mut self, parts: &Parts, roll: &Roll<'_>) -> Outcome<()> {
-        let mut teams = BTreeMap::from_iter(self.groups.iter().flat_map(Group::unlisted));
-        let mut asked = Vec::new();
-        for (&team, batches) in &teams {
-            let places = Vec::from_iter(batches.keys().copied());
-            let runs = places.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
-            asked.extend(runs.map(|run| (tails::stream(team, run[0].0), run[0].1..run[0].1 + run.len() as u32)));
-        }
-        let call = Notes(asked);
-        let replies =
-            try_join_all(Vec::from_iter(roll.answering.iter().map(|node| parts.cx.call(node, &call)))).await?;
-        // A disk that has a part of a request is no older than that request.
-        let (mut trusted, mut witnesses) = (BTreeSet::new(), BTreeSet::new());
-        for (node, reply) in roll.answering.iter().zip(replies) {
-            trusted.extend(reply.trusts_its_disk.then_some(node));
-            for (stream, batch, note) in reply.notes {
-                if let Note::Part { request, .. } = note {
-                    witnesses.insert((request.id, node));
-                }
-                let unlisted = teams.get_mut(&team_of(stream)).and_then(|team| team.get_mut(&(stream as u64, batch)));
-                unlisted.ok_or_else(Fault::garbled)?.note = Some(note);
-            }
-        }
         let (holders, minority) = self.possible_holders(parts, &roll.roster);
-        let doubted = Vec::from_iter(holders.iter().filter(|node| !trusted.contains(node)));
-        for (team, batches) in teams {
+        let none = Notes(Vec::new());
+        let replies =
+            try_join_all(Vec::from_iter(roll.answering.iter().map(|node| parts.cx.call(node, &none)))).await?;
+        let trusted = roll.answering.iter().zip(replies).filter(|(_, reply)| reply.trusts_its_disk);
+        let doubted = &holders - &trusted.map(|(node, _)| node.clone()).collect();
+        let mut sifts = Vec::new();
+        for group in &self.groups {
+            let teams = group.in_doubt().into_iter();
+            sifts.extend(teams.map(|(team, held)| group.sift(parts, team, held, (doubted.clone(), minority))));
+        }
+        let sifted: Vec<_> = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
+        for (team, Sifted { runs, left_to_clocks, may_lack_receipts }) in sifted {
             let number = parts.ledger.group_of(team);
             let group = &mut self.groups[number as usize];
-            // Holders have dropped what a checkpoint that can't be read had as sealed.
-            let is_sound = group.source != Source::Damaged;
-            let evidence = Evidence {
-                sequence: group.views.get(&team).map_or(0, |view| view.sequence),
-                revoked: group.revoked.get(&team).iter().flat_map(|keys| keys.iter().map(notes::tag)).collect(),
-                would_be_whole: |request| {
-                    is_sound
-                        && doubted.iter().filter(|&&node| !witnesses.contains(&(request, node))).count() <= minority
-                },
-            };
-            let strays = notes::sift(&batches, evidence);
-            self.unlisted += strays.values().flatten().map(|run| run.batches.len() as u32).sum::<u32>();
-            if !strays.is_empty() && !group.views.contains_key(&team) {
+            self.unlisted += runs.values().flatten().map(|run| run.batches.len() as u32).sum::<u32>();
+            self.left_to_clocks += if runs.is_empty() { 0 } else { left_to_clocks };
+            self.may_lack_receipts |= may_lack_receipts;
+            if !runs.is_empty() && !group.views.contains_key(&team) {
                 let mut names = (1..).map(|turn| format!("recovered-{team}-{turn}"));
                 let name = names.find(|name| parts.group_of_name(name) == number);
                 group.holdings.foundlings.extend(name.map(|name| (team, name)));
             }
-            group.holdings.strays.extend(strays.into_iter().map(|(extent, runs)| ((team, extent), runs)));
+            group.holdings.strays.extend(runs.into_iter().map(|(extent, runs)| ((team, extent), runs)));
         }
         Ok(())
     }
@@ -183,7 +183,7 @@ impl Group {
             None => newest.is_some_and(|number| state.has_counted_to(number, committed)),
         };
         let remains = ledger.groups.inspect(group, nodes, covers).await?;
-        let (mut state, passed) = match &remains.left {
+        let (mut state, settled, passed) = match &remains.left {
             Left::Working => {
                 // Its leap would carry it past the checkpoint, which would then be deleted.
                 if !matches!(ledger.query(group, Query::Durable).await?, Answer::Durable(now) if Some(now) >= newest) {
@@ -198,13 +198,16 @@ impl Group {
                     checkpoint: None,
                     extents,
                     views: BTreeMap::new(),
+                    settled: BTreeMap::new(),
+                    seals: BTreeSet::new(),
+                    resends: BTreeMap::new(),
                     revoked: BTreeMap::new(),
                     holdings: Holdings::default(),
                 });
             }
-            Left::Log { state, passed } => (state.clone(), *passed),
+            Left::Log { state, settled, passed } => (state.clone(), settled.checkpoint().teams, *passed),
             Left::Nothing if !formed => return Err(Fault::unavailable("the seeds have not founded the cluster yet")),
-            Left::Nothing => (Ledger::new(group, ledger.group_count), false),
+            Left::Nothing => (Ledger::new(group, ledger.group_count), Vec::new(), false),
         };
         read?;
         let source = match (is_whole, passed) {
@@ -213,27 +216,86 @@ impl Group {
             _ => Source::Log,
         };
         let revoked = checkpoint.as_ref().map(|checkpoint| checkpoint.revoked.clone()).unwrap_or_default();
+        let mut settled = Vec::from_iter(settled.into_iter().filter(|_| passed || checkpoint.is_none()));
+        settled.extend(checkpoint.iter().flat_map(|checkpoint| checkpoint.teams.clone()));
+        settled.sort_by_key(|(view, _)| view.version);
+        let settled = settled.into_iter().map(|(view, _)| (view.team, view)).collect();
         let checkpoint = checkpoint.filter(|_| !passed);
-        let teams = checkpoint.as_ref().map_or_else(|| state.checkpoint().teams, |checkpoint| checkpoint.teams.clone());
+        let Checkpoint { teams, resends, .. } = checkpoint.as_deref().map_or_else(|| state.checkpoint(), Clone::clone);
         let views = teams.into_iter().map(|(view, _)| (view.team, view)).collect();
-        let holdings = Holdings { has_lost_its_end: true, ..Holdings::default() };
-        let mut planned = Self { remains, source, checkpoint, extents: Vec::new(), views, revoked, holdings };
+        let seals = state.unsecured_seals().filter(|_| checkpoint.is_none()).collect();
+        let (extents, holdings) = (Vec::new(), Holdings { has_lost_its_end: true, ..Holdings::default() });
+        let mut planned =
+            Self { remains, source, checkpoint, extents, views, settled, seals, resends, revoked, holdings };
         state.apply(planned.leap(Epoch::MAX))?;
         planned.extents = state.extents(None);
         Ok(planned)
     }
 
-    /// By team, extent and number, the batches that nodes hold and whose commits may be lost. They have no notes yet.
-    fn unlisted(&self) -> BTreeMap<TeamId, BTreeMap<(u64, u32), Unlisted>> {
+    /// A team's view, and the last that is known to be committed.
+    fn views_of(&self, team: TeamId) -> (View, View) {
+        let [view, settled] = [&self.views, &self.settled].map(|views| views.get(&team).cloned().unwrap_or_default());
+        // What came before an earlier leap has been dealt with.
+        let settled =
+            if settled.epoch() < view.epoch() && self.settled.contains_key(&team) { view.clone() } else { settled };
+        (view, settled)
+    }
+
+    /// By team, extent and number, the batches that nodes hold and that are not known to be committed. They have no notes yet.
+    fn in_doubt(&self) -> BTreeMap<TeamId, BTreeMap<(u64, u32), Held>> {
         let mut teams = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (&(team, extent), &(batches, _)) in self.holdings.extents.iter().filter(|_| self.holdings.has_lost_its_end)
-        {
-            let unknown = View::default();
-            for (batch, presumed) in self.views.get(&team).unwrap_or(&unknown).unlisted(extent, batches) {
-                teams.entry(team).or_default().insert((extent, batch), Unlisted { note: None, presumed });
+        let held =
+            self.holdings.extents.iter().filter(|(id, _)| self.holdings.has_lost_its_end && !self.seals.contains(id));
+        for (&(team, extent), &(batches, _)) in held {
+            let (view, settled) = self.views_of(team);
+            for (batch, state) in view.in_doubt(&settled, extent, batches) {
+                teams.entry(team).or_default().insert((extent, batch), Held { state, note: None, spans: Vec::new() });
             }
         }
+        teams.retain(|_, held| held.values().any(|held| matches!(held.state, notes::State::Unlisted { .. })));
         teams
+    }
+
+    /// Reads the notes of a team's batches. The `doubted` nodes may lack what they had, and a `minority` could acknowledge nothing.
+    async fn sift(
+        &self,
+        parts: &Parts,
+        team: TeamId,
+        mut batches: BTreeMap<(u64, u32), Held>,
+        (mut doubted, minority): (BTreeSet<Addr>, usize),
+    ) -> Outcome<(TeamId, Sifted)> {
+        let places = Vec::from_iter(batches.keys().copied());
+        let runs = places.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
+        let call =
+            Notes(runs.map(|run| (tails::stream(team, run[0].0), run[0].1..run[0].1 + run.len() as u32)).collect());
+        let held = self.holdings.extents.range((team, 0)..=(team, u64::MAX));
+        // A disk that has a part of a request is no older than that request.
+        let mut witnesses = BTreeSet::new();
+        for node in BTreeSet::from_iter(held.flat_map(|(_, (_, holders))| holders)) {
+            let reply = parts.cx.call(node, &call).await?;
+            doubted.extend((!reply.trusts_its_disk).then(|| node.clone()));
+            for (stream, batch, note, spans) in reply.notes {
+                if let Note::Part { request, .. } = note {
+                    witnesses.insert((request.id, node));
+                }
+                let held = batches.get_mut(&(stream as u64, batch)).ok_or_else(Fault::garbled)?;
+                (held.note, held.spans) = (Some(note), spans);
+            }
+        }
+        let (view, settled) = self.views_of(team);
+        // Holders have dropped what a checkpoint that can't be read had as sealed.
+        let is_sound = self.source != Source::Damaged;
+        let evidence = Evidence {
+            sequence: view.sequence,
+            settled: view.segments.values().map(|sealed| sealed.segment.last_saved).fold(settled.sequence, u64::max),
+            resent: self.resends.get(&team).map_or(0, |resends| resends.unnamed_through),
+            revoked: self.revoked.get(&team).iter().flat_map(|keys| keys.iter().map(notes::tag)).collect(),
+            would_be_whole: |request| {
+                is_sound && doubted.iter().filter(|&node| !witnesses.contains(&(request, node))).count() <= minority
+            },
+            has_all_receipts: is_sound && doubted.len() <= minority,
+        };
+        Ok((team, notes::sift(&batches, &evidence)))
     }
 
     /// The command that the group goes on with.

@@ -6,15 +6,22 @@ mod report;
 mod roll;
 mod voters;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use serde::{Deserialize, Serialize};
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, raft::Left};
+use tokio::time::timeout;
 
 pub(super) use self::roll::Journaled;
-use self::{look::Plan, roll::Roll};
+use self::{
+    look::{Plan, Source},
+    roll::Roll,
+};
 use super::Parts;
 use crate::{
     Error, Node, Result,
@@ -29,7 +36,11 @@ use crate::{
         revision::Subject,
         root::RootCommand,
     },
+    members::Leaping,
 };
+
+/// How long nodes have to hear that the groups are about to be forced.
+const NOTICE: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Goes on without the nodes that don't answer, even if they are a majority. Unless `confirmed`, it only reports.
@@ -145,6 +156,11 @@ impl Parts {
         if roll.ask(plan.silent.clone()).await {
             return Err(Fault::unavailable("a node has come back meanwhile, so nothing was changed"));
         }
+        if plan.from(Source::Majority).len() < plan.groups.len() || !matches!(plan.root.left, Left::Working) {
+            let notice = Leaping(epoch);
+            let told = join_all(Vec::from_iter(roll.answering.iter().map(|node| self.cx.call(node, &notice))));
+            timeout(NOTICE, told).await.ok();
+        }
         let force = async |(group, planned): (u32, &look::Group)| {
             let (leap, empty) = (planned.leap(epoch), Ledger::new(group, self.ledger.group_count));
             let voters = self.ledger.groups.force(&planned.remains, epoch, &leap, &empty).await?;
@@ -155,7 +171,13 @@ impl Parts {
         let forced = Vec::from_iter((0..).zip(&plan.groups).map(force));
         let voters = try_join_all(forced).await?;
         let lost = Vec::from_iter(plan.silent.iter().cloned());
-        let leap = |seen_at| RootCommand::Leap { epoch, lost: lost.clone(), voters: voters.clone(), seen_at };
+        let leap = |seen_at| RootCommand::Leap {
+            epoch,
+            lost: lost.clone(),
+            voters: voters.clone(),
+            seen_at,
+            recalled: Vec::from_iter(plan.recalled.iter().cloned()),
+        };
         let root = &self.ledger.root;
         root.force(&plan.root, epoch, &leap(None), &roll.roster).await?;
         while let version = root.query(0, ()).await?.version

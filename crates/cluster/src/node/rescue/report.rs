@@ -95,6 +95,23 @@ fn sources(plan: &Plan) -> String {
             plan.unlisted
         );
     }
+    if plan.left_to_clocks > 0 {
+        lines += &format!(
+            "For {} spans they have several versions with the same end, and nothing shows which was acknowledged. The one that \
+             was sent last by the nodes' clocks stands. If those were wrong, send the last versions again.\n",
+            plan.left_to_clocks
+        );
+    }
+    if plan.may_lack_receipts {
+        lines += "So many holders are lost that the order of the last versions of a span with the same end can't always be \
+                  known. If clients change spans without changing their ends, send the last versions again.\n";
+    }
+    if !plan.recalled.is_empty() {
+        lines += &format!(
+            "Nodes that serve again, since their drains had counted on the lost ones: {}.\n",
+            list(&plan.recalled)
+        );
+    }
     let foundlings = BTreeSet::from_iter(plan.groups.iter().flat_map(|group| group.holdings.foundlings.values()));
     if !foundlings.is_empty() {
         lines += &format!(

@@ -25,6 +25,7 @@ use crate::{
         ExtentSummary,
         root::{Roster, Standing},
     },
+    members::is_other_release,
     tails::{Replica, stream},
     write::Holds,
 };
@@ -51,6 +52,8 @@ pub struct Roll<'a> {
     pub roster: Roster,
     /// The voters that the bucket knows of, which an old roster may not.
     noted: BTreeSet<Addr>,
+    /// The nodes that run another release, each with what a call to it gave.
+    mismatched: BTreeMap<Addr, Fault>,
 }
 
 impl<'a> Roll<'a> {
@@ -62,7 +65,8 @@ impl<'a> Roll<'a> {
         let noted = BTreeSet::from_iter(noted.into_iter().flatten().flat_map(|noted| noted.voters));
         let mut nodes = noted.clone();
         nodes.extend(known.iter().chain(&parts.cx.config.seeds).chain(roster.members.keys()).cloned());
-        let mut roll = Self { parts, answering: [parts.cx.me.clone()].into(), roster, noted };
+        let mut roll =
+            Self { parts, answering: [parts.cx.me.clone()].into(), roster, noted, mismatched: BTreeMap::new() };
         roll.ask(nodes).await;
         roll.inspect_root().await?;
         Ok(roll)
@@ -71,10 +75,39 @@ impl<'a> Roll<'a> {
     /// Says whether any of them answers that had not before.
     pub async fn ask(&mut self, nodes: BTreeSet<Addr>) -> bool {
         let (cx, before) = (&self.parts.cx, self.answering.len());
-        let answers = async |node: Addr| cx.call(&node, &Holds(0)).await.is_ok().then_some(node);
-        let answers = Vec::from_iter((&nodes - &self.answering).into_iter().map(answers));
-        self.answering.extend(join_all(answers).await.into_iter().flatten());
+        let ask = async |node: Addr| (cx.call(&node, &Holds(0)).await, node);
+        for (reply, node) in join_all(Vec::from_iter((&nodes - &self.answering).into_iter().map(ask))).await {
+            match reply {
+                Ok(_) => _ = self.answering.insert(node),
+                Err(fault) if is_other_release(&fault) => _ = self.mismatched.insert(node, fault),
+                Err(_) => {}
+            }
+        }
         self.answering.len() > before
+    }
+
+    /// Such a node may be part of a working majority, and may not answer through the bucket.
+    pub fn refuse_other_releases(&self, silent: &BTreeSet<Addr>) -> Outcome<()> {
+        let Some((node, cause)) = self.mismatched.iter().find(|(node, _)| silent.contains(node)) else { return Ok(()) };
+        let advice = "Nothing was changed. Stop every node, and start them all with one release, which loses nothing";
+        Err(Fault::Final(Error::Invalid(format!("node {node} is running another release ({cause}). {advice}"))))
+    }
+
+    /// The nodes that answer and are being drained. If no other is left to do the work, also those that have been.
+    pub fn needed_again(&self) -> BTreeSet<Addr> {
+        let works = |node: &Addr| {
+            self.roster
+                .members
+                .get(node)
+                .is_none_or(|it| it.standing != Standing::Left && !it.profile.roles.is_gateway())
+        };
+        let has_workers = self.answering.iter().any(works);
+        let is_needed = |node: &&Addr| match self.roster.members.get(*node).map(|member| member.standing) {
+            Some(Standing::Draining) => true,
+            Some(Standing::Left) => !has_workers,
+            _ => false,
+        };
+        self.answering.iter().filter(is_needed).cloned().collect()
     }
 
     /// Reads the roster, and asks its members. They may have a better one.

@@ -1,10 +1,12 @@
 //! After a loss is accepted, nothing that a survivor remembers of the lost end is mistaken for something new.
 
 mod folders;
+mod left_out;
 mod old_disks;
 mod repairs;
 mod rescues;
 mod strays;
+mod versions;
 
 use futures::future::join_all;
 
@@ -34,7 +36,22 @@ fn play_with_ledger_nodes(scenario: impl AsyncFnOnce(&World, Vec<Rc<Machine>>)) 
     });
 }
 
+/// Another copy with the same end.
+fn renamed(span: Version, name: u64) -> Version {
+    Version { name, ..span }
+}
+
 impl World {
+    async fn lose_the_voters(&self, machines: &[Rc<Machine>]) -> String {
+        machines[..3].iter().for_each(|voter| self.switch_off(voter));
+        self.accept_loss_via(&self.any(), true).await.unwrap()
+    }
+
+    async fn checkpoint_no_more(&self) {
+        wait(7_000).await;
+        self.hold_checkpoints();
+    }
+
     fn hold_checkpoints(&self) {
         self.bucket.hold(|verb, path| verb == Verb::Put && path.contains("checkpoints"));
     }

@@ -88,6 +88,9 @@ pub struct Founding {
     /// How many nodes have joined.
     pub nodes: u16,
     pub store_url: Option<String>,
+    /// The cluster has never served, so that URL may be a slip.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_untried: bool,
 }
 
 /// The JSON in a file, if the file exists.

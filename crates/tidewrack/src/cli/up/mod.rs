@@ -76,7 +76,7 @@ pub async fn run_with(args: Args, serving: impl AsyncFnOnce(&Path, &Cluster) -> 
             exit = children.next_exit() => return Err(anyhow!(exit)),
             ready = until_serving(&cluster) => ready?,
         }
-        plan.remember(plan.founding.store_url.clone())?;
+        plan.remember(plan.founding.store_url.clone(), false)?;
         files::write_private(&Cluster::path(&plan.dir), &record)?;
         let _ = fs::remove_file(starting);
         serving(&plan.args.dir, &cluster).await?;
@@ -113,10 +113,15 @@ impl Plan {
         tidewrack_mesh::LocalDisk::keep_private(&dir).with_context(unusable)?;
         let lock = File::create(dir.join("up.lock")).with_context(unusable)?;
         ensure!(lock.try_lock().is_ok(), "another `tidewrack up` is running in {}", dir.display());
-        // A node keeps a charter once it has taken a bucket. Until one has, a saved URL may be a slip.
-        let is_tied = (0..3).any(|node| dir.join(format!("node-{node}/charter")).exists());
         let saved: Option<Founding> = files::read(&dir.join("founding.json"))?;
-        let saved = saved.map(|saved| Founding { store_url: saved.store_url.filter(|_| is_tied), ..saved });
+        // A node keeps a charter once it has taken a bucket, which may be before the cluster serves.
+        let is_tied = saved.as_ref().is_some_and(|saved| !saved.is_untried)
+            || (0..3).any(|node| dir.join(format!("node-{node}/charter")).exists());
+        let saved = saved.map(|saved| Founding {
+            store_url: saved.store_url.filter(|_| is_tied),
+            is_untried: !is_tied,
+            ..saved
+        });
         let earlier_url = saved.as_ref().and_then(|saved| saved.store_url.clone());
         let founding = founding(&args, saved)?;
         let proven_url = if is_tied { earlier_url } else { founding.store_url.clone() };
@@ -132,9 +137,9 @@ impl Plan {
         Ok(Plan { args, dir, base_port, founding, proven_url, _lock: lock })
     }
 
-    fn remember(&self, store_url: Option<String>) -> Result<()> {
+    fn remember(&self, store_url: Option<String>, is_untried: bool) -> Result<()> {
         let (secret, admin_token) = (self.founding.secret.clone(), self.founding.admin_token.clone());
-        let founding = Founding { secret, admin_token, store_url, ..self.founding };
+        let founding = Founding { secret, admin_token, store_url, is_untried, ..self.founding };
         files::write_private(&self.dir.join("founding.json"), &serde_json::to_vec_pretty(&founding)?)
     }
 
@@ -162,7 +167,7 @@ impl Plan {
             process::listen((Ipv4Addr::LOCALHOST, port).into()).context("a port is taken; try another --base-port")?;
         }
         let env = self.environment()?;
-        self.remember(self.proven_url.clone())?;
+        self.remember(self.proven_url.clone(), self.founding.is_untried)?;
         // Its appearance is how scripts know that this start has finished.
         let _ = fs::remove_file(Cluster::path(&self.dir));
 
@@ -260,6 +265,7 @@ fn founding(args: &Args, saved: Option<Founding>) -> Result<Founding> {
             seeds: [5, 3].into_iter().find(|&seeds| seeds <= nodes).unwrap_or(1),
             nodes,
             store_url: args.store_url.clone(),
+            is_untried: true,
         });
     };
     let nodes = args.nodes.unwrap_or(saved.nodes);

@@ -257,3 +257,53 @@ fn a_second_try_reports_what_the_first_had_done() {
         assert!(report.contains("earlier try") && report.contains("go on from their checkpoints"), "{report}");
     });
 }
+
+#[test]
+fn no_node_is_ready_by_the_roster_from_before_the_loss() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        machines[..3].iter().for_each(|voter| world.switch_off(voter));
+        world.sim.intercept(|message| only_if(is(message, Service::Beat), Verdict::Lose));
+        let watch = async {
+            let is_forced = async || machines[3].ask(async |node| node.status().await).await?.ok();
+            world.until("the groups go on", is_forced).await;
+            for _ in 0..100 {
+                assert!(machines[4..].iter().all(|machine| machine.ready().is_err()));
+                wait(20).await;
+            }
+        };
+        tokio::join!(world.accept_loss_via(&machines[3], true), watch).0.unwrap();
+        world.let_everything_pass();
+        world.start_all().await;
+    });
+}
+
+#[test]
+fn a_drain_that_had_counted_on_the_lost_nodes_is_called_off() {
+    // The survivor is being drained, or was a single node that has been moved.
+    for is_moved in [false, true] {
+        play(if is_moved { 1 } else { 3 }, calm(), async |world| {
+            world.add_machine();
+            world.start_all().await;
+            world.seal_each([1]).await;
+            let (machines, survivor) = (world.machines(), world.machines()[0].addr.clone());
+            if !is_moved {
+                world.bucket.hold(|verb, _| verb == Verb::Put);
+            }
+            let drain = machines[1].ask(async move |node| node.drain(survivor.as_str()).await);
+            let patience = seconds(if is_moved { 60 } else { 2 });
+            assert_eq!(tokio::time::timeout(patience, drain).await.is_ok(), is_moved);
+            machines[1..].iter().for_each(|machine| world.switch_off(machine));
+            world.bucket.release();
+            wait(3_000).await;
+            let report = world.accept_loss_via(&machines[0], true).await.unwrap();
+            world.save(TEAM, &[span(2)]).await;
+            assert!(report.contains("serve again"), "{report}");
+            (0..2).for_each(|_| drop(world.add_machine()));
+            world.start_all().await;
+            wait(15_000).await;
+            world.switch_off(world.machines().last().unwrap());
+            assert_eq!(world.spans().await, [1, 2].map(span));
+        });
+    }
+}

@@ -6,23 +6,6 @@ use tidewrack_index::Filter;
 use super::*;
 use crate::spans::trace;
 
-/// Another copy with the same end.
-fn renamed(span: Version, name: u64) -> Version {
-    Version { name, ..span }
-}
-
-impl World {
-    async fn lose_the_voters(&self, machines: &[Rc<Machine>]) -> String {
-        machines[..3].iter().for_each(|voter| self.switch_off(voter));
-        self.accept_loss_via(&self.any(), true).await.unwrap()
-    }
-
-    async fn checkpoint_no_more(&self) {
-        wait(7_000).await;
-        self.hold_checkpoints();
-    }
-}
-
 #[test]
 fn holders_keep_their_spans_when_every_voter_is_lost_and_the_last_seconds_are_reported() {
     play_with_ledger_nodes(async |world, machines| {
@@ -357,5 +340,58 @@ fn every_part_of_an_acknowledged_request_is_saved_again() {
         wait(2_000).await;
         world.accept_loss_via(&machines[2], true).await.unwrap();
         assert_eq!(world.spans().await, Vec::from_iter((1..20).map(span)));
+    });
+}
+
+#[test]
+fn strays_are_saved_once_more_if_their_new_copies_are_lost() {
+    for survivor in 3..6 {
+        play_with_ledger_nodes(async |world, machines| {
+            world.seal_each([1]).await;
+            world.checkpoint_no_more().await;
+            for id in 2..20 {
+                world.save(TEAM, &[span(id)]).await;
+            }
+            wait(1_000).await;
+            let behind = machines[survivor].addr.clone();
+            world
+                .sim
+                .intercept(move |message| only_if(is(message, Service::Append) && message.to == behind, Verdict::Lose));
+            world.lose_the_voters(&machines).await;
+            world.spans().await;
+            (3..6).filter(|&at| at != survivor).for_each(|at| world.switch_off(&machines[at]));
+            world.let_everything_pass();
+            wait(2_000).await;
+            world.accept_loss_via(&machines[survivor], true).await.unwrap();
+            assert_eq!(world.spans().await, Vec::from_iter((1..20).map(span)));
+        });
+    }
+}
+
+#[test]
+fn a_drain_waits_for_the_strays_that_its_node_holds() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.seal_each([1]).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[span(2)]).await;
+        // The nodes that lead next are empty ones, which can't fetch the stray.
+        for voter in &machines[..3] {
+            world.sim.crash(&voter.addr);
+            world.sim.disk(&voter.addr).wipe();
+            world.boot(voter);
+        }
+        world.sim.intercept(|message| only_if(is(message, Service::Records), Verdict::Lose));
+        wait(2_000).await;
+        world.accept_loss_via(&machines[3], true).await.unwrap();
+        world.bucket.release();
+        let drain = async || {
+            let holder = machines[4].addr.clone();
+            machines[3].ask(async move |node| node.drain(holder.as_str()).await).await.unwrap()
+        };
+        assert!(drain().await.is_err_and(|error| error.to_string().contains("not saved again")));
+        world.let_everything_pass();
+        drain().await.unwrap();
+        world.switch_off(&machines[4]);
+        assert_eq!(world.spans().await, [1, 2].map(span));
     });
 }

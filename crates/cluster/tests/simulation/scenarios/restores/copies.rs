@@ -92,16 +92,18 @@ fn a_silence_of_the_node_that_kept_running_does_not_move_the_cluster_to_a_copy()
 
 #[test]
 fn a_single_node_is_not_drained_onto_a_copy() {
-    play(1, calm(), async |world| {
-        world.seal_each([1]).await;
-        let (old, new) = (world.any(), world.add_machine());
-        world.boot_on(&new, &world.bucket.copy());
-        for _ in 0..200 {
-            let name = old.addr.clone();
-            assert!(old.ask(async move |node| node.drain(name.as_str()).await).await.unwrap().is_err());
-            wait(50).await;
-        }
-    });
+    for (newcomers, replicas) in [(1, None), (2, Some(1)), (3, None)] {
+        play(1, Config { replicas, ..calm() }, async |world| {
+            world.seal_each([1]).await;
+            let (old, copy) = (world.any(), world.bucket.copy());
+            (0..newcomers).for_each(|_| world.boot_on(&world.add_machine(), &copy));
+            for _ in 0..200 {
+                let name = old.addr.clone();
+                assert!(old.ask(async move |node| node.drain(name.as_str()).await).await.unwrap().is_err());
+                wait(50).await;
+            }
+        });
+    }
 }
 
 #[test]

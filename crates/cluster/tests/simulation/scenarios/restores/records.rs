@@ -327,3 +327,24 @@ fn a_backup_whose_place_has_decayed_is_updated() {
         });
     }
 }
+
+#[test]
+fn a_restored_clusters_bucket_is_restored_however_many_of_its_deeds_are_lost() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let world = world.restore("new", world.bucket.copy(), false).await;
+        world.seal_each([2]).await;
+        wait(60_000).await;
+        world.stop_all();
+        let deeds = named(&world.bucket, "charters/").await;
+        for kept in (1..deeds.len()).rev() {
+            let (spoilt, emptied) = (world.bucket.copy(), world.bucket.copy());
+            spoil(&spoilt, &deeds[kept..]).await;
+            drop(take_away(&emptied, deeds[kept..].to_vec()).await);
+            for bucket in [spoilt, emptied] {
+                assert!(world.try_undo_of(&bucket).await.is_err(), "{kept}");
+                assert_eq!(world.spans_in(&bucket).await, [1, 2].map(span), "{kept}");
+            }
+        }
+    });
+}

@@ -1,0 +1,71 @@
+//! Spans of [strays](super::strays) that can't be settled, since a damaged segment may have other copies of them.
+//!
+//! The rest is saved without them, and only the reads that they could change are refused. Once the segment is back or has
+//! left the view, all the team's strays are saved once more, which changes nothing else.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidewrack_spans::{SpanKey, TraceId};
+
+use super::{Done, account::Account};
+
+/// Their traces are named unless they are more than this.
+const MOST_TRACES: usize = 4_096;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LeftOut {
+    /// What they wait for.
+    pub segments: BTreeSet<u128>,
+    /// The first and the last of their start times.
+    pub starts: (u64, u64),
+    pub traces: Option<Arc<BTreeSet<TraceId>>>,
+}
+
+impl LeftOut {
+    /// `None` if there are no keys.
+    pub fn of(segments: BTreeSet<u128>, keys: &[SpanKey]) -> Option<Self> {
+        let starts = || keys.iter().map(|key| key.start);
+        let traces = BTreeSet::from_iter(keys.iter().map(|key| key.trace));
+        let traces = (traces.len() <= MOST_TRACES).then(|| traces.into());
+        Some(Self { segments, starts: (starts().min()?, starts().max()?), traces })
+    }
+
+    pub fn may_have_trace(&self, trace: &TraceId) -> bool {
+        self.traces.as_ref().is_none_or(|traces| traces.contains(trace))
+    }
+
+    pub fn may_have(&self, key: &SpanKey) -> bool {
+        (self.starts.0..=self.starts.1).contains(&key.start) && self.may_have_trace(&key.trace)
+    }
+
+    pub(super) fn and(self, other: Self) -> Self {
+        let traces = self.traces.zip(other.traces).map(|(own, others)| Arc::new(&*own | &*others));
+        Self {
+            segments: &self.segments | &other.segments,
+            starts: (self.starts.0.min(other.starts.0), self.starts.1.max(other.starts.1)),
+            traces: traces.filter(|traces| traces.len() <= MOST_TRACES),
+        }
+    }
+}
+
+impl Account {
+    /// Nothing waits for the spans of a deleted trace.
+    pub(super) fn forget_deleted_strays(&mut self) {
+        let Some(LeftOut { traces: Some(traces), .. }) = &self.view.settings.originals.left_out else { return };
+        let kept = BTreeSet::from_iter(traces.iter().copied().filter(|trace| !self.deleted.contains(trace)));
+        self.change_settings(|settings| {
+            let left_out = settings.originals.left_out.take().filter(|_| !kept.is_empty());
+            settings.originals.left_out = left_out.map(|left_out| LeftOut { traces: Some(kept.into()), ..left_out });
+        });
+    }
+
+    pub(super) fn relist_strays(&mut self) -> Done {
+        self.change_settings(|settings| {
+            if settings.originals.left_out.take().is_some() {
+                settings.strays = (*settings.originals.all).clone();
+            }
+        });
+        Done::Plain
+    }
+}

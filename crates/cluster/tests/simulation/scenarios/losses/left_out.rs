@@ -1,0 +1,74 @@
+//! A stray that needs a damaged segment holds up only the reads that its doubtful spans could change.
+
+use object_store::ObjectStoreExt;
+use tidewrack_index::Filter;
+
+use super::*;
+use crate::spans::trace;
+
+/// The last of three strays updates span 1, whose segment is missing. The scenario is given what puts that back.
+fn play_with_a_missing_segment(scenario: impl AsyncFnOnce(&World, &Machine, &dyn Fn() -> PutBack)) {
+    play_with_ledger_nodes(async |world, machines| {
+        let [segment, _] = world.seal_objects(1).await;
+        world.checkpoint_no_more().await;
+        world.save(TEAM, &[recent(2)]).await;
+        world.save(TEAM, &[renamed(span(1), 70)]).await;
+        world.save(TEAM, &[renamed(span(1), 71), recent(3)]).await;
+        world.cut_the_power();
+        let objects = world.bucket.objects();
+        let whole = objects.get(&segment).await.unwrap().bytes().await.unwrap();
+        objects.delete(&segment).await.unwrap();
+        machines[3..].iter().for_each(|holder| world.boot(holder));
+        wait(2_000).await;
+        world.lose_the_voters(&machines).await;
+        world.bucket.release();
+        let question = || Question {
+            filter: Filter { start: recent(2).key.start, ..Filter::default() },
+            ..Question::everything()
+        };
+        let found =
+            world.until("recent spans are found", async || world.search(TEAM, &machines[3], question()).await).await;
+        assert!(found.contains(&recent(2)) && found.contains(&recent(3)));
+        assert_eq!(world.spans_via(&machines[3]).await, None);
+        assert!(machines[3].ask(async |node| node.flush().await).await.unwrap().is_err());
+        wait(30_000).await;
+        let put_back = || {
+            let (objects, segment, whole) = (world.bucket.objects().clone(), segment.clone(), whole.clone());
+            Box::pin(async move { drop(objects.put(&segment, whole.into()).await.unwrap()) }) as PutBack
+        };
+        scenario(world, &machines[3], &put_back).await;
+    });
+}
+
+type PutBack = futures::future::LocalBoxFuture<'static, ()>;
+
+/// It starts after the markers, one of which is in the segment.
+fn recent(id: u64) -> Version {
+    Version::new(2, id, (1 << 40) + id)
+}
+
+#[test]
+fn spans_that_were_left_out_are_saved_once_their_segment_is_back() {
+    play_with_a_missing_segment(async |world, via, put_back| {
+        put_back().await;
+        assert_eq!(world.spans().await, [renamed(span(1), 71), recent(2), recent(3)]);
+        world.flush_via(via).await;
+    });
+}
+
+#[test]
+fn nothing_waits_for_spans_that_were_left_out_once_their_trace_is_deleted() {
+    play_with_a_missing_segment(async |world, via, put_back| {
+        assert!(world.delete(TEAM, via, trace(1)).await);
+        put_back().await;
+        assert_eq!(world.spans_via(via).await, Some(vec![recent(2), recent(3)]));
+    });
+}
+
+#[test]
+fn a_restore_without_the_segment_has_all_other_spans_of_the_strays() {
+    play_with_a_missing_segment(async |world, _, _| {
+        let restored = world.restore("r", world.bucket.copy(), true).await;
+        assert_eq!(restored.spans().await, [recent(2), recent(3)]);
+    });
+}

@@ -1,0 +1,193 @@
+//! After a loss, a request that had failed outranks no version of equal end that was sent later and acknowledged.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::*;
+
+/// Plays it with each order of the three nodes that take writes, since one of them is the writer.
+fn play_with_gateways(scenario: impl AsyncFn(&World, &[Rc<Machine>], [&Machine; 3])) {
+    for cast in [[3, 4, 5], [4, 5, 3], [5, 3, 4]] {
+        play_with_ledger_nodes(async |world, machines| {
+            for at in cast {
+                world.save_via(&machines[at], &[span(1)]).await;
+            }
+            scenario(world, &machines, cast.map(|at| &*machines[at])).await
+        });
+    }
+}
+
+impl World {
+    fn judge_calls_of(&self, node: &Machine, service: Service, verdict: Verdict) {
+        let from = node.addr.clone();
+        self.sim.intercept(move |message| only_if(is(message, service) && message.from == from, verdict));
+    }
+
+    /// Sends a request that the history does not record, and says whether it was acknowledged in time.
+    async fn send_for(&self, millis: u64, via: &Machine, spans: &[Version]) -> bool {
+        let spans = Vec::from_iter(spans.iter().map(|span| span.span(&Default::default())));
+        let send = async move |node: tidewrack_cluster::Node, caller, work| {
+            let sent = tokio::time::timeout(Duration::from_millis(millis), node.ingest(&caller, &work, spans)).await;
+            Ok(matches!(sent, Ok(Ok(_))))
+        };
+        self.request((TEAM, via), tidewrack_engine::Class::Ingest, send).await.unwrap().unwrap()
+    }
+
+    /// Has a request written and never committed, through a gateway that knows of every commit.
+    async fn fail_via(&self, via: &Machine, spans: &[Version]) {
+        self.save_via(via, &[span(1)]).await;
+        self.judge_calls_of(via, Service::TeamGroups, Verdict::Lose);
+        assert!(!self.send_for(200, via, spans).await);
+        wait(300).await;
+        self.sim.intercept(|_| Verdict::Pass);
+    }
+
+    /// So the next batch is in another extent, as at another writer.
+    async fn seal_unnoticed(&self, via: &Machine) {
+        via.ask(async |node| node.compact().await).await.unwrap().unwrap();
+    }
+}
+
+#[test]
+fn a_failed_version_yields_to_a_first_copy_that_a_lagging_gateway_saved_in_another_extent() {
+    play_with_gateways(async |world, machines, [failing, lagging, _]| {
+        world.checkpoint_no_more().await;
+        world.fail_via(failing, &[renamed(span(2), 70)]).await;
+        world.seal_unnoticed(failing).await;
+        world.save_via(lagging, &[renamed(span(2), 71)]).await;
+        let report = world.lose_the_voters(machines).await;
+        assert_eq!(world.spans().await, [span(1), renamed(span(2), 71)]);
+        assert!(report.contains("For 1 spans"), "{report}");
+    });
+}
+
+#[test]
+fn a_failed_version_yields_to_a_later_one_whatever_the_clocks_say() {
+    // The later one is the first copy in the same extent, or else an update or an exact resend in another.
+    for later in [None, Some(renamed(span(2), 71)), Some(span(2))] {
+        play_with_gateways(async |world, machines, [failing, lagging, _]| {
+            if later.is_some() {
+                world.save_via(lagging, &[span(2)]).await;
+            }
+            world.checkpoint_no_more().await;
+            failing.clock_error_ms.store(20_000, Relaxed);
+            world.fail_via(failing, &[renamed(span(2), 70)]).await;
+            if later.is_some() {
+                world.seal_unnoticed(failing).await;
+            }
+            let later = later.unwrap_or(span(2));
+            world.save_via(lagging, &[later]).await;
+            let report = world.lose_the_voters(machines).await;
+            assert_eq!(world.spans().await, [span(1), later]);
+            assert!(!report.contains("clocks"), "{report}");
+        });
+    }
+}
+
+#[test]
+fn a_failed_version_yields_to_a_resend_that_the_checkpoint_has() {
+    // The ledger names the spans of a small resend, and only notes that there was a large one.
+    for (spans, lost_holders) in [(2, 0), (2, 2), (700, 0)] {
+        play_with_gateways(async |world, machines, [failing, other, last]| {
+            let sent = Vec::from_iter((1..=spans).map(span));
+            world.save_via(other, &sent).await;
+            world.flush().await;
+            world.fail_via(failing, &[renamed(span(2), 70)]).await;
+            world.save_via(other, &sent).await;
+            wait(15_000).await;
+            [other, last][..lost_holders].iter().for_each(|holder| world.switch_off(holder));
+            world.lose_the_voters(machines).await;
+            assert_eq!(world.spans().await, sent);
+        });
+    }
+}
+
+#[test]
+fn a_retry_through_a_lagging_gateway_stands_though_its_first_try_was_committed() {
+    play_with_gateways(async |world, machines, [failing, lagging, first]| {
+        world.save_via(first, &[span(2)]).await;
+        world.checkpoint_no_more().await;
+        let update = [renamed(span(2), 70)];
+        world.judge_calls_of(failing, Service::TeamGroups, Verdict::Hold);
+        let after_its_part = async {
+            wait(100).await;
+            world.judge_calls_of(failing, Service::Write, Verdict::Hold);
+        };
+        tokio::join!(world.send_for(400, failing, &update), after_its_part);
+        world.judge_calls_of(failing, Service::Write, Verdict::Lose);
+        wait(100).await;
+        world.sim.intercept(|_| Verdict::Pass);
+        world.save_via(lagging, &update).await;
+        world.lose_the_voters(machines).await;
+        assert_eq!(world.spans().await, [span(1), update[0]]);
+    });
+}
+
+#[test]
+fn a_part_that_reaches_its_writer_late_yields_to_what_was_sent_after_it() {
+    for is_update in [false, true] {
+        play_with_gateways(async |world, machines, [failing, other, _]| {
+            if is_update {
+                world.save_via(other, &[span(2)]).await;
+            }
+            world.checkpoint_no_more().await;
+            world.save_via(failing, &[span(1)]).await;
+            let hold = |part| {
+                let from = failing.addr.clone();
+                world.sim.intercept(move |message| match message.from == from {
+                    true if is(message, Service::Write) => part,
+                    true => only_if(is(message, Service::TeamGroups), Verdict::Lose),
+                    false => Verdict::Pass,
+                })
+            };
+            hold(Verdict::Hold);
+            let meanwhile = async {
+                wait(100).await;
+                world.save_via(other, &[renamed(span(2), 71)]).await;
+                hold(Verdict::Pass);
+            };
+            let late = [renamed(span(2), 70)];
+            assert!(!tokio::join!(world.send_for(600, failing, &late), meanwhile).0);
+            wait(300).await;
+            world.sim.intercept(|_| Verdict::Pass);
+            world.lose_the_voters(machines).await;
+            assert_eq!(world.spans().await, [span(1), renamed(span(2), 71)]);
+        });
+    }
+}
+
+#[test]
+fn what_only_a_deposed_leader_has_logged_hides_and_outranks_nothing() {
+    // What it logs are commits, or else the openings of extents.
+    for (deposed, is_flushed) in (0..3).flat_map(|deposed| [(deposed, false), (deposed, true)]) {
+        play_with_gateways(async |world, machines, [failing, other, _]| {
+            if is_flushed {
+                world.flush().await;
+            }
+            world.checkpoint_no_more().await;
+            let (deposed, from) = (&machines[deposed], failing.addr.clone());
+            let voters = Vec::from_iter(machines[..3].iter().map(|voter| voter.addr.clone()));
+            let cut = |hears_gateway: bool| {
+                let (deposed, voters, from) = (deposed.addr.clone(), voters.clone(), from.clone());
+                world.sim.intercept(move |message| {
+                    let is_lost = match hears_gateway && [&message.from, &message.to].contains(&&from) {
+                        true => message.from == from && message.to != deposed && voters.contains(&message.to),
+                        false => message.from == deposed || message.to == deposed,
+                    };
+                    only_if(is_lost && is(message, Service::TeamGroups), Verdict::Lose)
+                })
+            };
+            cut(true);
+            for sent in [span(1), span(1), span(1), renamed(span(2), 70)] {
+                assert!(!world.send_for(60, failing, &[sent]).await);
+            }
+            cut(false);
+            wait(4_000).await;
+            world.save_via(other, &[renamed(span(2), 71)]).await;
+            machines[..3].iter().filter(|voter| voter.addr != deposed.addr).for_each(|voter| world.switch_off(voter));
+            world.sim.intercept(|_| Verdict::Pass);
+            wait(2_000).await;
+            world.accept_loss_via(other, true).await.unwrap();
+            assert_eq!(world.spans().await, [span(1), renamed(span(2), 71)]);
+        });
+    }
+}
