@@ -105,7 +105,9 @@ fn a_folder_that_was_just_copied_back_outlasts_a_power_cut() {
         }
         world.save(TEAM, &[span(1)]).await;
         let outside_logs = |machine: &Rc<Machine>| {
-            BTreeMap::from_iter(world.files(machine).into_iter().filter(|(path, _)| !path.ends_with(".log")))
+            // The power may fail in the middle of a write to those, or to the disk's probe.
+            let is_at_rest = |path: &String| !path.ends_with(".log") && path != "probe";
+            BTreeMap::from_iter(world.files(machine).into_iter().filter(|(path, _)| is_at_rest(path)))
         };
         let before = Vec::from_iter(world.machines().iter().map(outside_logs));
         world.cut_the_power();
