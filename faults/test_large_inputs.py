@@ -1,14 +1,15 @@
 """What is large but valid is saved in bounded memory and space, and can be read back."""
 
 import http.client
+import threading
 import time
 from contextlib import closing
 
 import pytest
 
-from rig import expect, missed, now, side_by_side, takes
+from rig import background, expect, missed, now, side_by_side, takes
 from rig.api import PATIENCE
-from rig.client import open_trace
+from rig.client import PROTOBUF, open_trace
 from rig.otlp import NOW, attribute, field, prose, random_ids, request, span
 from rig.proxies import Link
 
@@ -206,3 +207,35 @@ def test_deleting_a_trace_breaks_no_download_of_another(rig):
     except (OSError, http.client.HTTPException) as error:
         broken = error
     expect(not broken, f"{got >> 20} of {120 * len(text) >> 20} MiB were read; the reply ended with {broken!r}")
+
+
+@takes(30, cores=3)
+def test_teams_that_slowly_read_giant_spans_get_no_read_of_another_refused(rig):
+    """Two such spans take all the memory for downloads. What waits for the clients must still reach them whole."""
+    site, hurry = rig.single(latency="0", fail=0), threading.Event()
+    *slow, other = site.teams(4)
+    text = prose(200_000) * 60
+    for key in slow:
+        site.put(key, [span(1, 1, {"text": text[:62_000_000]}), span(1, 2, {"text": "last"})])
+    site.put(other, [span(1, 1, {"text": text[:20_000_000]})])
+    site.flush()
+    formats = [PROTOBUF, {}, PROTOBUF]
+    whole = [site.trace(key, 1, as_json=not accept).data for key, accept in zip(slow, formats, strict=True)]
+
+    def download(reply):
+        parts = []
+        while part := reply.read(100_000):
+            parts.append(part)
+            hurry.wait(0.1)
+        return b"".join(parts)
+
+    downloads = []
+    for key, accept in zip(slow, formats, strict=True):
+        client = rig.enter_context(closing(http.client.HTTPConnection("127.0.0.1", site.port(0))))
+        client.request("GET", f"/v1/traces/{1:032x}", headers={"Authorization": f"Bearer {key}", **accept})
+        downloads.append(background(download, client.getresponse()))
+        time.sleep(3)
+    read = site.trace(other, 1, seconds=6)
+    hurry.set()
+    are_whole = [got.result() == data for got, data in zip(downloads, whole, strict=True)]
+    expect(read.ok and all(are_whole), f"another team's trace got {read.status}; the slow ones were whole: {are_whole}")

@@ -17,6 +17,7 @@ use super::{
     plan::Plan,
     searcher::Operation,
     snapshot::Snapshot,
+    spill::{Block, Scratch},
 };
 use crate::{
     Caller, Result, TraceChunk,
@@ -59,6 +60,8 @@ pub struct TraceReader {
     /// The most spans in a chunk. No hit tells how large its origin is, so this follows the chunks before.
     most: usize,
     sieve: Sieve,
+    /// Parts of the reply that wait on disk for a slow client.
+    aside: Option<(Scratch, VecDeque<Block>)>,
 }
 
 impl Reading {
@@ -98,6 +101,7 @@ impl TraceReader {
             origins: None,
             most: PAGE,
             sieve,
+            aside: None,
         }
     }
 
@@ -156,6 +160,21 @@ impl TraceReader {
     /// Whether more spans may follow.
     pub fn has_more(&self) -> bool {
         self.more.is_some() || !self.located.is_empty() || !self.fetching.is_empty()
+    }
+
+    /// Keeps a part of the reply in a temporary file, unless there is no room for that.
+    pub fn put_aside(&mut self, part: &[u8]) -> bool {
+        let Reading { cx, spilled, .. } = &*self.snapshot.reading;
+        let new = || (Scratch::new(&cx.config.scratch, spilled, &cx.space), VecDeque::new());
+        let (scratch, blocks) = self.aside.get_or_insert_with(new);
+        scratch.write(part).map(|block| blocks.push_back(block)).is_ok()
+    }
+
+    /// The first of those parts that is left. The file goes once there is none.
+    pub fn take_back(&mut self) -> Result<Option<Vec<u8>>> {
+        let part = self.aside.as_mut().and_then(|(scratch, blocks)| Some(scratch.read(blocks.pop_front()?)));
+        self.aside.take_if(|_| part.is_none());
+        Ok(part.transpose()?)
     }
 
     /// Sizes the next chunks by this one's origins. The largest would be in a chunk of any size.

@@ -90,8 +90,8 @@ pub struct Parts {
 }
 
 impl Parts {
-    /// Waits until the client has taken the parts before.
-    pub async fn send(&self, part: impl Into<Bytes>) -> Result<()> {
+    /// Waits until the client has taken the parts before, unless it has been slow.
+    pub async fn client_keeps_up(&self) -> bool {
         let place = self.place.lock().take();
         if let Some((work, left)) = place {
             let since = Instant::now();
@@ -99,6 +99,12 @@ impl Parts {
                 *self.place.lock() = Some((work, left.saturating_sub(since.elapsed())));
             }
         }
+        self.place.lock().is_some()
+    }
+
+    /// Waits until the client has taken the parts before.
+    pub async fn send(&self, part: impl Into<Bytes>) -> Result<()> {
+        self.client_keeps_up().await;
         self.sender.send(part.into()).await.map_err(|_| Error::unavailable("the client has left"))
     }
 }

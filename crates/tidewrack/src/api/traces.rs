@@ -31,6 +31,11 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(read_unsealed))
 }
 
+/// Only a chunk with a giant span takes more memory.
+const GIANT_CHUNK: usize = 16 << 20;
+/// While a chunk waits on disk it keeps one part in so many of its memory, so that its team's share bounds the files too.
+const DISK_PER_MEMORY: usize = 16;
+
 /// What stands before, between and after the chunks of a reply in JSON.
 type Layout = [&'static str; 3];
 const ONE_REQUEST: Layout = [r#"{"resourceSpans":["#, ",", "]}"];
@@ -223,6 +228,31 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
     best.1
 }
 
+/// Sends a part of a chunk. If that is giant and the client slow, the part waits on disk, so that the chunk's memory is soon free.
+async fn send_part(reader: &mut TraceReader, chunk: &TraceChunk, part: Vec<u8>, parts: &Parts) -> Result<()> {
+    if chunk.permit.bytes() <= GIANT_CHUNK || parts.client_keeps_up().await || !reader.put_aside(&part) {
+        send_waiting_parts(reader, parts).await?;
+        parts.send(part).await?;
+    }
+    pause().await;
+    Ok(())
+}
+
+async fn send_waiting_parts(reader: &mut TraceReader, parts: &Parts) -> Result<()> {
+    while let Some(part) = reader.take_back()? {
+        parts.send(part).await?;
+        pause().await;
+    }
+    Ok(())
+}
+
+async fn end_chunk(reader: &mut TraceReader, chunk: TraceChunk, parts: &Parts) -> Result<()> {
+    let TraceChunk { spans, mut permit } = chunk;
+    drop(spans);
+    permit.shrink_to(permit.bytes() / DISK_PER_MEMORY);
+    send_waiting_parts(reader, parts).await
+}
+
 /// What has been sent ends inside a message until the trace is whole, since anything that ends between two is valid.
 async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Parts) -> Result<()> {
     let mut part = Vec::new();
@@ -239,12 +269,11 @@ async fn send_protobuf(mut reader: TraceReader, mut chunk: TraceChunk, parts: Pa
             for bytes in otlp::encode(run).chunks(PART / 2) {
                 part.extend_from_slice(bytes);
                 if part.len() > PART / 2 {
-                    parts.send(all_but_a_byte(&mut part)).await?;
-                    pause().await;
+                    send_part(&mut reader, &chunk, all_but_a_byte(&mut part), &parts).await?;
                 }
             }
         }
-        drop(chunk);
+        end_chunk(&mut reader, chunk, &parts).await?;
         // An empty body is valid too.
         if reader.has_more() {
             parts.send(all_but_a_byte(&mut part)).await?;
@@ -269,11 +298,10 @@ async fn send_json(
         chunk.spans.iter_mut().for_each(otlp::Span::keep_recognizable);
         let mut writer = JsonWriter::new(&chunk.spans).keeping_unknown(keeps_unknown);
         while writer.fill(&mut part, PART - PART / 8) {
-            parts.send(std::mem::replace(&mut part, Vec::with_capacity(PART))).await?;
-            pause().await;
+            send_part(&mut reader, &chunk, std::mem::replace(&mut part, Vec::with_capacity(PART)), &parts).await?;
         }
         drop(writer);
-        drop(chunk);
+        end_chunk(&mut reader, chunk, &parts).await?;
         next = reader.next().await?;
     }
     part.extend_from_slice(after.as_bytes());
