@@ -13,7 +13,7 @@ One giant span or a long reply did the same with no fetching ahead. Each downloa
 - A reader fetches only what its client reads in a second, in chunks from 256 KiB. A chunk that has waited 3 s is dropped and fetched again (`cluster/src/read/trace.rs`).
 - A stream that has waited a second for its client gives up its place (`api/reply.rs`).
 
-**What is left.** Several teams together can fill the share, for instance two that each read a span of 64 MiB slowly. Reads of over 6 MiB then get a 429 until one ends.
+**What was left.** Two teams that each read a giant span slowly still filled the share: [bug 171](bug-171-slow-giant-downloads.md).
 
 **Cost.** Downloads can take 260 MiB of a GiB, where the root has room. A client that is slow and then fast waits for a store read or two.
 
