@@ -53,7 +53,7 @@ def test_one_team_keeps_its_rate_when_its_large_merges_begin(rig):
 def test_the_backlog_of_a_freeze_ends_soon_after_it(rig):
     """Two of six nodes are frozen for 20 s, at about four fifths of the rate that all can take."""
     site = rig.cluster(6, apart=True, disk_cache="100MB")
-    fleet = Fleet(site, "--teams", 60, "--connections", 1500, "--rate", "75MB", "--seconds", 90)
+    fleet = Fleet(site, "--teams", 60, "--connections", 1500, "--rate", "100MB", "--seconds", 90)
     sleep_until(fleet.began + 15)
     site.pause(1, 4)
     sleep_until(fleet.began + 35)

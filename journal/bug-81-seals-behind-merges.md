@@ -25,7 +25,27 @@ But the machine's load moved between 20 and 130, and a build without the fixes p
 So those runs measured the machine.
 
 With all three fixes there was one run, side by side at 28 MB/s on two cores each. The backlog was gone 35 s after the nodes returned, with a p99 of 0.7 s from then on. Without them it never went, and the p99 rose to 44 s.
-The script still failed, with 12.4 s where it allows 10. The two tests of a fleet have since passed on nine free cores. They stay marked until they have been seen to fail there without the fixes.
+The script still failed, with 12.4 s where it allows 10.
+
+## On cores of their own
+
+Later runs had nine cores to themselves, on a machine whose other cores were busy. In brackets is a node's CPU in the first 10 s, in cores. It moved between 0.48 and 0.73 for one build at one rate, so the cores' speed was not steady.
+The builds with the fixes had no link-time optimization, and `9941ae1` is the release.
+
+| Test | MB/s | `9941ae1` | With the fixes |
+|---|---|---|---|
+| Merges: the worst 10 s, and the worst p99 | 100 | Passed: 100, 0.2 s (0.47) | Failed: 79, 12.8 s (0.70) |
+| | 110 | Failed: 38, 56 s (0.73). Failed: 86, 6.4 s (0.48) | Passed: 77, 2.8 s (0.72); 109, 0.8 s (0.79); 108, 1.2 s (0.83) |
+| Freeze: the p99 at 25-35 s after it | 75 | Passed: 0.1 s (0.40) | |
+| | 90 | Passed: 0.1 s (0.52) | Passed: 0.1 s (0.40) |
+| | 95 | Failed: 35 s (0.50) | |
+| | 100 | Failed: 33 s (0.44) | Failed: 35 s (0.63) |
+| | 110 | Failed: 39 s (0.57) | Failed: 39 s (0.66) |
+
+So the fixes help a team whose merges begin, but not in every run. The backlog of a freeze is not shown to be better. While it lasts, the nodes use 0.8 to 0.95 cores for about the rate that took 0.65 before,
+their tails stay at the budget, and each door refuses some 300 times a second. Which of these feeds the others was not found.
+
+The test of the freeze now sends 100 MB/s, since at 75 it passed without the fixes. Both tests stay marked.
 
 ## Cost
 
