@@ -110,9 +110,11 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
 
 @takes(90, cores=3)
 def test_a_long_count_does_not_start_again_for_a_deletion(rig):
-    """Its pattern reads 24 MB of text. Meanwhile a trace of one span is deleted, and the log is sealed."""
+    """Its patterns read 24 MB of text, of which it may read 4.5 MB again. Meanwhile a trace of one span is deleted, and
+    the log is sealed. It starts again only if it outlasts that log, which takes seconds. CPU time varies by a tenth
+    and a whole new start doubles it, so up to six tries are added up."""
     site = rig.cluster()
-    key, q = site.team("acme"), f'"the one report" OR TRACE(@text:{SLOW})'
+    key, q = site.team("acme"), f'"the one report" OR TRACE(@text:{SLOW} OR @text:{SLOW.replace("40", "41")})'
     for n in range(8):
         site.put(key, [span(n + 10, 100 * n + i + 10, {"text": random_words(5000, 5)}) for i in range(100)])
     site.flush()
@@ -127,14 +129,20 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
         site.flush()
         return count.result()
 
-    alone = count_beside_a_seal(1, deletes=False)
-    if not alone.ok:
-        missed(f"without a deletion the count got {alone}")
-    reply = count_beside_a_seal(2, deletes=True)
-    expect(reply.ok, f"the count got {reply.status} after {reply.seconds:.0f} s")
-    print(alone.json["stats"], reply.json["stats"], sep="\n")
-    work = reply.json["stats"]["cpu_ms"] / alone.json["stats"]["cpu_ms"]
-    expect(work < 1.5, f"it took {work:.2f} times the CPU, and {reply.seconds:.0f} s in place of {alone.seconds:.0f}")
+    usual = disturbed = 0
+    for kept in range(1, 7):
+        alone = count_beside_a_seal(kept, deletes=False)
+        if not alone.ok or alone.seconds > 30:
+            missed(f"without a deletion the count got {alone.status} after {alone.seconds:.0f} s")
+        reply = count_beside_a_seal(100 + kept, deletes=True)
+        expect(reply.ok, f"the count got {reply.status} after {reply.seconds:.0f} s")
+        print(alone.json["stats"], reply.json["stats"], sep="\n")
+        if reply.json["total"] == kept + 1:
+            missed("the count did not start again")
+        usual, disturbed = usual + alone.json["stats"]["cpu_ms"], disturbed + reply.json["stats"]["cpu_ms"]
+        if disturbed < 1.19 * usual:
+            break
+    expect(disturbed < 1.19 * usual, f"it took {disturbed / usual:.2f} times the CPU, in {kept} tries")
 
 
 @takes(60, cores=3)

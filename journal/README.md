@@ -101,6 +101,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [switches](switches.md) | What is off by default, and why |
 | [simulation](simulation.md) | Run real nodes on simulated disks, network and bucket, from a seed |
 | [history-check](history-check.md) | Judge real processes from outside, by the promises alone |
+| [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again |
 | [generated-traces](generated-traces.md) | Generate traces that don't flatter the index |
 | [growth](growth.md) | Measure how cost grows, since latency can't tell |
 | [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` |

@@ -142,10 +142,9 @@ fn all_that_a_request_held_is_free_once_its_client_leaves() {
     until_free();
     // So only a place that is free within that second was freed by the leaving. A slow try shows nothing.
     eventually("a place to be freed at once", || {
-        let (sent, download) = (Instant::now(), team.raw(&format!("GET {}", trace_path(1)), ""));
+        let (sent, mut download) = (Instant::now(), team.raw(&format!("GET {}", trace_path(1)), ""));
         let is_early = || sent.elapsed() < Duration::from_secs(1);
-        eventually("a part", || (used("download_bytes") > 0.0).then_some(()));
-        let had_a_place = used("scan_places") > 0.0;
+        let had_a_place = download.status() == 200 && used("scan_places") > 0.0;
         drop(download);
         eventually("the place", || (used("scan_places") == 0.0).then_some(()));
         let was_freed = had_a_place && is_early();
