@@ -1,0 +1,54 @@
+# Changes to existing tests
+
+A model that wrote none of them read the changes to existing tests since `9941ae1`, up to `c517b6f`. It asked of each whether it is as strict as before, or follows from a documented
+change. Those that only add cases, or follow a new signature, are not listed.
+
+```sh
+git diff 9941ae1 c517b6f --diff-filter=MD -- '*tests*' crates/harness
+```
+
+Of the tests inside source files it read only the removed assertions.
+
+## Made strict again
+
+| Test | What it had stopped seeing | Now |
+|---|---|---|
+| The simulation's clients | They took the 503 without a retry hint for any other refusal | It fails the run, unless the test has had its hands on the bucket's objects |
+| `index`: `exact` | In a third of its merges it checked a lean one in place of the usual | It checks both |
+| `index`: `limits` | It let the product say which queries have snippets | The query's text decides |
+| `all_that_a_request_held…` | A leaked place, since an unread download gives its place up after a second anyway | The place must be seen held, and then free, within that second. A slow try is repeated |
+| `gathered.rs` | Any bound on what one request borrows | It is refused for good beyond four shares |
+| `folders_that_name_no_node…` | It waited 90 s for any address | Each folder has its own within 5 s, and none took another |
+| `a_long_count_does_not_start_again…` | Bug 87: `9941ae1` passed three runs of four. A count starts again only if it outlasts the sealed log, by some seconds | The count is twice as long, and must have started again. It may redo 4.5 MB, as at first, so 1.19 times the CPU in place of 1.5. Up to six tries are added up |
+| `a_long_name…` | How a node answers beside floods | It asks there too, with retries. Only the search without floods must get its 400 at once, since a starved node may rightly refuse |
+| `/readyz` without a majority | That it ever names `accept-loss` | A new test wipes two nodes of three |
+| The history check's snippets | Its first rule was wrong, and its second asked only for a term of the query | A snippet must also be at most 400 characters of that copy's value in the field that it names |
+
+## Justified
+
+| Test | Change | Why it stands |
+|---|---|---|
+| `raft`: `guards`, `recovery` | Four voters of five no longer start after 10 s | They wait for the fifth, as the changelog says, and the tests assert that |
+| `raft`: `has_copy` | Only logs and snapshots count | Those files are the copy |
+| `ledger`: resends | One in another unsealed extent now stands | The old rule is still asserted for replayed logs |
+| `ledger/v1` | Revoked keys are left out of a comparison | Checkpoints of format 1 have none |
+| `the_override_keeps…` | It has two outcomes | Batches that a survivor holds are saved again. Each outcome is exact, and must match the report |
+| `…the_old_one_still_gives_out_its_spans` | Its reads say that they are a rescue | Plain reads are refused, which it asserts |
+| `a_search_has_the_tables…` | All nodes have caches, and restart | Its assertions are the same |
+| `index`: `standing` | Replaced copies don't count | A resend repeats only a copy that stands |
+| `index`: `samples` | A large segment of format 1 is searched | It was refused |
+| `journal`: a full disk | The test sets the reserve | The node does so now, and `outages` in the simulation fills disks |
+| `spans`: endless scopes | Only distinct scopes are refused | Equal ones are shared, which it asserts |
+| `ingest`, `import`, `export`, `traces`, `store`, `release` | Other messages, members, versions and keys | Each follows the changelog, and is as exact |
+| `import`: holes | Zeros are reported | They were passed over in silence |
+| The oracle's `@tool` | It finds more calls | So does the product, as the changelog says |
+| `throttling` in the engine | A limit of 1.5 in place of 1.3 | Only for the new case of a full link |
+| `restraint` | It settles for 7 s in place of 5 | The share that it asserts is the same, and holds for searches too |
+| `deadlines` (before `9941ae1`) | A 400 in place of a 503 | A retry can't help that scan |
+| The pool's short step (the same) | Its clock is paused | `loop_share` tests how the share refills |
+
+## The burst on a throttled store
+
+At `9941ae1` the simulated burst took 10.0-12.0 s over 18 seeds, against a limit of 11.7 s. Now it takes 9.0-11.1 s over 24 seeds, and 9.6 s on average, so the test stays as it is.
+Its reads need 8.2-8.9 s. Half of the searches end by 4.2-4.7 s in every seed, and the seeds differ only in the second half. Which change made it faster was not sought.
+The test runs one seed and replays exactly, so a busy machine can't fail it.
