@@ -14,8 +14,9 @@ from collections import deque
 import pytest
 
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig.api import ADMIN
 from rig.client import PROTOBUF, call, open_trace, raw_post
-from rig.load import Quiet, expect_within_2x, flood, steady
+from rig.load import expect_within_2x, flood, judge_rounds, searching, steady
 from rig.otlp import prose, random_ids, request, span
 
 MARK = 0x1122334455667788
@@ -58,9 +59,9 @@ def loud_team(site):
     return key
 
 
-def with_new_ids(site, spans):
+def with_new_ids(key, spans):
     """Makes requests of these spans, each under another trace id than MARK."""
-    sent = raw_post("/v1/traces", site.team("loud"), request(spans))
+    sent = raw_post("/v1/traces", key, request(spans))
     return lambda n: sent.replace(MARK.to_bytes(8, "big"), n.to_bytes(8, "big"))
 
 
@@ -100,30 +101,36 @@ def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 600)
 
 
-@bug(88)
-@takes(25, cores=4, load_cores=2)
+@takes(55, cores=4, load_cores=2)
 def test_the_start_of_a_flood_does_not_slow_other_teams(rig):
-    """Three nodes share two cores."""
+    """Its first second, after each pause in which the nodes forget it. Three nodes share two cores."""
     site = rig.cluster()
-    sent, quiet = raw_post("/v1/search", loud_team(site), {"q": "a"}), Quiet(rig, site)
-    before = quiet.median_ms(3)
-    flood(rig, site, lambda _: sent, 600, 2)
-    during = quiet.median_ms(1)
-    expect(during <= 2 * before, f"in its first second, others' median went from {before:.1f} to {during:.1f} ms")
+    sent = raw_post("/v1/search", loud_team(site), {"q": "a"})
+    expect_within_2x(rig, site, lambda _: sent, 600, stretches=[1], floods=3)
+
+
+@bug(88)
+@takes(40, cores=5, load_cores=2)
+def test_the_start_of_a_flood_of_large_writes_does_not_slow_other_teams(rig):
+    """Its first second. Three nodes share three cores."""
+    site, text = rig.cluster(), prose(7000)
+    make = with_new_ids(loud_team(site), [span(MARK, i, {"text": text}) for i in range(1, 21)])
+    expect_within_2x(rig, site, make, 96, stretches=[1])
 
 
 @takes(50, cores=6, load_cores=3)
 def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
     """One span a request, 600 at a time. Three nodes share three cores."""
     site = rig.cluster()
-    expect_within_2x(rig, site, with_new_ids(site, [span(MARK, 1, {"text": prose(200)})]), 600, onset=4)
+    expect_within_2x(rig, site, with_new_ids(site.team("loud"), [span(MARK, 1, {"text": prose(200)})]), 600, 4, [6])
 
 
 @takes(50, cores=5, load_cores=2)
 def test_a_flood_of_repeated_text_does_not_slow_other_teams(rig):
     """0.9 MB a request, 96 at a time. Three nodes share three cores."""
     site, text = rig.cluster(), prose(7000)
-    expect_within_2x(rig, site, with_new_ids(site, [span(MARK, i, {"text": text}) for i in range(1, 21)]), 96, onset=4)
+    make = with_new_ids(site.team("loud"), [span(MARK, i, {"text": text}) for i in range(1, 21)])
+    expect_within_2x(rig, site, make, 96, 2, [8])
 
 
 @takes(60, cores=3)
@@ -265,7 +272,6 @@ def test_giant_seals_that_wait_for_the_store_stop_no_other_teams_writes(rig):
     expect(not refused, f"{len(refused)} of 20 small writes were refused: {refused[:1]}")
 
 
-@bug(168)
 @takes(60, cores=4)
 def test_a_store_that_is_only_slow_gets_no_searches_refused(rig):
     """Nodes with empty caches get two searches a second, from a store that takes 100-600 ms."""
@@ -290,12 +296,55 @@ def test_a_store_that_is_only_slow_gets_no_searches_refused(rig):
     expect(set(statuses) == {200}, f"the searches got {statuses}")
 
 
-@bug(169)
-@takes(30, cores=6, load_cores=3)
+@takes(50, cores=6, load_cores=3)
 def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
-    """3,000 writes of one span a second go through one node, which takes them all while nobody searches."""
+    """Writes of one span go through one node, as fast as this machine takes them while searches hardly slow down.
+
+    The writer's own searches show that, since nobody is held back for those.
+    """
     site = rig.cluster(fail=0)
-    Quiet(rig, site)
-    make = with_new_ids(site, [span(MARK, 1, {"text": prose(100)})])
-    statuses = steady(site.port(0), make, rate=3000, seconds=12)
-    expect(set(statuses) == {200}, f"the writes got {statuses}")
+    writer, other = loud_team(site), site.team("other")
+    site.put(other, [span(i, i, {"text": prose(200)}) for i in range(1, 501)])
+    make, numbers = with_new_ids(writer, [span(MARK, 1, {"text": prose(100)})]), itertools.count(1000)
+
+    def write(rate, seconds, searcher):
+        unloaded = searching(rig, site, searcher, 3)()
+        during = searching(rig, site, searcher, seconds)
+        statuses = steady(site.port(0), lambda _: make(next(numbers)), rate, seconds)
+        factor = during() / unloaded
+        print(f"{rate} a second got {statuses}; {unloaded:.1f} ms became {factor:.1f}x")
+        return statuses.total() - statuses[200], factor
+
+    def is_borne(rate):
+        refused, factor = write(rate, 3, writer)
+        return not refused and factor <= 1.4
+
+    rate = next(filter(is_borne, (3000, 2400, 1900, 1500, 1200)), None) or missed("the machine is too slow")
+
+    def play():
+        refused, _ = write(rate, 6, other)
+        figure = f"{refused} of {6 * rate} writes were refused"
+        if not refused:
+            return True, figure
+        time.sleep(9)
+        return False if is_borne(rate) else None, figure
+
+    judge_rounds(play)
+
+
+@takes(20)
+def test_the_operators_mistakes_are_not_held_back_with_those_of_a_revoked_key(rig):
+    site = rig.single()
+    sent, other = raw_post("/v1/search", site.team("gone"), {}), site.team("other")
+    site.admin("DELETE", "/teams/gone")
+    assert site.search(other).ok
+    flood(rig, site, lambda _: sent, 900, 12)
+    if not wait(lambda: site.search(other).ok and site.once("GET", "/v1/fields", "no key").seconds > 0.4, 5):
+        missed("the flood was too slow to be held back")
+    asks = [("POST", "/v1/admin/teams/absent/keys", ADMIN, {}), ("GET", "/v1/fields", "no key")]
+    replies = side_by_side(6, lambda i: site.once(*asks[i % 2]))
+    assert [reply.status for reply in replies] == [404, 401] * 3
+    own, keyless = (min(reply.seconds for reply in replies[i::2]) for i in range(2))
+    if keyless < 0.4:
+        missed("the flood was no longer held back")
+    expect(own < keyless / 2, f"a 404 took {own:.2f} s, and a 401 beside it {keyless:.2f} s")

@@ -282,6 +282,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [165](bug-165-small-faults-of-the-commands.md) | Small faults of the commands |
 | [166](bug-166-broad-trace-cursors.md) | A broad `TRACE(...)` search of a large team can lose its cursor early |
 | [167](bug-167-silence-hands-over-to-a-copy.md) | A pause or a drain handed the cluster to a copy of the bucket |
-| [168](bug-168-slow-store-taken-for-a-full-link.md) | A slow store is taken for a full link |
-| [169](bug-169-steady-writer-refused.md) | A steady writer is refused once another team searches |
+| [168](bug-168-slow-store-taken-for-a-full-link.md) | A slow store was taken for a full link |
+| [169](bug-169-steady-writer-refused.md) | A steady writer was refused once another team searched |
 | [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |

@@ -11,6 +11,8 @@ Since [bug 80](bug-80-full-link.md), a flood is also known by its reads.
 
 **What is left.** A team's first three searches on a node, or after a read, are still judged like any other.
 
-**Cost.** A team whose searches read only on other nodes passes too.
+At first that let a whole burst of such a team pass, since all its searches came before the first read. Now the team must also have fewer than eight under way at that door.
+
+**Cost.** A team whose searches read only on other nodes passes too, eight at a time.
 
 **Test.** `a_team_that_reads_nothing_is_let_in_while_others_are_throttled` in `engine/tests/engine/throttling.rs`.

@@ -1,19 +1,32 @@
-# Bug 168: A slow store is taken for a full link
+# Bug 168: A slow store was taken for a full link
 
 Found by a model tester (load).
 
 ## How it showed
 
-With a store of 100-600 ms and two cold searches a second, 7 of 16 were refused, all in the first 8 s. `9941ae1` refused none. Stores of 30-100, 30-500 and 250-450 ms pass.
+With a store of 100-600 ms and two cold searches a second, 7 of 16 were refused, all in the first 8 s. With one that went from 30-100 to 30-700 ms as a burst began, 209 of 409 were. `9941ae1` refused none.
 
 ## Cause
 
-By reading: the fix of bug 80 starts from a usual time of 100 ms, and one answer under 300 ms defeats its test for a store that is only slow (`engine/src/store/throttle/congestion.rs`).
+The fix of [bug 80](bug-80-full-link.md) starts from a usual time of 100 ms, which only a fall in pace could raise, and a new or idle node has no pace. The reads of one cold search land quickest first,
+so a store whose times scatter looked just like a queue that grows.
 
 ## Fix
 
-None has been tried; it is open. The fix of bug 80 stays, since a collapse for 30 s is worse than these refusals.
+A queue is suspected only if reads with little company were quicker (`engine/src/store/throttle/congestion.rs`). Of the latest 16 that were sent with under 16 slots in flight, 14 must have taken at most half of what
+reads take now. Those still in flight count as slow. Past 1.5 s the reads are cut whatever the lone ones took, since they would soon be sent again.
+
+Both of the tester's cases now give no refusal. Bug 80's burst still takes 14 s, and its simulated ones on three nodes take what they did.
+
+Telling a queue by its order was considered and not built: on a link that drops packets, reads overtake each other too.
+
+## What is left
+
+A store whose slower quarter takes over 1.5 s can still be mistaken, for about 6 s. A node whose first reads meet other nodes' queue joins in the cut later.
+
+On thirty simulated nodes with 56 reads a round, which CI does not run, a burst on a link of a half, a quarter and a ninth took 1.17 and 1.38 times what its reads need, and the last did not end within twice.
+Before this fix it was 1.17 and 1.55, where the test stopped.
 
 ## Test
 
-`test_a_store_that_is_only_slow_gets_no_searches_refused` in `faults/test_fairness.py`, which is expected to fail.
+`test_a_store_that_is_only_slow_gets_no_searches_refused` in `faults/test_fairness.py`. `a_store_whose_times_scatter_…` in `engine/tests/engine/throttling.rs` has 35 pairs of a store and a load, of which 32 had refusals.

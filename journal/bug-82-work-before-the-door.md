@@ -30,9 +30,12 @@ Requests without a known key are not made to wait before their handler, since a 
 
 Two readings of the thread's clock for each poll of a handler, and a second hash of the key. A client that makes over about 400 mistakes a second on one node gets its errors up to 2 s late.
 
-Floods from over 2,048 connections are held back only in part. TLS handshakes are charged to nobody, since they come before any key.
+At first the operator counted among those without a key, so a model tester (load) saw its 404s held for 2 s beside a revoked key's flood. Requests with the admin token now have no tab.
+
+Two leads are known by reading, and have not been measured. Floods from over 2,048 connections to one node are held back only in part, since each held reply keeps its connection's buffers. Replying at once and
+pausing the idle connection would need none, but behind a proxy it would delay another team's next request. TLS handshakes are charged to nobody, since they come before any key.
 
 ## Test
 
 In `faults/test_fairness.py`: `a_flood_of_mistakes_does_not_slow_other_teams`, `a_flood_of_mcp_listings_does_not_slow_other_teams` and `searches_that_never_reach_a_door_do_not_slow_other_teams`.
-The unit tests of `overhead.rs` and `api/extract.rs` check the two limits.
+`the_operators_mistakes_are_not_held_back_…` is there too. The unit tests of `overhead.rs` and `api/extract.rs` check the two limits.

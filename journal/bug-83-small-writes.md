@@ -24,12 +24,12 @@ has little overhead, so its rests are as before. For the same reason overhead do
 
 ## Cost
 
-While another team searches and the event loop is late, a team of small writes gets about 150 a second through each node of two cores at worst, and the rest get 503s. The flood above
+While another team's searches [are slowed](bug-169-steady-writer-refused.md) and the event loop is late, a team of small writes gets about 150 a second through each node of two cores at worst, and the rest get 503s. The flood above
 kept about a quarter of its rate. Each request takes the pool's lock three times more, and each call between nodes once at either end.
 
 ## Test
 
 `a_flood_of_small_writes_does_not_slow_other_teams` and `a_flood_of_repeated_text_does_not_slow_other_teams` in `faults/test_fairness.py`, and `restraint::tests::overhead_alone_makes_a_flood_…`.
 
-The tests of promise 6 used to judge one flood. They now take the verdict of two rounds of three, each against unloaded seconds right before and after it. A round over 2x does not count if
-other programs took a tenth of the test's cores meanwhile.
+The tests of promise 6 compare each round of a flood with the mean of unloaded seconds right before and after it, and a refused search counts as endless. Two rounds must keep the promise, or four if one has broken it,
+and a second that breaks it fails the test. A round over 2x does not count if other programs took a tenth of the test's cores, or if the machine's speed changed enough to explain it.

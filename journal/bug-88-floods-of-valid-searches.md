@@ -19,15 +19,30 @@ Searches had 4 s before they counted as a flood, which is for an incident's burs
 
 ## Cost
 
-While the event loop is late and another team searches, a flood of searches that is being refused keeps a tenth of the pool, where it kept a third. It does so too if the loop is late for another reason.
+While the event loop is late, a flood of searches that is being refused can keep as little as a tenth of the pool, where it kept a third. Since [bug 169](bug-169-steady-writer-refused.md) it loses only what other teams need.
+
+## The first seconds
+
+Other teams still felt a flood's first 1 to 4 s. In steps of half a second their median was 31, 12, 9 and 5 ms, against 4 unloaded. The node waited for 640 searches and the end of a window, and the rest then grew for a second.
+
+An incident's burst is of dozens of teams and takes seconds. So a window now ends as soon as one team has two thirds of it with 64 searches or 24 writes, and if that dominates the node, it is a flood. In its first second
+a jam raises the rest six times as fast. Beside 600 clients' searches, others' median in the first second was then 1.2-2.0x in seven runs.
 
 ## What is left
 
-Other teams still feel a flood's first 1 to 4 s. In steps of half a second their median was 31, 12, 9 and 5 ms, against 4 unloaded. The first 640 searches can't be told from a burst, and a burst is meant to be fast.
-`the_start_of_a_flood_does_not_slow_other_teams` is expected to fail.
+Floods of writes are still felt at their start. Three nodes shared three cores of a busy machine.
+
+| Flood | Others' median | Why |
+|---|---|---|
+| 0.9 MB a request, 96 at a time | 1.2-2.9x in the first second, and 4.6x without the faster rise | The flood is known after 0.2 s, and the bodies that are under way then take as long again |
+| one span, 600 at a time | About 2x for 3 s | A steady writer that catches up looks the same to the probes, so the rest waits for slow searches |
+| one span, from 3,000 new connections | 20x in the first second, in one run | Accepting them and refusing their requests is work that no rest holds back |
+
+`the_start_of_a_flood_of_large_writes_does_not_slow_other_teams` is expected to fail.
 
 The thresholds are parts of the cores that a node expects. While other programs took most of those, twelve clients stayed below them, and took others' median to 2.1-2.5x. On a quieter machine the same clients gave 0.9-1.0x.
 
 ## Test
 
-`a_flood_of_valid_searches_does_not_slow_other_teams` in `faults/test_fairness.py`, and `restraint::tests::a_thousand_searches_are_no_burst`.
+`a_flood_of_valid_searches_does_not_slow_other_teams` and `the_start_of_a_flood_does_not_slow_other_teams` in `faults/test_fairness.py`.
+In `restraint::tests`: `a_thousand_searches_are_no_burst` and `one_teams_rush_is_held_back_at_once`.

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 import multiprocessing
 import os
 import re
 import statistics
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,7 @@ from .lane import Lane
 from .otlp import WORDS, prose, span
 from .site import Rig, Site
 from .timing import background, now, side_by_side, sleep_until, wait
-from .verdict import expect, missed
+from .verdict import Fault, expect, missed
 
 FORK = multiprocessing.get_context("fork")
 
@@ -52,7 +53,8 @@ class Quiet:
             if writes:
                 self._site.post(key, [span(n, n, {"text": prose(50)})])
             else:
-                self._queue.put(self._site.search(key, q=WORDS[n % 2]).seconds)
+                reply = self._site.search(key, q=WORDS[n % 2])
+                self._queue.put(reply.seconds if reply.ok else math.inf)
 
     def _gather(self) -> None:
         while True:
@@ -60,7 +62,7 @@ class Quiet:
             self._searches.append(seconds)
 
     def median_ms(self, seconds: float) -> float:
-        """Of the searches that end in the next `seconds`, or soon after if none does."""
+        """Of the searches that end in the next `seconds`, or soon after if none does. A refused one took for ever."""
         self._searches = []
         time.sleep(seconds)
         assert wait(lambda: self._searches, 70)
@@ -100,8 +102,24 @@ def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> 
     return asyncio.run(send_all())
 
 
+def searching(rig: Rig, site: Site, key: str, seconds: float) -> Callable[[], float]:
+    """Searches ten times a second through the first node. The result waits for the median, in ms."""
+    result = FORK.SimpleQueue()
+
+    def run() -> None:
+        began, times = now(), []
+        for n in range(int(10 * seconds)):
+            sleep_until(began + n / 10)
+            reply = site.at(0).search(key, q=WORDS[0])
+            times.append(reply.seconds if reply.ok else math.inf)
+        result.put(statistics.median(times) * 1000)
+
+    _fork(rig, run)
+    return result.get
+
+
 def flood(
-    rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: int, first: int = 0
+    rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, seconds: float, first: int = 0
 ) -> Callable[[], Counter[int]]:
     """So many connections each send `make(n)`, and the next once it is answered. The result waits for the statuses."""
     end, results = now() + seconds, FORK.SimpleQueue()
@@ -155,33 +173,63 @@ class Strangers:
         return taken / os.sysconf("SC_CLK_TCK") / (now() - self._began) / len(self._cores)
 
 
-def expect_within_2x(rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, onset: float = 6) -> None:
-    """Promise 6: from `onset` seconds into this flood, quiet teams' median is within 2x of unloaded.
+def judge_rounds(play: Callable[[], tuple[bool | None, str]]) -> None:
+    """Plays rounds, which each say whether a promise was kept, or None if the machine was too noisy to tell.
 
-    Each round is compared with unloaded seconds right before and after it, and two rounds of three decide. A round
-    that breaks the promise while other programs take over a tenth of the cores says nothing, and is run again.
+    Two that keep it are enough. One that breaks it may be a stall of the machine, but then four must keep it.
     """
-    factors: list[float] = []
-    quiet, spoilt = Quiet(rig, site), 0
+    verdicts: list[bool | None] = []
+    figures: list[str] = []
+    while verdicts.count(False) < 2 and verdicts.count(True) < 2 + 2 * verdicts.count(False):
+        if verdicts.count(None) == 3:
+            missed(f"the machine was too noisy: {'; '.join(figures)}")
+        verdict, figure = play()
+        verdicts.append(verdict)
+        figures.append(figure)
+    expect(verdicts.count(False) < 2, "; ".join(figures))
+
+
+def expect_within_2x(
+    rig: Rig,
+    site: Site,
+    make: Callable[[int], bytes],
+    at_once: int,
+    onset: float = 0,
+    stretches: Sequence[float] = (5, 5),
+    floods: int = 1,
+) -> None:
+    """Promise 6: in each of these stretches after a flood's `onset`, quiet teams' median is within 2x of unloaded.
+
+    That is the mean of the medians right before and after the round. A round over 2x says nothing if other programs took
+    a tenth of the cores, or if the machine's speed changed: those medians are a third apart, and the worse would excuse it.
+    A second has too few searches to judge by, so a round may have several `floods`, of which the middle one counts.
+    """
+    quiet = Quiet(rig, site)
     time.sleep(4)
-    before = quiet.median_ms(3)
-    while max(sum(factor <= 2 for factor in factors), sum(factor > 2 for factor in factors)) < 2:
-        statuses = flood(rig, site, make, at_once, int(onset) + 6, first=(len(factors) + spoilt) * 200_000)
+    unloaded = [quiet.median_ms(3)]
+
+    def measure() -> tuple[float, bool]:
+        statuses = flood(rig, site, make, at_once, onset + sum(stretches), first=len(unloaded) * 40_000)
         time.sleep(onset)
         strangers = Strangers(rig.lane)
-        during, taken = quiet.median_ms(5.5), strangers.share()
-        seen = statuses()
+        during = [quiet.median_ms(seconds) for seconds in stretches]
+        taken, seen = strangers.share(), statuses()
         time.sleep(1)
-        after = quiet.median_ms(3)
-        print(f"{before:.1f}, {during:.1f}, {after:.1f} ms; other programs took {taken:.0%}; the flood got {seen}")
+        unloaded.append(quiet.median_ms(3))
+        better, worse = sorted(unloaded[-2:])
+        times = " ".join(f"{ms:.1f}" for ms in during)
+        print(f"{unloaded[-2]:.1f}, {times}, {unloaded[-1]:.1f} ms; others took {taken:.0%}; the flood got {seen}")
         assert seen.total() > seen[0], "the flood got no reply"
-        factor, before = during / max(before, after), after
-        if factor <= 2 or taken <= 0.1:
-            factors.append(factor)
-        elif (spoilt := spoilt + 1) == 2:
-            missed("other programs kept taking the test's cores")
-    figures = ", ".join(f"{factor:.1f}x" for factor in factors)
-    expect(sorted(factors)[1] <= 2, f"others' median against unloaded: {figures}")
+        if worse == math.inf:
+            raise Fault("quiet teams were refused while there was no flood")
+        factor = max(during) / statistics.mean((better, worse))
+        return factor, taken > 0.1 or (worse > better * 4 / 3 and max(during) <= 2 * worse)
+
+    def play() -> tuple[bool | None, str]:
+        factor, is_noise = sorted(measure() for _ in range(floods))[floods // 2]
+        return None if factor > 2 and is_noise else factor <= 2, f"others' median was {factor:.1f}x unloaded"
+
+    judge_rounds(play)
 
 
 class Row(NamedTuple):

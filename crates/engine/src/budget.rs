@@ -228,6 +228,11 @@ impl Budget {
         Usage { limit, used: state.used.total(), waiting: state.queue.len(), waited: state.waited }
     }
 
+    /// What the account's team holds, in its class.
+    pub fn held_by(&self, account: &Account) -> usize {
+        self.state.lock().held_by(account)
+    }
+
     /// How many of a team's requests wait, and how many grants would come up to and including its next one.
     pub fn backlog(&self, class: Class, team: u32) -> (usize, usize) {
         let state = self.state.lock();

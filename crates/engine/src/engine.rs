@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
-    Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
+    Charge, Class, Meters, Overloaded, Share, Shares, Stats, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
     door::{CHEAP_REFUSAL, Door, Shape},
@@ -155,6 +155,12 @@ impl Engine {
         self.0.pool.iter().for_each(|pool| pool.restraint().searched(team, Instant::now()));
     }
 
+    /// Says that a client's search was answered after so long, which shows whether a flood slows its team.
+    pub fn note_answer(&self, team: u32, took: Duration, stats: &Stats) {
+        let times = (stats.store_requests == 0).then_some((took, stats.cpu));
+        self.0.pool.iter().for_each(|pool| pool.restraint().answered(team, times, Instant::now()));
+    }
+
     /// Says how long an exchange with other nodes took. The slower the network, the less a late runtime matters.
     pub fn note_round_trip(&self, took: Duration) {
         self.0.pool.iter().for_each(|pool| pool.restraint().round_trip_took(took));
@@ -199,7 +205,8 @@ impl Engine {
         let account = self.account(team, class);
         if class == Class::Search {
             let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.places.usage().used < FEW_SEARCHES;
-            self.0.store.throttle.admit(team, is_slight).inspect_err(|_| self.refused())?;
+            let under_way = door.places.held_by(&account) + door.places.backlog(class, team).0;
+            self.0.store.throttle.admit(team, is_slight, under_way).inspect_err(|_| self.refused())?;
         }
         let place = door.admit(&account).await.inspect_err(|_| self.refused())?;
         Ok(Work::new(self.clone(), account, Some(place)))

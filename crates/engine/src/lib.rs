@@ -8,6 +8,7 @@
 
 mod account;
 mod budget;
+mod bystanders;
 mod cache;
 mod deadline;
 mod demand;

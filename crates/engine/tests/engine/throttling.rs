@@ -245,6 +245,25 @@ async fn a_store_that_is_only_slow_gets_no_search_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_store_whose_times_scatter_gets_no_search_refused_on_a_node_that_was_nearly_idle() {
+    let mut refusals = Vec::new();
+    for (most, least) in [(500, 70), (650, 0), (900, 70), (1_400, 0), (400, 130), (270, 220), (500, 230)] {
+        // The reads of a round, the milliseconds between searches, and when the first comes.
+        for (width, gap, first) in [(56, 500, 1_000), (56, 500, 0), (24, 3_000, 0), (24, 100, 1_000), (4, 10, 1_000)] {
+            let cluster = Cluster::new(3, width, 1e9, Keeping::Delaying(most, least)).await;
+            let search = async |number: u64| {
+                sleep(Duration::from_millis(first + gap * number)).await;
+                cluster.search(10 * number + 1, number as u32 % 6, 0).await
+            };
+            let outcomes = join_all((0..(3_000 / gap).max(20)).map(search)).await;
+            let refused = outcomes.iter().filter(|outcome| outcome.is_err()).count();
+            refusals.extend((refused > 0).then_some(((least, most), (width, gap, first), refused)));
+        }
+    }
+    assert_eq!(refusals, []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quiet_team_is_served_beside_a_flood_that_has_the_store_throttling() {
     let cluster = Cluster::new(3, 4, 1_000.0, Keeping::Slowly(0.1)).await;
     let flood = join_all((0..200).map(async |client| {
@@ -297,6 +316,10 @@ async fn a_team_that_reads_nothing_is_let_in_while_others_are_throttled() {
             assert!(cluster.nodes[0].admit(9, Class::Search).await.is_ok(), "search {number}");
             sleep(Duration::from_millis(100)).await;
         }
+        // Searches that come together have yet to show what they read.
+        let burst = join_all((0..200).map(|_| cluster.nodes[0].admit(9, Class::Search))).await;
+        let admitted = burst.iter().flatten().count();
+        assert!((8..20).contains(&admitted), "{admitted} of a burst were let in");
     };
     tokio::select! { () = fresh => {}, _ = cold => unreachable!() }
     assert!(cluster.nodes[0].store().is_pushing_back());

@@ -135,9 +135,7 @@ impl FromRequestParts<Api> for Admin {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Admin> {
-        // These hashes compare in constant time.
-        let token = bearer(&parts.headers)?;
-        if token.is_empty() || blake3::hash(token.as_bytes()) != api.admin_token {
+        if !api.is_admin(bearer(&parts.headers)?) {
             return Err(Error::new(StatusCode::UNAUTHORIZED, "that is not the admin token"));
         }
         Ok(Admin(api.node.clone()))

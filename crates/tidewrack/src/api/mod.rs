@@ -61,6 +61,13 @@ struct Api {
     key_lookups: Arc<extract::KeyLookups>,
 }
 
+impl Api {
+    fn is_admin(&self, token: &str) -> bool {
+        // These hashes compare in constant time.
+        !token.is_empty() && blake3::hash(token.as_bytes()) == self.admin_token
+    }
+}
+
 /// Serves until `shutdown` ends, then stops accepting and lets the requests in flight finish.
 pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()>) -> io::Result<()> {
     let Config { listeners, admin_token, tls, mut registry } = config;
@@ -71,14 +78,14 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
     let shares = node.engine().shares();
     let bouncer = bouncer::Bouncer { node: node.clone(), timings: timings.clone() };
     let api = Api {
-        node: node.clone(),
+        node,
         admin_token: blake3::hash(admin_token.as_bytes()),
         registry: Arc::new(registry),
         key_lookups: Arc::default(),
     };
-    let router = router(api)
+    let router = router(api.clone())
         .layer(middleware::from_fn_with_state(timings, health::time))
-        .layer(middleware::from_fn_with_state(node, tab::charge));
+        .layer(middleware::from_fn_with_state(api, tab::charge));
     // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.
     server::Server::new(router, Some(bouncer), tls, shares.steps / 20 * 9, metrics).run(listeners, shutdown).await
 }

@@ -112,7 +112,9 @@ pub async fn run(team: &Team, mut search: Search) -> Result<(Work, SearchResults
     let (own, inner, is_light) = (team.clone(), work.clone(), request.is_light());
     let answer = async move {
         let team = own;
-        let mut results = results(team.node().search(&team.caller, &inner, request).await?, &search, query, arrived);
+        let reply = team.node().search(&team.caller, &inner, request).await?;
+        team.node().engine().note_answer(team.caller.team, arrived.elapsed(), &reply.stats);
+        let mut results = results(reply, &search, query, arrived);
         if let Some(request) = to_hint {
             let answered = Answered { team: &team, work: &inner, text: &text, request: &request, results: &results };
             results.hint = Box::pin(answered.hint()).await;

@@ -7,15 +7,24 @@ use axum::{
     response::Response,
 };
 use http_body::Body;
-use tidewrack_cluster::Node;
 use tidewrack_engine::Class;
 
-use super::{extract::known_team, health, ingest, server::STRETCH};
+use super::{
+    Api,
+    extract::{known_team, token},
+    health, ingest,
+    server::STRETCH,
+};
 
-pub async fn charge(State(node): State<Node>, request: Request, next: Next) -> Response {
+pub async fn charge(State(api): State<Api>, request: Request, next: Next) -> Response {
     let class = if ingest::is_path(request.uri().path()) { Class::Ingest } else { Class::Search };
     let authorization = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let mut tab = node.engine().tab(authorization.and_then(|value| known_team(&node, value, class)), class);
+    let team = authorization.and_then(|value| known_team(&api.node, value, class));
+    // The operator is no team, and must not answer for those who have no key.
+    if team.is_none() && authorization.and_then(token).is_some_and(|token| api.is_admin(token)) {
+        return next.run(request).await;
+    }
+    let mut tab = api.node.engine().tab(team, class);
     tab.add_bytes(untolled(request.body()));
     let response = tab.run(next.run(request)).await;
     tab.add_bytes(untolled(response.body()));

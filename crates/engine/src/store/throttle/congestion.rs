@@ -5,9 +5,10 @@
 //! while they are in time. That is counted in slots, of which a long read takes more.
 //!
 //! A store that has simply become slow is late too, and there fewer reads would cure nothing. But a queue is only as much
-//! longer as more is in flight, while a slow store is late with no more than before. See `journal/bug-80-full-link.md`.
+//! longer as more is in flight, while a slow store is late with no more than before, and for reads that had little company
+//! too. See `journal/bug-80-full-link.md` and `journal/bug-168-slow-store-taken-for-a-full-link.md`.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use tokio::time::Instant;
 
@@ -31,6 +32,10 @@ const FALLEN: f64 = 0.65;
 /// A node with less than this in flight is not the cause.
 const ONSET: f64 = 16.0;
 const LEAST: f64 = 3.0;
+/// The latest so many reads that were sent below the onset show what the store takes by itself, but for a few stragglers.
+const LONE: (usize, usize) = (16, 2);
+/// Reads that take longer than this are soon sent again, so fewer are tried whatever the lone ones took.
+const HARMLESS: Duration = Duration::from_millis(1_500);
 /// Cuts that have brought no answers in time for this long never will.
 const IN_VAIN: Duration = Duration::from_secs(6);
 /// Without answers for this long the node is idle or the store is down, which requests should be told.
@@ -66,6 +71,8 @@ pub(super) struct Congestion {
     timely: Instant,
     /// When any one was. A queue starts short, so its first answers are.
     quick: Option<Instant>,
+    /// What the latest lone reads took, or `Duration::MAX` while they are in flight, and how many there have been.
+    lone: (VecDeque<Duration>, usize),
     /// How many cuts in a row seem to have been in vain.
     doubts: u32,
     last_answer: Instant,
@@ -89,6 +96,7 @@ impl Congestion {
             judged: now,
             timely: now,
             quick: None,
+            lone: Default::default(),
             doubts: 0,
             last_answer: now,
             cut: now,
@@ -102,6 +110,29 @@ impl Congestion {
         self.slots =
             self.slots.filter(|_| now - self.last_answer < SILENCE && now - self.resized.max(self.needed) < UNUSED);
         self.slots.map(|slots| (slots / self.each).max(LEAST)).map(|reads| (reads, self.latency.div_f64(reads)))
+    }
+
+    /// Notes a read that joins so many slots in flight. If those are few, this returns its number among the lone reads.
+    pub fn sent(&mut self, company: usize) -> Option<usize> {
+        let (times, count) = &mut self.lone;
+        (self.slots.is_none() && (company as f64) < ONSET).then(|| {
+            times.truncate(LONE.0 - 1);
+            times.push_front(Duration::MAX);
+            *count += 1;
+            *count
+        })
+    }
+
+    /// Notes that a lone read has ended, in whatever way.
+    pub fn ended(&mut self, number: usize, took: Duration) {
+        let (times, count) = &mut self.lone;
+        times.get_mut(*count - number).into_iter().for_each(|time| *time = took);
+    }
+
+    /// Whether company can be why reads take this long. Waiting for the lone ones matters, since the quickest land first.
+    fn is_quicker_alone(&self, latency: Duration) -> bool {
+        let times = &self.lone.0;
+        times.iter().filter(|took| **took > latency.div_f64(LATE.0)).count() * LONE.0 <= times.len() * LONE.1
     }
 
     /// Notes an answer, after which so many reads are in flight, and so many wait.
@@ -166,7 +197,9 @@ impl Congestion {
             // The first of the slow answers are the least slow.
             (self.usual, self.usual_pace) = (latency.mul_f64(1.5), pace);
             (self.slots, self.resized) = (self.slots.map(|_| self.onset.0), now);
-        } else if self.slots.is_some() || held > fitting.max(ONSET) {
+        } else if self.slots.is_some()
+            || held > fitting.max(ONSET) && (latency > HARMLESS || self.is_quicker_alone(latency))
+        {
             if self.slots.is_none() {
                 (self.onset, self.timely) = ((held, pace), now);
             }

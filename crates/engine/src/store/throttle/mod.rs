@@ -29,8 +29,9 @@ use crate::{
 
 /// The lead, in slots, with which a team's reads are taken to be what fills the store, and the most that it can have.
 const READING: (u32, u32) = (256, 512);
-/// After so many searches without a read, a team's next is taken to need none either.
-const READS_NOTHING: u8 = 3;
+/// After so many searches without a read, a team's next is taken to need none either, unless it has so many under way.
+/// Those have yet to show what they read, and may do so on other nodes.
+const READS_NOTHING: (u8, usize) = (3, 8);
 
 pub(crate) struct Throttle {
     state: Mutex<State>,
@@ -51,6 +52,8 @@ struct State {
     /// How many searches each team has had let in since its last read.
     unread: Map<u32, u8>,
     in_flight: usize,
+    /// The slots that those take.
+    slots: usize,
     /// Those of them that began before there was a window.
     unpermitted: usize,
     /// The reads that wait for a turn, by class.
@@ -72,6 +75,8 @@ pub(crate) struct Turn {
     throttle: Arc<Throttle>,
     permit: Option<Permit>,
     slots: usize,
+    /// Its number among the reads that had little company, and when it began.
+    lone: Option<(usize, Instant)>,
 }
 
 fn sized(main: usize) -> Size {
@@ -90,6 +95,7 @@ impl Throttle {
             reader: Vote::new(READING),
             unread: Map::default(),
             in_flight,
+            slots: 0,
             unpermitted,
             waiting,
             turns,
@@ -128,11 +134,13 @@ impl Throttle {
             Some(None) => Some(self.wait(account).await),
             Some(permit) => permit,
         };
-        self.change(|state, _| {
+        let lone = self.change(|state, now| {
             state.in_flight += 1;
             state.unpermitted += usize::from(permit.is_none());
+            state.slots += slots;
+            state.congestion.sent(state.slots - slots).map(|number| (number, now))
         });
-        Turn { throttle: self.clone(), permit, slots }
+        Turn { throttle: self.clone(), permit, slots, lone }
     }
 
     /// This counts as waiting for the store and not for a turn, so a search that was let in is not refused for it.
@@ -165,18 +173,19 @@ impl Throttle {
     }
 
     /// Refuses a new search whose reads would wait too long. A slight one is quick, and has few others beside it.
-    pub fn admit(&self, team: u32, is_slight: bool) -> Result<(), Overloaded> {
+    /// The team has so many `under_way` here.
+    pub fn admit(&self, team: u32, is_slight: bool, under_way: usize) -> Result<(), Overloaded> {
         let admitted = self.change(|state, now| {
             // Reads take fair turns, so nobody waits long behind one team's few large requests.
             let is_aside = |(busiest, is_urgent): (u32, bool)| busiest != team || (is_slight && !is_urgent);
             let unread = state.unread.get(&team).copied().unwrap_or(0);
             if let Some(((_, gap), intake)) = state.limit(now).zip(state.intake.as_mut())
-                && unread < READS_NOTHING
+                && (unread < READS_NOTHING.0 || under_way >= READS_NOTHING.1)
                 && !state.reader.leader().is_some_and(is_aside)
             {
                 intake.admit(team, gap, now).inspect_err(|_| state.congestion.needed = now)?;
             }
-            state.unread.insert(team, READS_NOTHING.min(unread + 1));
+            state.unread.insert(team, READS_NOTHING.0.min(unread + 1));
             Ok(())
         });
         admitted.inspect_err(|_| _ = self.shed.fetch_add(1, Relaxed))
@@ -211,7 +220,9 @@ impl Turn {
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.throttle.change(|state, _| {
+        self.throttle.change(|state, now| {
+            self.lone.into_iter().for_each(|(number, began)| state.congestion.ended(number, now - began));
+            state.slots -= self.slots;
             state.in_flight -= 1;
             state.unpermitted -= usize::from(self.permit.is_none());
         });
