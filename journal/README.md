@@ -285,3 +285,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [168](bug-168-slow-store-taken-for-a-full-link.md) | A slow store was taken for a full link |
 | [169](bug-169-steady-writer-refused.md) | A steady writer was refused once another team searched |
 | [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |
+| [171](bug-171-slow-giant-downloads.md) | Two slow downloads of giant spans got other teams' reads refused |

@@ -50,6 +50,8 @@ These nodes can save about 20 of the test's writes a second, so they must refuse
 | 64 | 227 to 660 | 245 to 443 |
 | 200 | 0 to 384 | 1,300 to 2,400 |
 
+The rows for 24 and 64 began 8 s after the cluster was ready. Starved from the start, while its voters still move, it saved 74 to 392 in 20 s from 24 connections.
+
 The door narrows for the time that requests spend in the engine's queues. Here they wait in event loops and for commits, which it doesn't see. In the worst runs it stayed wide, and nearly every write ran into its deadline.
 
 An attempt had the door count all of a slow write's stay as queueing. Seven runs then saved 0 to 291 (median 78), against 0 to 42 in six runs without it. So the narrowest door is not enough, and the change was dropped, since
