@@ -319,15 +319,19 @@ def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
         refused, factor = write(rate, 3, writer)
         return not refused and factor <= 1.4
 
-    rate = next(filter(is_borne, (3000, 2400, 1900, 1500, 1200)), None) or missed("the machine is too slow")
+    rates = filter(is_borne, (3000, 2400, 1900, 1500, 1200, 950))
+    rate = None
 
     def play():
+        nonlocal rate
+        rate = rate or next(rates, None) or missed("the machine is too slow")
         refused, _ = write(rate, 6, other)
         figure = f"{refused} of {6 * rate} writes were refused"
         if not refused:
             return True, figure
         time.sleep(9)
-        return False if is_borne(rate) else None, figure
+        rate = rate if is_borne(rate) else None
+        return False if rate else None, figure
 
     judge_rounds(play)
 
