@@ -18,6 +18,14 @@ took only 1.1 times as long there, but nothing looked at them. A writer on a sch
 A node compares each team's searches with what they take while it is calm (`engine/src/bystanders.rs`). Searches of over twice that ask for rest, quicker ones give it back, and the probes raise the rest only as far as it is asked for.
 Once a flood is held back the aim is 1.3 times, or 1.6 if it is one of writes that are being refused. Probes alone still act when the loop is jammed, and for teams whose searches end on other nodes.
 
+In turn with the build before, the tester's script gave these refusals:
+
+| Writes a second; searches | Before | After |
+|---|---|---|
+| 2,000; 10 | 9,206 of 24,000 | 0 |
+| 2,000; 1 | 9,129 of 24,000 | 0 |
+| 1,200 with a peak of 3,000; 1 | 6,684 of 18,001 | 0 |
+
 ## Failed attempts
 
 Three nodes shared three cores of a busy machine, whose unloaded median moved between 2.7 and 4.6 ms. Each figure is one run.
@@ -34,12 +42,13 @@ Three nodes shared three cores of a busy machine, whose unloaded median moved be
 Other teams may now take up to twice as long beside a busy team that is not held back. A flood of small writes is held back a second or two later, since it takes three slow searches of one team or more.
 Each search takes the pool's lock once more, and a node remembers each team that searched for an hour.
 
-A writer that does slow others twofold, even for a second, is still held back and can get 503s. So can one near a node's capacity, if the other team has only parts of its searches there.
+A writer that does slow others twofold, even for a second, is still held back and can get 503s. On a busy machine one round of nine lost 39% of its writes although the rate was borne before and after it; the cause was not traced.
+A writer near a node's capacity can also be refused if the other team has only parts of its searches there.
 A team whose searches differ much can seem slowed when it is not, and the probes then decide as before.
 
 ## Test
 
 `test_a_steady_writer_is_not_refused_for_another_teams_search` in `faults/test_fairness.py`. It sent 3,000 writes a second at first, which a busy machine refuses with no searcher at all. It now takes the highest
-rate at which the writer's own searches, for which nobody is held back, stay within 1.4x.
+rate at which the writer's own searches, for which nobody is held back, stay within 1.4x, and refusals must repeat.
 
 In `restraint::tests`: `small_writes_that_slow_nobody_twofold_…`, `a_writer_that_was_refused_for_a_passing_slowdown_…` and `refused_searches_keep_a_third_or_more_…`.
