@@ -267,7 +267,7 @@ impl Account {
         self.changes.clear();
         // Cursors from before may name snapshots that no longer exist.
         let sequence = self.view.sequence;
-        self.change_settings(|settings| settings.horizon = sequence);
+        self.change_settings(|settings| (settings.horizon, settings.holds) = (sequence, Default::default()));
     }
 
     pub fn tick(&mut self, tick: &Tick) {
@@ -284,6 +284,7 @@ impl Account {
         self.raise_floor(now);
         self.let_go_of_originals();
         self.raise_horizon(now);
+        self.age_holds(now);
         self.follow_clocks(tick);
         self.spread.tick(tick);
         let busy = std::mem::take(&mut self.changes_since_tick);

@@ -102,12 +102,12 @@ impl Account {
     }
 
     pub fn drop_expired(&mut self) {
-        let (settings, busy) = (&self.view.settings, self.view.busy());
+        let (kept, busy) = (self.view.settings.kept(), self.view.busy());
         let expired = |sealed: &&Arc<Sealed>| {
-            sealed.segment.last_start < settings.cutoff_for(sealed.segment.last_saved) && !busy.contains(&sealed.id())
+            sealed.segment.last_start < kept.at(sealed.segment.last_saved) && !busy.contains(&sealed.id())
         };
         let objects: Vec<_> = self.view.segments.values().filter(expired).map(|sealed| sealed.id()).collect();
-        let marks = self.view.marks.iter().take_while(|((key, _), _)| key.start < settings.retain_from);
+        let marks = self.view.marks.iter().take_while(|((key, _), _)| key.start < kept.retain_from);
         let marks: Vec<_> = marks.map(|(&(key, saved), &replaced)| Mark { key, saved, replaced }).collect();
         if !objects.is_empty() || !marks.is_empty() {
             self.swap(Swap { objects, marks, ..Swap::default() });

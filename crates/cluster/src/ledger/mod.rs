@@ -10,6 +10,7 @@ mod burial;
 mod commit;
 pub mod epoch;
 mod group;
+pub mod holds;
 mod identities;
 mod jobs;
 pub mod left_out;

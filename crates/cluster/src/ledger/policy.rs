@@ -74,7 +74,8 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
     let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
-    let runs = runs(&free, view.settings.compact_through, caps);
+    let together = Vec::from_iter(free.iter().copied().filter(|sealed| !view.settings.keeps_apart(sealed.bounds())));
+    let runs = runs(&together, view.settings.compact_through, caps);
     busy.extend(runs.iter().flatten());
     // A merge of segments reads their filters, and leaves them of no use.
     let read =

@@ -190,6 +190,8 @@ pub enum TeamCommand {
     },
     /// The segments that spans of strays were left out for can be read again. A late one only costs time.
     Relist,
+    /// Keeps the spans that are visible now in storage, for as long as a cursor lasts.
+    Hold,
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.

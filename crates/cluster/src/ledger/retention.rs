@@ -3,6 +3,7 @@
 //! The present cutoff covers every copy. When it moves back, the one that it leaves is kept for the copies saved until
 //! then, and the team's extents are closed. A later seal or merge drops what that hides. So an extent or segment
 //! either is wholly older than the change or has nothing to hide, and a search needs only one cutoff for each.
+//! One whose expired copies are [held](super::holds) is merged with no other meanwhile.
 
 use std::time::Duration;
 
@@ -36,10 +37,14 @@ pub fn cutoff(retention: Option<Duration>, now: u64) -> u64 {
     retention.map_or(0, |retention| u128::from(now).saturating_sub(retention.as_nanos()) as u64)
 }
 
+pub(super) fn cutoff_among(former: &[(u64, u64)], present: u64, saved: u64) -> u64 {
+    former.iter().find(|&&(through, _)| saved <= through).map_or(present, |&(_, from)| from)
+}
+
 impl Settings {
     /// A copy that was saved at this sequence number has expired if it starts before the time returned.
     pub fn cutoff_for(&self, saved: u64) -> u64 {
-        self.former_cutoffs.iter().find(|&&(through, _)| saved <= through).map_or(self.retain_from, |&(_, from)| from)
+        cutoff_among(&self.former_cutoffs, self.retain_from, saved)
     }
 
     /// Whether a copy in an extent or segment with these bounds may have expired.

@@ -182,6 +182,8 @@ pub struct Settings {
     pub strays: BTreeMap<u64, super::strays::Strays>,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub originals: super::strays::Originals,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub holds: super::holds::Holds,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

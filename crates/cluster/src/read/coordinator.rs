@@ -14,6 +14,7 @@ use super::{
     matches::Matches,
     searcher::Operation,
     snapshot::Snapshot,
+    verdicts::Verdicts,
 };
 use crate::{
     Caller, CountBy, SearchReply, SearchRequest, Totals,
@@ -38,7 +39,9 @@ impl Reading {
         let signer = Signer::new(&self.cx.config.secret, self.cx.cluster, caller.team, request);
         let cursor = request.cursor.as_deref().map(|text| signer.open(text)).transpose()?;
         let (sequence, after) = cursor.as_ref().map(|cursor| (cursor.snapshot, cursor.after)).unzip();
-        let (listed, witnessed) = cursor.map(|cursor| (cursor.listed, cursor.witnessed)).unwrap_or_default();
+        let (listed, verdicts) = cursor.map(|cursor| (cursor.listed, cursor.verdicts)).unwrap_or_default();
+        let begins_verdicts = sequence.is_none() && request.limit > 0 && !request.query.trace_conditions().is_empty();
+        let is_held = begins_verdicts && self.hold_expiring(caller).boxed().await?;
         let search = Search {
             after,
             count: request.count,
@@ -51,11 +54,10 @@ impl Reading {
             let limit = request.limit + repeats.spare;
             // An ordinary page is covered by its place at the door.
             let _memory = if limit > 100 { Some(work.reserve(limit * HIT_MEMORY).await?) } else { None };
-            let (query, for_traces) = witnessed.restore(&snapshot, &search.query).boxed().await?;
-            let reply = snapshot
-                .reply(&Search { limit, query: query.into_owned(), ..search.clone() }, request, &repeats)
-                .await?;
-            drop(for_traces);
+            let page = Search { limit, ..search.clone() };
+            let restored = verdicts.as_ref().map_or(Ok(None), |verdicts| verdicts.restore(&snapshot, &page))?;
+            let (searched, page) = restored.unwrap_or_else(|| (snapshot.clone(), page));
+            let reply = searched.reply(&page, request, &repeats).await?;
             let Some((last, _)) = reply.hits.last().filter(|_| reply.hits.len() == request.limit) else {
                 return Ok(reply);
             };
@@ -64,10 +66,10 @@ impl Reading {
                 let page = reply.hits.iter().map(|(hit, _)| hit).collect();
                 listed = listed.after(&snapshot, &search, page).boxed().await?;
             }
-            let witnessed = witnessed.renewed(&snapshot, &search).boxed().await?;
+            let verdicts = if begins_verdicts { Some(Verdicts::of(&snapshot, is_held)?) } else { verdicts.clone() };
             let next_cursor =
-                Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed, witnessed }));
-            Ok(SearchReply { next_cursor, stats: snapshot.stats(), ..reply })
+                Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed, verdicts }));
+            Ok(SearchReply { next_cursor, stats: searched.stats(), ..reply })
         };
         Snapshot::read(self, caller, work, sequence, reply).await
     }

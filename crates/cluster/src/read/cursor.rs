@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::{FORMAT, stored::in_format};
 use tidewrack_spans::SpanKey;
 
-use super::{listed::Listed, witnessed::Witnessed};
+use super::{listed::Listed, verdicts::Verdicts};
 use crate::{Error, Result, SearchRequest, ledger::TeamId};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -19,8 +19,9 @@ pub struct Cursor {
     pub after: SpanKey,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub listed: Listed,
+    /// Only for a query with `TRACE(...)`.
     #[serde(with = "tidewrack_index::stored::since_4")]
-    pub witnessed: Witnessed,
+    pub verdicts: Option<Verdicts>,
 }
 
 /// Signs and checks the cursors of one search.
@@ -45,7 +46,7 @@ impl Signer {
         let shorter = cursor
             .listed
             .shortened()
-            .map(|listed| self.sign(&Cursor { listed, witnessed: cursor.witnessed.clone(), ..*cursor }) + ".");
+            .map(|listed| self.sign(&Cursor { listed, verdicts: cursor.verdicts.clone(), ..*cursor }) + ".");
         format!("{}{FORMAT}-{}", shorter.unwrap_or_default(), hex::encode(bytes))
     }
 
@@ -98,7 +99,7 @@ mod tests {
             snapshot: 7,
             after: SpanKey { start: 9, ..SpanKey::default() },
             listed: Listed::default(),
-            witnessed: Witnessed::default(),
+            verdicts: None,
         };
         let own = signer(1, "timeout");
         let text = own.sign(&cursor);

@@ -115,11 +115,15 @@ impl Listed {
         self.open.extend(page.iter().map(|hit| hit.key.trace));
         self.open.sort_unstable();
         let Some(first) = self.named.filter(|_| self.open.len() > FEW) else { return Ok(self) };
-        // Few cursors ever read a shelf, so a page is not refused for want of one.
+        // Few cursors ever read a shelf, so a page is refused for want of one only if its cursor would not last.
         let shelved = timeout(PATIENCE, self.shelved(&snapshot.reading.cx, first).boxed()).await;
         Ok(match shelved {
             Ok(Ok(shelved)) => shelved,
-            _ => self.shortened().filter(|_| self.open.len() > MOST).unwrap_or(self),
+            _ if self.open.len() <= MOST => self,
+            _ if snapshot.current.view.settings.retention.is_some() => {
+                return Err(Fault::unavailable("the bucket does not take the traces that this cursor must remember"));
+            }
+            _ => self.shortened().unwrap_or(self),
         })
     }
 

@@ -32,9 +32,9 @@ mod tails_page;
 mod target;
 mod totals;
 mod trace;
+mod verdicts;
 mod warm;
 mod waves;
-mod witnessed;
 
 use std::sync::Arc;
 

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     Caller, Error,
     base::fault::{Fault, Outcome},
-    ledger::{Bounds, Extent, Refusal, Settings, View},
+    ledger::{Bounds, Extent, Refusal, View, holds::Cutoffs},
     members::Placement,
     views::{Current, Searchers},
 };
@@ -133,20 +133,35 @@ impl Snapshot {
     }
 
     /// With the spans of an earlier view, if they are all still stored.
-    fn back_to(mut self, earlier: &Self) -> Option<Self> {
+    fn back_to(self, earlier: &Self) -> Option<Self> {
         if self.has_all_of(earlier) {
             return Some(self);
         }
         let (view, before) = (&self.current.view, &earlier.current.view);
-        if view.deletions != before.deletions || !stores_expired(view, before) {
-            return None;
-        }
+        let is_stored = view.deletions == before.deletions && stores_expired(view, before);
+        is_stored.then(|| self.by_cutoffs(before.settings.cutoffs()))
+    }
+
+    /// With the spans that have expired since these cutoffs. They must all be stored still.
+    pub fn by_cutoffs(&self, Cutoffs { retain_from, former }: Cutoffs) -> Self {
         // Other requests share the catalog, which must come from the real view.
         self.current.catalog();
-        let settings =
-            Arc::new(Settings { retain_from: before.settings.retain_from, ..Settings::clone(&view.settings) });
-        self.current.view = Arc::new(View { settings, ..View::clone(view) });
-        Some(self)
+        let (mut current, reading) = (self.current.clone(), &self.reading);
+        let settings = Arc::make_mut(&mut Arc::make_mut(&mut current.view).settings);
+        (settings.retain_from, settings.former_cutoffs) = (retain_from, former);
+        Self {
+            reading: reading.clone(),
+            work: self.work.clone(),
+            placement: self.placement.clone(),
+            extents: self.extents.clone(),
+            left_out: self.left_out.clone(),
+            read: Mutex::default(),
+            remote: self.remote.clone(),
+            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
+            newer: Mutex::default(),
+            current,
+            ..*self
+        }
     }
 
     /// Whether no span has been deleted or has expired since an earlier view.
@@ -330,7 +345,7 @@ fn stores_expired(view: &View, earlier: &View) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::Content;
+    use crate::ledger::{Content, Settings};
 
     #[test]
     fn an_earlier_cutoff_can_be_kept_while_the_spans_between_have_not_moved() {

@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     base::fault::{Fault, Outcome},
-    ledger::{Answer, Query, TeamId, View},
+    ledger::{Answer, Query, TeamCommand, TeamId, View},
     ledger_client::LedgerClient,
 };
 
@@ -89,6 +89,11 @@ impl Views {
             Answer::Unsecured(seals) => Ok(Current::of(view.unsealing(&seals))),
             _ => Err(Fault::garbled()),
         }
+    }
+
+    /// Has later views [keep](crate::ledger::holds) the spans that the team has now, even once they have expired.
+    pub async fn hold(&self, team: TeamId) -> Outcome<()> {
+        self.ledger.propose(team, TeamCommand::Hold).await.map(drop)
     }
 
     /// The team's view, with every change that was acknowledged before this call.

@@ -241,12 +241,13 @@ impl RunningJob {
             marks.filter(|mark| mark.replaced == mark.saved || !unsealed.contains(&mark.replaced)).collect();
         marks.sort_by_key(|mark| (mark.key, mark.saved));
         marks.dedup();
+        let kept = view.settings.kept();
         let keep = Keep {
             marks,
             deleted: view.deleted_since(0),
             horizon: view.settings.horizon,
-            retain_from: view.settings.retain_from,
-            former_cutoffs: view.settings.former_cutoffs.clone(),
+            retain_from: kept.retain_from,
+            former_cutoffs: kept.former,
             ahead_after: (self.worker.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
             max_spans: self.worker.caps.spans,
             memory: self.worker.caps.memory,
@@ -324,6 +325,10 @@ impl RunningJob {
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let inputs: Vec<_> =
             ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
+        // It was planned before the cutoff moved back.
+        if inputs.len() > 1 && inputs.iter().any(|sealed| view.settings.keeps_apart(sealed.bounds())) {
+            return Err(Refusal::Gone.into());
+        }
         let is_listed = |id| view.directories.values().any(|listing| listing.segments.contains(id));
         let (mut outcome, further) = match inputs[..] {
             [old] if old.segment.is_outdated() => return self.write_again(job, view, &inputs, Way::Anew).await,

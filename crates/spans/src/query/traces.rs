@@ -74,13 +74,6 @@ impl Query {
         self.replace_traces(false, &|inner, _| known(inner).map(Query::InTraces))
     }
 
-    /// The query in which each `TRACE(...)` also holds for the traces that `further` has for it.
-    pub fn with_further_traces(&self, further: &impl Fn(&Condition) -> Option<Traces>) -> Query {
-        self.replace_traces(false, &|inner, _| {
-            Some(Query::Or(vec![Query::Trace(Box::new(inner.clone())), Query::InTraces(further(inner)?)]))
-        })
-    }
-
     /// The query with those inside each `TRACE(...)` changed.
     pub fn map_conditions(&self, change: &impl Fn(&Query) -> Query) -> Query {
         self.replace_traces(false, &|inner, _| Some(Query::Trace(Box::new(inner.map(change)))))

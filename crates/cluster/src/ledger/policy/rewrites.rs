@@ -20,15 +20,17 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
         view.directories.values().flat_map(|listing| listing.segments.iter().copied()).collect();
     // Expired spans are hidden at once. They leave a segment that is only partly expired this much later.
     let slack = settings.retention.map_or(0, |retention| (retention.as_secs() / 4).clamp(60, 86_400) * 1_000_000_000);
+    let kept = settings.kept();
     let stale = |sealed: &Sealed| {
         let segment = &sealed.segment;
         let (dead, is_mostly_dead) = (&segment.dead, segment.standing < segment.spans - segment.spans / 4);
         // Until then a rewrite would have to keep them, for cursors.
         let can_drop = segment.last_replaced.max(dead.last_replaced()) <= settings.horizon;
+        let has_expired = segment.first_start.saturating_add(slack) < settings.retain_from
+            || settings.former_cutoffs.iter().any(|&(to, from)| segment.last_saved <= to && segment.first_start < from);
         (can_drop && (is_mostly_dead || dead.rows() > FEW_DEAD.0.max(segment.spans / FEW_DEAD.1)))
             || dead.rows() > MOST_DEAD
-            || segment.first_start.saturating_add(slack) < settings.retain_from
-            || settings.former_cutoffs.iter().any(|&(to, from)| segment.last_saved <= to && segment.first_start < from)
+            || (has_expired && segment.first_start < kept.at(segment.last_saved))
             || !listed.contains(&sealed.id())
     };
     let (stale, others): (Vec<&Sealed>, Vec<_>) = free.iter().partition(|sealed| stale(sealed));

@@ -1,5 +1,7 @@
 //! No one clock decides what expires, and a span is judged by the retention in force when it arrives.
 
+mod cursors;
+
 use std::sync::{Arc, atomic::Ordering};
 
 use tidewrack_cluster::{Error, Node};
