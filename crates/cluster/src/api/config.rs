@@ -42,6 +42,8 @@ pub struct Config {
     pub writer_rate: Option<u64>,
     /// The size at which a ledger group's log is folded into a snapshot. Only tests change it, to get snapshots often.
     pub ledger_log_bytes: usize,
+    /// Has the ids of deleted traces archived at once, so many to an object. Only tests set it: otherwise that takes millions.
+    pub leaf_ids: Option<usize>,
     /// The folder for the temporary files of long counts.
     pub scratch: std::path::PathBuf,
 }
@@ -65,6 +67,7 @@ impl Config {
             part_spans: 4_096,
             writer_rate: None,
             ledger_log_bytes: raft::LOG_BYTES,
+            leaf_ids: None,
             scratch: std::env::temp_dir(),
         }
     }

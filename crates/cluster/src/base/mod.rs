@@ -5,6 +5,7 @@ pub mod cpu;
 pub mod delegate;
 pub mod fault;
 pub mod headcount;
+pub mod leaves;
 pub mod metrics;
 pub mod objects;
 pub mod peer;

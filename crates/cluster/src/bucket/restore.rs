@@ -294,6 +294,15 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
     if lost.len() > NAMED {
         _ = write!(lines, "\n  and {} more", lost.len() - NAMED);
     }
+    for view in views(checkpoints) {
+        for leaf in view.leaves.iter().filter(|leaf| damaged.contains(&leaf.object.id)) {
+            let (id, ids, team) = (leaf.object.id, leaf.ids, &view.settings.name);
+            _ = write!(
+                lines,
+                "\n{id:032x} of team {team:?} is missing or corrupt. It has the ids of {ids} deleted traces, which could be sent again."
+            );
+        }
+    }
     lines
 }
 

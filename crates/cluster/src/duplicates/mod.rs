@@ -5,6 +5,7 @@
 //! scattered, as in a backfill, would meet one such block after another. So the first has its whole segment's loaded, into
 //! the disk cache too, which keeps what memory can't.
 
+mod deleted;
 mod fingerprints;
 
 use std::{
@@ -19,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Class, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
-use tidewrack_spans::SpanKey;
+use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::Instant;
 
 use self::fingerprints::{Cached, Fingerprints, cost};
@@ -32,6 +33,7 @@ use crate::{
     },
     ledger::{
         Advice, Copy, Sealed, TeamId, Version, View,
+        archive::Leaf,
         epoch::{self, Epoch},
         object_maker,
     },
@@ -62,10 +64,13 @@ pub struct Checker {
     layout: u64,
     through: u64,
     segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
+    /// Of the same view.
+    leaves: Arc<Vec<Leaf>>,
 }
 
-/// The sequence number checked through and its epoch, and the standing sealed copy of each span that has one.
-type Checked = (u64, Epoch, Vec<(u32, Copy)>);
+/// The sequence number checked through and its epoch, the standing sealed copy of each span that has one, and the traces
+/// that the leaves have.
+type Checked = (u64, Epoch, Vec<(u32, Copy)>, Vec<TraceId>);
 
 pub struct Checkers {
     cx: Arc<Context>,
@@ -92,7 +97,7 @@ impl Checkers {
     /// Returns the team's newest checker, which may be of a later view.
     pub fn publish(&self, view: &View) -> Arc<Checker> {
         let new =
-            Arc::new(Checker { layout: view.layout, through: view.sealed_through(), segments: view.segments.clone() });
+            Arc::new(Checker { layout: view.layout, through: view.sealed_through(), segments: view.segments.clone(), leaves: view.leaves.clone() });
         let mut published = self.published.lock();
         let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
         if (new.layout, new.through) > (checker.layout, checker.through) {
@@ -182,6 +187,17 @@ impl Checkers {
         part: &Work,
         work: &Work,
     ) -> Outcome<Checked> {
+        let deleted = deleted::archived(&checker.leaves, keys, work).await?;
+        Ok((checker.through, epoch::of(checker.layout), self.copies(checker, keys, part, work).await?, deleted))
+    }
+
+    async fn copies(
+        self: &Arc<Self>,
+        checker: &Checker,
+        keys: &Arc<[SpanKey]>,
+        part: &Work,
+        work: &Work,
+    ) -> Outcome<Vec<(u32, Copy)>> {
         let covers = |starts: RangeInclusive<u64>| {
             keys.get(keys.partition_point(|key| key.start < *starts.start()))
                 .is_some_and(|key| key.start <= *starts.end())
@@ -189,7 +205,7 @@ impl Checkers {
         let near: Vec<_> =
             checker.segments.values().filter(|sealed| sealed.segment.starts().any(covers)).cloned().collect();
         if near.is_empty() {
-            return Ok((checker.through, epoch::of(checker.layout), Vec::new()));
+            return Ok(Vec::new());
         }
         let (checkers, shared) = (self.clone(), keys.clone());
         let (looks, large) = (near.len() * keys.len(), keys.len() > FEW_PROBES);
@@ -224,7 +240,7 @@ impl Checkers {
         if doubtful.iter().any(|sealed| self.fingerprints.is_wanted(sealed.segment.object.id)) {
             self.refresh(part.team());
         }
-        Ok((checker.through, epoch::of(checker.layout), found.into_iter().collect()))
+        Ok(found.into_iter().collect())
     }
 
     /// The segment's copies of the keys, by their index. All that it reads is let go within its reservation.

@@ -37,7 +37,7 @@ const CHANGES_KEPT: (usize, usize) = (8_192, 128);
 /// A change with more marks than this is not kept once the team is idle, or not at all.
 const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
 /// A team may always delete this many traces.
-const ALWAYS_DELETED: usize = 10_000;
+pub const ALWAYS_DELETED: usize = 10_000;
 /// Deletions that may wait to leave storage. Every search is sent those that are not buried yet.
 pub const MAX_PURGING: usize = 50_000;
 
@@ -78,7 +78,7 @@ pub struct Account {
     pub floor: u64,
     pub recent: Recent,
     pub staged: BTreeMap<u64, Staged>,
-    /// Kept for good, so that a retry never revives a trace or a key.
+    /// Kept for good, so that a retry never revives a trace or a key. Traces may move to the view's leaves.
     pub deleted: Deleted,
     pub revoked: Arc<BTreeSet<[u8; 32]>>,
     /// Requests that were applied lately, in two generations.
@@ -101,6 +101,8 @@ pub struct Account {
     repeats_forgotten: u64,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub turns: Turns,
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub leaving: Option<super::archive::Leaving>,
     /// The changes that led to the view. They only shorten answers, so snapshots leave them out.
     #[serde(skip)]
     changes: VecDeque<Arc<Change>>,
@@ -283,6 +285,7 @@ impl Account {
         self.repeated_in_bulk.tick();
         self.raise_floor(now);
         self.let_go_of_originals();
+        self.forget_archived();
         self.raise_horizon(now);
         self.age_holds(now);
         self.follow_clocks(tick);

@@ -404,6 +404,7 @@ impl Machine for Ledger {
                 Answer::Garbage(objects.iter().copied().filter(|&id| self.is_garbage(id)).collect())
             }
             Query::Strays => Answer::Strays(self.strays()),
+            Query::ToArchive { team, from } => Answer::ToArchive(self.living(*team)?.to_archive(*from)),
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::Durable => Answer::Durable(self.durable),
@@ -441,6 +442,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         .chain(contents().map(|content| content.spans))
         .sum::<u64>();
     let directories = view.directories.values().map(|listing| listing.directory.stored());
+    let leaves = view.leaves.iter().map(|leaf| leaf.object.len);
     let merging = view.jobs.values().filter(|job| !matches!(job.inputs, super::Inputs::Extent(_))).count();
     let damaged = view.segments.values().filter(|sealed| sealed.damaged);
     TeamStatus {
@@ -449,7 +451,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         name: view.settings.name.clone(),
         spans: copies.saturating_sub(view.marks.len() as u64),
         segments: view.segments.len() as u64,
-        stored_bytes: segments().map(|segment| segment.object.len).chain(directories).sum(),
+        stored_bytes: segments().map(|segment| segment.object.len).chain(directories).chain(leaves).sum(),
         ingested_bytes: view.ingested_bytes,
         unsealed_bytes: contents().map(|content| content.bytes).sum(),
         compactions_pending: (merging + policy::merges(view, caps).len()) as u64,

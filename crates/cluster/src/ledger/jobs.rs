@@ -32,6 +32,7 @@ impl Account {
     fn is_current(&self, inputs: &Inputs) -> bool {
         match inputs {
             Inputs::Extent(extent) => self.view.extents.contains_key(extent),
+            Inputs::DeletedIds => self.leaving.is_none(),
             Inputs::Segments(ids) => ids.iter().all(|id| self.view.segments.contains_key(id)),
             Inputs::Directories(ids) => ids.iter().all(|id| self.view.directories.contains_key(id)),
         }
@@ -48,13 +49,15 @@ impl Account {
         if !self.is_current(&inputs) {
             return Err(Refusal::Gone);
         }
-        let mut swap = Swap::default();
+        let (mut swap, mut archived) = (Swap::default(), None);
         match inputs {
             Inputs::Extent(extent) => swap.extent = Some(extent),
+            Inputs::DeletedIds => {}
             Inputs::Segments(_) if matches!(outputs, Outputs::Directory(_)) => {}
             Inputs::Segments(ids) | Inputs::Directories(ids) => swap.objects = ids,
         }
         match outputs {
+            Outputs::Leaves { ids, replaced, leaves } => (archived, swap.objects, swap.new_leaves) = (Some(ids), replaced, leaves),
             Outputs::Directory(listing) => swap.new_directories.extend(listing),
             Outputs::Segments { segments, applied, marked_through, purged_through } => {
                 // Marks that came while the job ran stay, and now name copies in its outputs.
@@ -72,6 +75,9 @@ impl Account {
             }
         }
         self.swap(swap);
+        if let Some(ids) = archived {
+            self.archived(ids);
+        }
         Ok(Done::Plain)
     }
 

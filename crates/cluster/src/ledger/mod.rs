@@ -6,6 +6,7 @@
 //! given out again, a version, or a [`revision`]. The few that don't are hints, which can only cost time.
 
 mod account;
+pub mod archive;
 mod burial;
 mod commit;
 pub mod epoch;

@@ -223,6 +223,9 @@ pub struct Part {
     pub checked_in: Epoch,
     /// What it found there, by index into `spans`.
     pub sealed: Vec<(u32, Copy)>,
+    /// Those of its traces that the same view's [leaves](super::archive) have, sorted.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub deleted: Vec<TraceId>,
 }
 
 impl Part {
@@ -262,6 +265,8 @@ pub enum Outputs {
     },
     /// It replaces directories. If the input is a segment, this is its new filter, and the segment stays.
     Directory(Option<Arc<Listing>>),
+    /// They have these ids, and those of the leaves that they replace.
+    Leaves { ids: Arc<[TraceId]>, replaced: Vec<u128>, leaves: Vec<super::archive::Leaf> },
 }
 
 /// What a command did.
@@ -357,6 +362,8 @@ pub enum Query {
     Unsecured {
         team: TeamId,
     },
+    /// A batch of the team's deleted ids.
+    ToArchive { team: TeamId, from: TraceId },
 }
 
 /// The answer to the query of the same name.
@@ -386,6 +393,7 @@ pub enum Answer {
     Revision(Revision),
     Strays(Vec<super::strays::StraySummary>),
     Unsecured(Vec<Arc<super::unsecured::Unsecured>>),
+    ToArchive(Vec<TraceId>),
 }
 
 /// An extent, in brief.

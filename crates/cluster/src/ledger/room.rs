@@ -1,17 +1,18 @@
 //! Bounds the records that only their owner can shed: teams, keys, segments and the ids of deleted traces. The ids
-//! have room of their own, so that deleting never keeps anyone from writing.
+//! have room of their own, so that deleting never keeps anyone from writing, and are [archived](super::archive) as it fills.
 //!
 //! Teams use a group's room as they like until it is full. After that only those with less than an equal share may add
 //! to it. So a team is refused for what it keeps itself, and what others keep can't take its share away.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, TeamId, account::Account};
+use super::{Ledger, TeamId, account::{ALWAYS_DELETED, Account}};
 
 /// The memory for each, with its copies in snapshots and views.
 const TEAM_BYTES: u64 = 4_096;
 const KEY_BYTES: u64 = 128;
 const SEGMENT_BYTES: u64 = 1_536;
+const LEAF_BYTES: u64 = 192;
 const DELETED_BYTES: u64 = 48;
 /// Dead rows are there so many times: in the ledger, in a snapshot and in a view.
 const DEAD_COPIES: u64 = 3;
@@ -34,6 +35,7 @@ impl Account {
             catalog: TEAM_BYTES
                 + KEY_BYTES * keys as u64
                 + SEGMENT_BYTES * segments as u64
+                + LEAF_BYTES * self.view.leaves.len() as u64
                 + DEAD_COPIES * self.dead_bytes(),
             deleted: DELETED_BYTES * self.deleted.len() as u64,
         }
@@ -50,6 +52,17 @@ impl Ledger {
     pub(super) fn is_full_for(&self, team: TeamId, kind: Kind) -> bool {
         let Some((room, account)) = self.room.map(kind).zip(self.accounts.get(&team)) else { return false };
         kind(account.records()) >= room / self.names.len().max(1) as u64 && self.records(kind) >= room
+    }
+
+    /// Tells the teams whose deletions are an eighth away from being refused, or nearer.
+    pub(super) fn crowding_with_ids(&self) -> impl Fn(&Account) -> bool {
+        let near = |bound: u64| bound - bound / 8;
+        let room = self.room.map(|room| near(room.deleted)).filter(|&room| self.records(|all| all.deleted) >= room);
+        let share = room.map(|room| room / self.names.len().max(1) as u64);
+        move |account| {
+            let ids = account.deleted.len() as u64;
+            share.is_some_and(|share| DELETED_BYTES * ids >= share && ids >= near(ALWAYS_DELETED as u64))
+        }
     }
 
     /// Whether each team's share would still be twice what it takes when empty.
@@ -69,7 +82,7 @@ mod tests {
     use super::*;
     use crate::{
         Scope,
-        ledger::{Change, Command, Done, Refusal, Sealed, Swap, TeamCommand},
+        ledger::{Change, Command, Done, Inputs, Job, Outputs, Refusal, Sealed, Swap, TeamCommand, Tick},
     };
 
     const KEY: [u8; 32] = [7; 32];
@@ -104,17 +117,34 @@ mod tests {
         ledger.apply(Command::Team(teams[1], open())).map(drop)
     }
 
-    /// Known issue 88.
     #[test]
-    #[should_panic(expected = "a deletion is refused for good")]
-    fn a_team_can_go_on_deleting_traces() {
+    fn a_team_can_go_on_deleting_traces() -> Result<(), Refusal> {
         let mut ledger = Ledger::new(0, 1);
-        ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 1 << 20 })).unwrap();
-        let team = create(&mut ledger, 1).unwrap();
-        for id in 0..50_000_u128 {
-            let delete = TeamCommand::Delete { key: KEY, trace: TraceId(id.to_be_bytes()) };
-            assert_ne!(ledger.apply(Command::Team(team, delete)), Err(Refusal::Full), "a deletion is refused for good");
+        ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 1 << 20 }))?;
+        let (team, mut archived) = (create(&mut ledger, 1)?, Vec::new());
+        let run = |ledger: &mut Ledger, command| ledger.apply(Command::Team(team, command));
+        for id in 1..=100_000_u64 {
+            run(&mut ledger, TeamCommand::Delete { key: KEY, trace: TraceId(u128::from(id).to_be_bytes()) })?;
+            if id % 400 > 0 {
+                continue;
+            }
+            run(&mut ledger, TeamCommand::Purged { through: id - 100, except: Vec::new() })?;
+            if ledger.due_to_archive(false) == [team] {
+                assert!(id > 19_000, "ids are archived that have room");
+                let job = Job { inputs: Inputs::DeletedIds, worker: "a".into(), ticket: id };
+                let Done::Id(job) = run(&mut ledger, TeamCommand::Begin(job))? else { panic!() };
+                let ids = ledger.living(team)?.to_archive(TraceId::default());
+                archived.extend(ids.iter().copied());
+                let outputs = Outputs::Leaves { ids: ids.into(), replaced: Vec::new(), leaves: Vec::new() };
+                run(&mut ledger, TeamCommand::Finish { job, outputs, leftovers: Default::default() })?;
+            }
+            let tick = Tick { from: ledger.clock, elapsed: 1_000, now: None, budget: 1 << 20, writer_rate: 1 };
+            ledger.apply(Command::Tick(tick))?;
+            assert!(ledger.records(|all| all.deleted) < 1 << 20);
         }
+        archived.extend(ledger.living(team)?.deleted.iter().map(|(id, ())| *id));
+        assert_eq!(std::collections::BTreeSet::from_iter(archived).len(), 100_000);
+        Ok(())
     }
 
     #[test]

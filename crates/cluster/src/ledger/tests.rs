@@ -78,6 +78,7 @@ impl Team {
             spans,
             checked_through: 0,
             checked_in: 0,
+            deleted: Vec::new(),
             sealed: Vec::new(),
         }
     }

@@ -15,6 +15,7 @@ use tidewrack_spans::{SpanKey, TraceId};
 
 use super::{
     TeamId,
+    archive::Leaf,
     epoch::{self, Epoch},
     paged::Paged,
     policy::is_keepable,
@@ -136,6 +137,8 @@ pub enum Inputs {
     Extent(u64),
     Segments(Vec<u128>),
     Directories(Vec<u128>),
+    /// Those that the ledger has, and the [leaves](super::archive).
+    DeletedIds,
 }
 
 /// A seal or merge in progress. Only a listed job can commit, and its objects are named after it.
@@ -213,6 +216,9 @@ pub struct View {
     pub purging: Arc<BTreeMap<TraceId, u64>>,
     /// Requests that are being staged, whose batches are worth waiting for.
     pub staging: BTreeSet<u64>,
+    /// The ids of deleted traces that were archived, in order.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub leaves: Arc<Vec<Leaf>>,
 }
 
 /// One step from a view to the next.
@@ -246,11 +252,12 @@ impl Change {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Swap {
     pub extent: Option<u64>,
-    /// Segments and directories.
+    /// Segments, directories and leaves.
     pub objects: Vec<u128>,
     pub marks: Vec<Mark>,
     pub new_segments: Vec<Arc<Sealed>>,
     pub new_directories: Vec<Arc<Listing>>,
+    pub new_leaves: Vec<Leaf>,
 }
 
 impl View {
@@ -316,6 +323,7 @@ impl View {
         }
         segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
         directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
+        self.swap_leaves(&swap.objects, &swap.new_leaves);
         swap.marks.iter().for_each(|mark| self.marks.remove(&(mark.key, mark.saved)));
     }
 
@@ -372,12 +380,14 @@ impl View {
             || self.jobs.contains_key(&job)
             || self.segments.contains_key(&id)
             || self.directory_with(id).is_some()
+            || self.leaves.iter().any(|leaf| leaf.object.id == id)
     }
 
-    /// Its segments and directories.
+    /// Its segments, directories and leaves.
     pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
         let directories = self.directories.values().flat_map(|listing| listing.directory.objects());
-        self.segments.values().map(|sealed| sealed.segment.object).chain(directories)
+        let leaves = self.leaves.iter().map(|leaf| leaf.object);
+        self.segments.values().map(|sealed| sealed.segment.object).chain(directories).chain(leaves)
     }
 
     /// The directory that this object is a part of. A job numbers its objects in turn.
@@ -404,6 +414,8 @@ impl Inputs {
         match self {
             Self::Extent(extent) => vec![u128::from(*extent)],
             Self::Segments(ids) | Self::Directories(ids) => ids.clone(),
+            // No extent has this number.
+            Self::DeletedIds => vec![0],
         }
     }
 }

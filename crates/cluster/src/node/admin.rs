@@ -63,6 +63,10 @@ impl Node {
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
         self.0.has_formed()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
+        // The ids that fill the ledger are on their way to the bucket.
+        let delete = async {
+            delete.await.map_err(|fault| if let Fault::Ledger(Refusal::Full) = fault { Refusal::Backlog.into() } else { fault })
+        };
         let deleted = self.while_kept(work, async { Ok(work.within(delete).await??) }).await;
         deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))
     }

@@ -59,6 +59,8 @@ impl Call for Checkpointed {
         }
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
+        let leaves = ledger.views().flat_map(|(view, _)| view.leaves.iter());
+        let needed = needed.chain(leaves.map(|leaf| Needed { object: leaf.object, was_damaged: false }));
         Ok((needed.collect(), Vec::new()))
     }
 }
@@ -122,6 +124,9 @@ impl Upkeep {
     }
 }
 
+/// With the leaves, which can't be made again either.
 fn segments(checkpoint: &Checkpoint) -> Vec<u128> {
-    checkpoint.teams.iter().flat_map(|(view, _)| view.segments.keys().copied()).collect()
+    let views = || checkpoint.teams.iter().map(|(view, _)| view);
+    let leaves = views().flat_map(|view| view.leaves.iter().map(|leaf| leaf.object.id));
+    views().flat_map(|view| view.segments.keys().copied()).chain(leaves).collect()
 }

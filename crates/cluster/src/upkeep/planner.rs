@@ -42,6 +42,7 @@ pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
         let mut settled = BTreeMap::new();
         loop {
             sleep(ROUND).await;
+            upkeep.start_archiving(group).await;
             upkeep.start_merges(group, &mut settled).await;
         }
     };
@@ -133,6 +134,15 @@ impl Upkeep {
         able.retain(|node| !nodes.contains(node));
         nodes.extend(able.into_iter().take(OFFERS));
         self.assign(call, nodes).await
+    }
+
+    async fn start_archiving(&self, group: u32) {
+        let Some(ledger) = self.ledger.groups.leading(group) else { return };
+        let due = ledger.due_to_archive(self.cx.config.leaf_ids.is_some());
+        let views = Vec::from_iter(ledger.views().map(|(view, _)| view).filter(|it| due.contains(&it.team)).cloned());
+        drop(ledger);
+        let start = async |view: View| drop(self.assign_merge(&view, Inputs::DeletedIds).await);
+        stream::iter(views).for_each_concurrent(8, start).boxed().await;
     }
 
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.

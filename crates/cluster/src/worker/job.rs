@@ -15,11 +15,12 @@ use crate::{
     Error,
     base::{
         fault::{Fault, Outcome},
+        leaves::{self, LEAF_IDS},
         objects::{UPLOAD_MEMORY, Uploader, metered},
         peer::{Call, Service},
     },
     ledger::{
-        Bounds, Command, Inputs, Job, Leftovers, Listing, Outputs, Refusal, Sealed, TeamCommand, TeamId, View,
+        Answer, Bounds, Query, archive::by_leaf, Command, Inputs, Job, Leftovers, Listing, Outputs, Refusal, Sealed, TeamCommand, TeamId, View,
         policy::{self, live_columns},
     },
     read::warm_outputs,
@@ -35,6 +36,8 @@ const LISTED_CHECK: Duration = Duration::from_secs(1);
 /// How often a seal that waits for memory looks whether the node has some to spare.
 const SPARE_POLL: Duration = Duration::from_millis(50);
 const HEAVY_BYTES: u64 = 16 << 20;
+/// For a batch of deleted ids and one leaf, with their copies.
+const ARCHIVE_MEMORY: usize = 10 << 20;
 
 /// How segments are written again.
 #[derive(Clone, Copy, PartialEq)]
@@ -149,6 +152,7 @@ impl RunningJob {
             match &self.inputs {
                 Inputs::Extent(extent) => self.seal(job, view, *extent).await,
                 Inputs::Segments(ids) => self.merge_segments(job, view, ids).await,
+                Inputs::DeletedIds => self.archive(job, view).await,
                 Inputs::Directories(ids) => self.merge_directories(job, view, ids).await,
             }
         };
@@ -422,6 +426,29 @@ impl RunningJob {
         };
         let directory = self.merge(Directory::merge_memory(&inputs), stored, merge).await?;
         Ok(self.listed(directory, segments))
+    }
+
+    /// Adds a batch of deleted ids to the leaves. It starts at any of those, so a damaged one does not stop every job.
+    async fn archive(&self, job: u64, view: &View) -> Outcome<Outputs> {
+        let Worker { cx, ledger, .. } = &*self.worker;
+        let leaf = view.leaves.get(cx.random.number() as usize % view.leaves.len().max(1));
+        let query = Query::ToArchive { team: self.team, from: leaf.map(|leaf| leaf.first).unwrap_or_default() };
+        let Answer::ToArchive(ids) = ledger.query(ledger.group_of(self.team), query).await? else {
+            return Err(Fault::garbled());
+        };
+        let (ids, most) = (Arc::<[_]>::from(ids), cx.config.leaf_ids.unwrap_or(LEAF_IDS));
+        let add = |io: Arc<_>| {
+            let (ids, old, mut out) = (ids.clone(), view.leaves.clone(), self.uploader(job));
+            async move {
+                let (mut replaced, mut leaves) = (Vec::new(), Vec::new());
+                for (leaf, more) in by_leaf(&old, &ids) {
+                    replaced.extend(leaf.map(|leaf| leaf.object.id));
+                    leaves.extend(leaves::add(&*io, &mut out, leaf, more, most).await?);
+                }
+                out.stored().await.map(|()| Outputs::Leaves { ids, replaced, leaves })
+            }
+        };
+        self.merge(ARCHIVE_MEMORY, UPLOAD_MEMORY as u64, add).await
     }
 
     /// Runs a merge of `stored` bytes within the part of upkeep's memory that merges may take.

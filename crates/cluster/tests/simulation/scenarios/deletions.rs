@@ -1,5 +1,6 @@
 //! A deletion costs the segments that hold its trace, and no others. A late replacement costs none.
 
+mod archive;
 mod erasure;
 
 use std::sync::{
