@@ -57,7 +57,8 @@ impl From<Fault> for Error {
             Fault::Ledger(Refusal::Backlog) => Self::BUSY,
             Fault::Ledger(Refusal::Repairing) => Self::Unavailable("the team is being repaired after a loss".into()),
             Fault::Ledger(Refusal::Full) => Self::Unavailable(
-                "the team's segments fill its share of the ledger's memory; raise --memory-limit, or use retention".into(),
+                "the team's segments fill its share of the ledger's memory; raise --memory-limit, or use retention"
+                    .into(),
             ),
             Fault::Ledger(Refusal::TooManyTeams) => {
                 Self::Invalid("the ledger group of that name has no room left for another team".into())

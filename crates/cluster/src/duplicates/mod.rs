@@ -96,8 +96,12 @@ impl Checkers {
 
     /// Returns the team's newest checker, which may be of a later view.
     pub fn publish(&self, view: &View) -> Arc<Checker> {
-        let new =
-            Arc::new(Checker { layout: view.layout, through: view.sealed_through(), segments: view.segments.clone(), leaves: view.leaves.clone() });
+        let new = Arc::new(Checker {
+            layout: view.layout,
+            through: view.sealed_through(),
+            segments: view.segments.clone(),
+            leaves: view.leaves.clone(),
+        });
         let mut published = self.published.lock();
         let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
         if (new.layout, new.through) > (checker.layout, checker.through) {

@@ -57,7 +57,9 @@ impl Account {
             Inputs::Segments(ids) | Inputs::Directories(ids) => swap.objects = ids,
         }
         match outputs {
-            Outputs::Leaves { ids, replaced, leaves } => (archived, swap.objects, swap.new_leaves) = (Some(ids), replaced, leaves),
+            Outputs::Leaves { ids, replaced, leaves } => {
+                (archived, swap.objects, swap.new_leaves) = (Some(ids), replaced, leaves)
+            }
             Outputs::Directory(listing) => swap.new_directories.extend(listing),
             Outputs::Segments { segments, applied, marked_through, purged_through } => {
                 // Marks that came while the job ran stay, and now name copies in its outputs.

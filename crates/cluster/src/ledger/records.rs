@@ -266,7 +266,11 @@ pub enum Outputs {
     /// It replaces directories. If the input is a segment, this is its new filter, and the segment stays.
     Directory(Option<Arc<Listing>>),
     /// They have these ids, and those of the leaves that they replace.
-    Leaves { ids: Arc<[TraceId]>, replaced: Vec<u128>, leaves: Vec<super::archive::Leaf> },
+    Leaves {
+        ids: Arc<[TraceId]>,
+        replaced: Vec<u128>,
+        leaves: Vec<super::archive::Leaf>,
+    },
 }
 
 /// What a command did.
@@ -363,7 +367,10 @@ pub enum Query {
         team: TeamId,
     },
     /// A batch of the team's deleted ids.
-    ToArchive { team: TeamId, from: TraceId },
+    ToArchive {
+        team: TeamId,
+        from: TraceId,
+    },
 }
 
 /// The answer to the query of the same name.

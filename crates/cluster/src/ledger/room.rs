@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ledger, TeamId, account::{ALWAYS_DELETED, Account}};
+use super::{
+    Ledger, TeamId,
+    account::{ALWAYS_DELETED, Account},
+};
 
 /// The memory for each, with its copies in snapshots and views.
 const TEAM_BYTES: u64 = 4_096;

@@ -71,7 +71,9 @@ impl Account {
                 let earlier = recent.or(sealed).filter(|copy| key.start >= settings.cutoff_for(copy.saved));
                 has_rival |= earlier.is_some_and(|copy| copy.version.end == version.end);
                 let fate = match (earlier, seen) {
-                    _ if self.deleted.contains(&key.trace) || part.deleted.binary_search(&key.trace).is_ok() => Fate::Loses,
+                    _ if self.deleted.contains(&key.trace) || part.deleted.binary_search(&key.trace).is_ok() => {
+                        Fate::Loses
+                    }
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
                     (Some(copy), None) if copy.version == version => Fate::Loses,
                     (Some(copy), Some(_)) if copy.version == version && is_mended && is_safe(key.start, copy.saved) => {

@@ -58,9 +58,9 @@ impl Members {
         self.read_clocks(ReadClock::Wall, is_needed).await
     }
 
-    /// A time that most of them have reached without a jump while their nodes ran.
-    pub async fn steady_time(&self) -> Option<u64> {
-        Some(self.read_clocks(ReadClock::Steady, is_needed).await?.earliest)
+    /// The same without the jumps that they have made while their nodes ran.
+    pub async fn steady_now(&self) -> Option<Now> {
+        self.read_clocks(ReadClock::Steady, is_needed).await
     }
 
     async fn read_clocks(&self, clock: ReadClock, is_witness: fn(&Member) -> bool) -> Option<Now> {

@@ -65,7 +65,9 @@ impl Node {
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
         // The ids that fill the ledger are on their way to the bucket.
         let delete = async {
-            delete.await.map_err(|fault| if let Fault::Ledger(Refusal::Full) = fault { Refusal::Backlog.into() } else { fault })
+            delete
+                .await
+                .map_err(|fault| if let Fault::Ledger(Refusal::Full) = fault { Refusal::Backlog.into() } else { fault })
         };
         let deleted = self.while_kept(work, async { Ok(work.within(delete).await??) }).await;
         deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))

@@ -184,3 +184,147 @@ impl Earlier {
         Some(response)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_engine::{Class, Past};
+    use tidewrack_index::{Mark, Object, Segment};
+    use tidewrack_spans::TraceId;
+
+    use super::*;
+
+    fn traces(numbers: &[u8]) -> Set {
+        numbers.iter().map(|&number| TraceId([number; 16])).collect()
+    }
+
+    /// A count of one segment, which has the starts from 100 and the sequence numbers up to 10.
+    #[derive(Clone)]
+    struct Case {
+        team: TeamId,
+        snapshot: u64,
+        deleted: Set,
+        among: Set,
+        search: Search,
+        segment: Segment,
+        marks: Vec<Mark>,
+        retain_from: u64,
+    }
+
+    impl Case {
+        fn new() -> Self {
+            let mut segment = Segment::placeholder(Object { id: 1, len: 1 });
+            (segment.first_start, segment.last_start, segment.first_saved, segment.last_saved) = (100, 200, 1, 10);
+            let search = Search { count: true, ..Search::new(Query::parse("word").unwrap(), 0) };
+            let (deleted, among) = (traces(&[1]), traces(&[2, 3]));
+            Self { team: 1, snapshot: 20, deleted, among, search, segment, marks: Vec::new(), retain_from: 0 }
+        }
+
+        fn with(mut self, change: impl FnOnce(&mut Self)) -> Self {
+            change(&mut self);
+            self
+        }
+
+        fn asked(self) -> (Question, Target) {
+            let Self { team, snapshot, deleted, among, search, segment, marks, retain_from } = self;
+            let query = Query::And(vec![Query::InTraces(Traces::Among(among)), search.query.clone()]);
+            let (operation, stored) = (Operation::Search(Search { query, ..search }), Stored::Segment(segment));
+            let target = Target { tag: 0, stored, marks, retain_from, places: Vec::new(), span_bytes: 0 };
+            (Question { team, snapshot, deleted, operation }, target)
+        }
+    }
+
+    struct Request {
+        recall: Recall,
+        engine: Engine,
+        work: Work,
+    }
+
+    impl Request {
+        /// One that has been served for so long, and has counted 7 spans in this case.
+        fn after(age: Duration, case: Case) -> Self {
+            let (recall, engine, (question, target)) = (Recall::default(), crate::test_engine(), case.asked());
+            let work = engine.work(1, Class::Search).inherit(Past::aged(age));
+            recall.of(&engine, &work, &question).keep(&target, &Response { total: 7, ..Response::default() });
+            Self { recall, engine, work }
+        }
+
+        /// If it recalls that count, the traces that the segment must lack for it to hold.
+        fn recalls(&self, case: Case) -> Option<Set> {
+            let (question, target) = case.asked();
+            let recalling = self.recall.of(&self.engine, &self.work, &question);
+            let earlier = recalling.earlier(&target)?;
+            assert_eq!(earlier.response(&target).unwrap().total, 7);
+            let Some(doubt) = recalling.doubt(&earlier) else { return Some(traces(&[])) };
+            let Operation::Search(Search { query: Query::InTraces(Traces::Among(doubted)), .. }) = &doubt.operation
+            else {
+                panic!("a doubt asks for traces")
+            };
+            assert!(doubt.deleted.is_empty(), "it could not find a trace that was deleted since");
+            Some(doubted.clone())
+        }
+    }
+
+    fn mark(replaced: u64) -> Mark {
+        Mark { key: SpanKey { start: 150, ..SpanKey::default() }, saved: 5, replaced }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_result_is_recalled_only_while_its_segment_has_the_same_spans() {
+        let request = Request::after(2 * LONG, Case::new());
+        let same: [fn(&mut Case); 4] =
+            [|_| {}, |it| it.snapshot = 30, |it| it.retain_from = 100, |it| it.search.filter.start = 100];
+        for (number, change) in same.into_iter().enumerate() {
+            assert_eq!(request.recalls(Case::new().with(change)), Some(traces(&[])), "{number}");
+        }
+        let other: [fn(&mut Case); 9] = [
+            |it| it.team = 2,
+            |it| it.snapshot = 9,
+            |it| it.retain_from = 101,
+            |it| it.search.filter.start = 101,
+            |it| it.search.filter.end = Some(150),
+            |it| it.search.query = Query::parse("other").unwrap(),
+            |it| it.marks.push(mark(8)),
+            |it| it.segment.object.id = 2,
+            |it| it.segment.standing += 1,
+        ];
+        for (number, change) in other.into_iter().enumerate() {
+            assert_eq!(request.recalls(Case::new().with(change)), None, "{number}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_later_snapshot_that_sees_a_replacement_recalls_nothing() {
+        let replaced: [fn(&mut Case); 3] =
+            [|it| it.marks.push(mark(25)), |it| it.segment.last_replaced = 25, |it| it.segment.last_saved = 25];
+        for change in replaced {
+            let request = Request::after(2 * LONG, Case::new().with(change));
+            assert!(request.recalls(Case::new().with(change)).is_some());
+            assert_eq!(request.recalls(Case::new().with(change).with(|it| it.snapshot = 25)), None);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_traces_that_entered_or_left_a_set_are_doubted() {
+        let request = Request::after(2 * LONG, Case::new());
+        assert_eq!(request.recalls(Case::new().with(|it| it.deleted = traces(&[1, 5]))), Some(traces(&[5])));
+        let both = Case::new().with(|it| (it.deleted, it.among) = (traces(&[]), traces(&[3, 4])));
+        assert_eq!(request.recalls(both), Some(traces(&[1, 2, 4])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_result_that_was_cut_at_a_pages_end_serves_no_other_end() {
+        let until = |start| Case::new().with(|it| it.search.until = Some(SpanKey { start, ..SpanKey::default() }));
+        assert!(Request::after(2 * LONG, Case::new()).recalls(until(150)).is_some());
+        let cut = Request::after(2 * LONG, until(150));
+        assert_eq!([until(150), until(160), Case::new()].map(|case| cut.recalls(case).is_some()), [true, false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_long_request_keeps_results_and_only_while_it_can_last() {
+        assert_eq!(Request::after(LONG / 2, Case::new()).recalls(Case::new()), None);
+        let request = Request::after(2 * LONG, Case::new());
+        assert!(request.engine.charged(Share::Search) > 0);
+        tokio::time::sleep(LONGEST_READ).await;
+        assert_eq!((request.recalls(Case::new()), request.engine.charged(Share::Search)), (None, 0));
+    }
+}

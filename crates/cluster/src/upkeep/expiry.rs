@@ -1,9 +1,9 @@
-//! Makes up for the time in which a group had no ticks to move its teams' cutoffs of retention.
+//! Makes up for the time in which a group had no ticks to move its teams' cutoffs of retention, or no majority of clocks.
 //!
 //! A cutoff that is far behind the nodes' clocks may mean a stop, or that those are all wrong. What expires is gone for good,
 //! so it moves at once only as far as the clocks got without a jump, and as the bucket's clock has got too.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{TryFutureExt, future::try_join_all};
 use tokio::time::sleep;
@@ -11,16 +11,30 @@ use tokio::time::sleep;
 use super::Upkeep;
 use crate::{
     base::fault::{Fault, Outcome},
-    ledger::{Answer, Query, TeamCommand, View, retention::cutoff, revision::Subject},
+    ledger::{
+        Answer, Query, TeamCommand, TeamId, View,
+        retention::{Now, cutoff},
+        revision::Subject,
+    },
 };
 
 const ROUND: Duration = Duration::from_secs(2);
 /// Ticks make up for fewer nanoseconds than these by themselves.
 const LAG: u64 = 4_000_000_000;
 
+/// By team and retention, how far the time that its cutoff stands for is ahead of the earlier of two clocks that disagree.
+type Offsets = BTreeMap<(TeamId, Duration), u64>;
+
 pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
+    let mut offsets = Offsets::new();
     loop {
-        if let Err(fault) = upkeep.catch_up(upkeep.ledger.led_views(group)).await {
+        let views = upkeep.ledger.led_views(group);
+        let outcome = async {
+            let Some(now) = upkeep.steady_now_for(&views).await else { return Ok(()) };
+            let paced = upkeep.keep_pace(&views, now, &mut offsets).await;
+            paced.and(upkeep.catch_up_to(&views, now.earliest).await)
+        };
+        if let Err(fault) = outcome.await {
             tracing::debug!(group, %fault, "retention could not catch up");
         }
         sleep(ROUND).await;
@@ -46,25 +60,52 @@ impl Upkeep {
         Ok(self.cx.engine.store().read_clock(&self.bucket.charter.name("clock")).await?)
     }
 
+    /// `None` if no team needs it.
+    async fn steady_now_for(&self, views: &[View]) -> Option<Now> {
+        views.iter().find(|view| view.settings.retention.is_some())?;
+        self.members.steady_now().await
+    }
+
     /// Expires what these teams' cutoffs should have passed by now.
-    pub async fn catch_up(&self, mut views: Vec<View>) -> Outcome<()> {
+    pub async fn catch_up(&self, views: Vec<View>) -> Outcome<()> {
+        let Some(now) = self.steady_now_for(&views).await else { return Ok(()) };
+        self.catch_up_to(&views, now.earliest).await
+    }
+
+    async fn catch_up_to(&self, views: &[View], steady: u64) -> Outcome<()> {
         let lags = |view: &View, time| cutoff(view.settings.retention, time) > view.settings.retain_from + LAG;
-        views.retain(|view| view.settings.retention.is_some());
-        if views.is_empty() {
+        if !views.iter().any(|view| lags(view, steady)) {
             return Ok(());
         }
-        let Some(steady) = self.members.steady_time().await.filter(|&time| views.iter().any(|view| lags(view, time)))
-        else {
-            return Ok(());
-        };
         let time = steady.min(self.bucket_clock().await?);
-        let propose = async |view: &View| {
-            let (group, subject) = (self.ledger.group_of(view.team), Subject::Retention(view.team));
-            let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {
-                return Err(Fault::garbled());
-            };
-            self.ledger.propose_at(view.team, subject, seen, TeamCommand::CatchUp { time }).await
+        try_join_all(views.iter().filter(|view| lags(view, time)).map(|view| self.expire(view.team, time)))
+            .await
+            .map(drop)
+    }
+
+    /// Two clocks that disagree on the date still agree on how much time passes. So a cutoff that is ahead of the earlier one
+    /// moves on with it, but never past the later. The views must be from before the readings.
+    async fn keep_pace(&self, views: &[View], now: Now, offsets: &mut Offsets) -> Outcome<()> {
+        let before = std::mem::take(offsets);
+        let mut due = Vec::new();
+        for view in views.iter().filter(|_| now.latest - now.earliest > LAG) {
+            let Some(retention) = view.settings.retention.filter(|_| view.settings.retain_from > 0) else { continue };
+            let reached = view.settings.retain_from.saturating_add(retention.as_nanos() as u64);
+            let offset = before.get(&(view.team, retention)).copied().unwrap_or(0);
+            let offset = offset.max(reached.saturating_sub(now.earliest));
+            offsets.insert((view.team, retention), offset);
+            let time = now.earliest.saturating_add(offset).min(now.latest);
+            due.extend((offset > 0 && time > reached).then(|| self.expire(view.team, time)));
+        }
+        try_join_all(due).await.map(drop)
+    }
+
+    async fn expire(&self, team: TeamId, time: u64) -> Outcome<()> {
+        let subject = Subject::Retention(team);
+        let Answer::Revision(seen) = self.ledger.query(self.ledger.group_of(team), Query::Revision(subject)).await?
+        else {
+            return Err(Fault::garbled());
         };
-        try_join_all(views.iter().filter(|view| lags(view, time)).map(propose)).await.map(drop)
+        self.ledger.propose_at(team, subject, seen, TeamCommand::CatchUp { time }).await.map(drop)
     }
 }

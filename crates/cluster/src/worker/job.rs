@@ -20,7 +20,9 @@ use crate::{
         peer::{Call, Service},
     },
     ledger::{
-        Answer, Bounds, Query, archive::by_leaf, Command, Inputs, Job, Leftovers, Listing, Outputs, Refusal, Sealed, TeamCommand, TeamId, View,
+        Answer, Bounds, Command, Inputs, Job, Leftovers, Listing, Outputs, Query, Refusal, Sealed, TeamCommand, TeamId,
+        View,
+        archive::by_leaf,
         policy::{self, live_columns},
     },
     read::warm_outputs,

@@ -70,6 +70,25 @@ fn one_wrong_clock_neither_expires_a_span_nor_keeps_one() {
 }
 
 #[test]
+fn beside_a_dead_node_one_wrong_clock_neither_expires_a_span_nor_keeps_one() {
+    for error in [40, -2] {
+        play_every_cast(calm(), async |world, [wrong, down, _]| {
+            let soon = world.save_two_that_expire().await;
+            set_clock(&wrong, error);
+            // Only a clock that is ahead from the start passes for steady.
+            world.sim.crash(&wrong.addr);
+            world.start_all().await;
+            world.switch_off(&down);
+            let left = soon.key.start - aged(1, 30).key.start - world.sim.now().as_nanos() as u64;
+            tokio::time::sleep(Duration::from_nanos(left) - seconds(3)).await;
+            assert_eq!(world.retained().await, [soon, aged(2, 29)]);
+            wait(20_000).await;
+            assert_eq!(world.retained().await, [aged(2, 29)]);
+        });
+    }
+}
+
+#[test]
 fn two_clocks_that_disagree_set_no_retention() {
     play_every_cast(calm(), async |world, [wrong, down, _]| {
         world.save(TEAM, &[span(1)]).await;

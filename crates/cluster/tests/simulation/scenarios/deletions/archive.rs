@@ -15,7 +15,10 @@ impl World {
     /// Returns once the ledger has forgotten them.
     async fn delete_and_archive(&self, traces: &[u64]) {
         for &number in traces {
-            self.until("a trace is deleted", async || self.delete(TEAM, &self.any(), trace(number)).await.then_some(())).await;
+            self.until("a trace is deleted", async || {
+                self.delete(TEAM, &self.any(), trace(number)).await.then_some(())
+            })
+            .await;
         }
         let is_purged = async || (self.team_statuses().await[0].deletions_pending == 0).then_some(());
         self.until_within(seconds(120), "the deletions are done", is_purged).await;

@@ -77,7 +77,11 @@ fn a_cursor_judges_traces_as_its_first_page_did_for_ten_minutes_and_then_the_exp
                 world.bucket.hold(|verb, _| verb == crate::bucket::Verb::Put);
             }
             let (clean, poisoned) = fresh.split_at(fresh.len() / 2);
-            let searches = [("TRACE(@name:7)", poisoned), ("NOT TRACE(@name:7)", clean), ("TRACE(@name:7 THEN @name:8)", poisoned)];
+            let searches = [
+                ("TRACE(@name:7)", poisoned),
+                ("NOT TRACE(@name:7)", clean),
+                ("TRACE(@name:7 THEN @name:8)", poisoned),
+            ];
             let mut firsts = Vec::new();
             for (query, _) in searches {
                 firsts.push(world.page_of(query, None).await.unwrap());
@@ -103,7 +107,10 @@ fn a_cursor_judges_traces_as_its_first_page_did_for_ten_minutes_and_then_the_exp
                     cursor = page.1;
                 }
                 hits.retain(|hit| hit.key.trace != Version::new(99, 1, 0).key.trace);
-                assert!(hits.iter().map(|hit| hit.key).eq(wanted.iter().map(|it| it.key)), "{case:?}, {query}: {hits:?}");
+                assert!(
+                    hits.iter().map(|hit| hit.key).eq(wanted.iter().map(|it| it.key)),
+                    "{case:?}, {query}: {hits:?}"
+                );
             }
 
             let held = world.team_statuses().await[0].stored_bytes;
