@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
@@ -353,7 +353,7 @@ def test_later_pages_judge_traces_as_the_first_did(rig, traces):
 
 
 @takes(70)
-@pytest.mark.parametrize("word", ["fresh", pytest.param("", marks=bug(166))], ids=["narrow", "broad"])
+@pytest.mark.parametrize("word", ["fresh", ""], ids=["narrow", "broad"])
 def test_a_cursor_outlasts_the_expiry_of_very_many_traces(rig, word):
     site = rig.quick_cluster()
     key, start = site.team("acme"), time.time_ns() + (45 - 3600) * SECOND

@@ -26,6 +26,12 @@ Believing the nodes' clocks alone would have been shorter, and would have traded
 
 While the bucket is down or its clock is behind, a cutoff catches up only at twice real time, and a longer retention keeps what it has not reached. If most nodes start with a date far ahead and the bucket has it too, as under `up` on one machine, nothing can tell that from a stop.
 
+No fix can keep both guarantees there. Take two runs that start from the same disks and bucket. In one the cluster was stopped for 40 days. In the other it was stopped for a minute, and every clock, the bucket's too, is 40 days
+ahead. Monotonic clocks don't outlast a reboot, so every input is the same, and so is every answer. The first run must hide the spans that are now past the retention, and the second must show them.
+
+Hiding them at once and erasing them slowly does not help. The second run's searches still miss them. And to show them again once the clocks go back, the first run would have to do so when its clocks go wrong in that direction, which
+the contract rules out: clocks that are put right bring nothing back. `9941ae1` got the second run right and the first wrong, after every stop. Today's rule is wrong only if every clock is.
+
 ## Cost
 
 Up to five more small calls every 2 s for each group that has a retention, and a PUT and a GET after a gap. One command of format 4.

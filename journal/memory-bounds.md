@@ -41,8 +41,8 @@ were three times their share, from a rule in the write path that had nothing to 
   request of 256 MiB out for as long as it lasted.
 
 Marks and deleted ids are in shared pages of 256 entries, since the ledger is cloned for each snapshot and view, and a B-tree
-was copied whole. Deleted ids can't be forgotten, or a late retry would revive a trace. So they have a bound, and past it a
-deletion is refused with a message that names the remedy.
+was copied whole. Deleted ids can't be forgotten, or a late retry would revive a trace. So they have a bound, and near it
+they [move to the bucket](bug-88-deleted-ids.md).
 
 ## Text of distinct words
 
