@@ -126,7 +126,14 @@ impl Node {
         // A longer one must not keep what expired during a stop. But it is set even if nothing can vouch for that time.
         let view = View::clone(&self.0.views.latest(team).await.map_err(no_such_team)?.view);
         if view.settings.retention.is_some_and(|before| retention.is_none_or(|after| after > before)) {
-            timeout(CATCHING_UP, self.0.upkeep.catch_up(vec![view])).await.ok();
+            let catch_up = async {
+                while self.0.upkeep.catch_up(&view).await.is_err() {
+                    tokio::time::sleep(CATCHING_UP / 20).await;
+                }
+            };
+            if timeout(CATCHING_UP, catch_up).await.is_err() && self.0.members.placement().roster.version == 0 {
+                return Err(Error::Unavailable("the node is starting, and can't tell the time yet".into()));
+            }
         }
         let now = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;

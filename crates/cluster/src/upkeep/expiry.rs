@@ -66,10 +66,10 @@ impl Upkeep {
         self.members.steady_now().await
     }
 
-    /// Expires what these teams' cutoffs should have passed by now.
-    pub async fn catch_up(&self, views: Vec<View>) -> Outcome<()> {
-        let Some(now) = self.steady_now_for(&views).await else { return Ok(()) };
-        self.catch_up_to(&views, now.earliest).await
+    /// Expires what a team's cutoff should have passed by now.
+    pub async fn catch_up(&self, view: &View) -> Outcome<()> {
+        let now = self.members.steady_now().await.ok_or_else(|| Fault::unavailable("too few clocks answer"))?;
+        self.catch_up_to(std::slice::from_ref(view), now.earliest).await
     }
 
     async fn catch_up_to(&self, views: &[View], steady: u64) -> Outcome<()> {

@@ -196,6 +196,28 @@ fn what_expired_during_a_stop_is_gone_after_it_whatever_one_clock_says() {
 }
 
 #[test]
+fn a_retention_that_is_lifted_while_the_nodes_start_keeps_nothing_that_expired_during_the_stop() {
+    for nodes in [1, 3] {
+        play(nodes, calm(), async |world| {
+            world.save_two_that_expire().await;
+            let name = world.team_statuses().await.remove(0).name;
+            world.machines().iter().for_each(|machine| world.sim.power_loss(&machine.addr));
+            wait(600_000).await;
+            world.machines().iter().for_each(|machine| world.boot(machine));
+            let lift = async |machine: Rc<Machine>| loop {
+                let name = name.clone();
+                if let Some(Ok(())) = machine.ask(async move |node| node.set_retention(&name, None).await).await {
+                    break;
+                }
+                wait(5).await;
+            };
+            futures::future::join_all(world.machines().into_iter().map(lift)).await;
+            assert_eq!(world.retained().await, [aged(2, 29)]);
+        });
+    }
+}
+
+#[test]
 fn nodes_that_all_start_with_clocks_far_ahead_expire_only_what_the_bucket_vouches_for() {
     for nodes in [1, 3] {
         play(nodes, calm(), async |world| {
