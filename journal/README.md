@@ -202,7 +202,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [86](bug-86-final-400-on-a-guess.md) | A count of 13 s got the final 400 for being too long |
 | [87](bug-87-deletion-breaks-downloads.md) | Deleting any trace broke the download of others |
 | [87](bug-87-count-starts-again.md) | A long count started again after any deletion |
-| [88](bug-88-deleted-ids.md) | Open: lasting 503s once deleted ids fill a ledger group |
+| [88](bug-88-deleted-ids.md) | Lasting 503s once deleted ids filled a ledger group |
 | [88](bug-88-floods-of-valid-searches.md) | A flood of valid searches slowed other teams past 2x |
 | [88](bug-88-not-shown.md) | Late refusals, gaps after a failure and unreadable giant spans did not show |
 | [88](bug-88-overload-leads.md) | Stalled uploads got other teams' slow requests closed |
@@ -280,9 +280,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [163](bug-163-one-voter-after-a-loss.md) | `accept-loss` returned while one node was the only voter |
 | [164](bug-164-throttle-refuses-searches-without-reads.md) | A throttling store got searches refused that read nothing |
 | [165](bug-165-small-faults-of-the-commands.md) | Small faults of the commands |
-| [166](bug-166-broad-trace-cursors.md) | A broad `TRACE(...)` search of a large team can lose its cursor early |
+| [166](bug-166-broad-trace-cursors.md) | The cursor of a `TRACE(...)` search got its 410 early |
 | [167](bug-167-silence-hands-over-to-a-copy.md) | A pause or a drain handed the cluster to a copy of the bucket |
 | [168](bug-168-slow-store-taken-for-a-full-link.md) | A slow store was taken for a full link |
 | [169](bug-169-steady-writer-refused.md) | A steady writer was refused once another team searched |
 | [170](bug-170-query-box-drops-line-breaks.md) | The page's query box dropped line breaks |
 | [171](bug-171-slow-giant-downloads.md) | Two slow downloads of giant spans got other teams' reads refused |
+| [176](bug-176-slow-clock-beside-a-dead-node.md) | One slow clock beside a dead node kept expired spans |
+| [177](bug-177-retention-lifted-at-a-start.md) | A retention that was lifted during a start kept expired spans |

@@ -35,3 +35,5 @@ That room, for up to a minute after a long search, and encoding each result once
 ## Test
 
 `a_long_count_does_not_start_again_for_a_deletion` and `a_count_that_starts_again_has_every_change_or_none` in `faults/test_long_searches.py`. The kept cutoff has only a unit test, in `read/snapshot.rs`.
+
+When a result may be recalled, and which traces put it in doubt, is tested without any race in `read/recall.rs`.

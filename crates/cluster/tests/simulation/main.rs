@@ -57,6 +57,11 @@ fn random_seeds_keep_every_promise_as_the_cluster_changes() {
     run_seeds(reshaping::run);
 }
 
+#[test]
+fn random_runs_keep_every_promise_while_deleted_ids_are_archived() {
+    run_seeds(random::run_archiving);
+}
+
 fn run_seeds(run: fn(u64) -> Report) {
     show_logs();
     let threads =
