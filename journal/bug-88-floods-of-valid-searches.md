@@ -26,7 +26,7 @@ While the event loop is late, a flood of searches that is being refused can keep
 Other teams still felt a flood's first 1 to 4 s. In steps of half a second their median was 31, 12, 9 and 5 ms, against 4 unloaded. The node waited for 640 searches and the end of a window, and the rest then grew for a second.
 
 An incident's burst is of dozens of teams and takes seconds. So a window now ends as soon as one team has two thirds of it with 64 searches or 24 writes, and if that dominates the node, it is a flood. In its first second
-a jam raises the rest six times as fast. Beside 600 clients' searches, others' median in the first second was then 1.2-2.0x in thirteen runs, against 3.3-4.7x in six before.
+a jam raises the rest six times as fast. Beside 600 clients' searches, others' median in the first second was then 1.2-2.0x in thirteen runs, against 2.9-4.7x in six before.
 
 ## What is left
 
