@@ -31,7 +31,7 @@ use super::{
     bodies::{Download, Unread, Upload},
     http2,
     lobby::Client,
-    socket::{Socket, Stream},
+    socket::{Outflow, Socket, Stream},
     toll::Toll,
 };
 
@@ -39,6 +39,8 @@ use super::{
 const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
 /// How often a waiting connection's debts are looked at.
 const TICK: Duration = Duration::from_secs(1);
+/// How long a client may leave its socket full. Its TCP tells of reading only in steps, which by default are two quanta.
+const FULL_SOCKET: Duration = PATIENCE.saturating_mul(3);
 /// How long an idle connection that was told to go away may still start a request.
 const FAREWELL: Duration = Duration::from_millis(250);
 /// How long a stopping node waits for an HTTP/2 client to take the end of a reply from the socket.
@@ -110,13 +112,13 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
 
 /// Returns the socket once it is between requests.
 async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
-    let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
+    let (client, outflow) = (Arc::new(Client::default()), socket.outflow.clone());
     let routes = Routes::new(&server, &client, &socket);
     let mut connection = http1::Builder::new()
         .header_read_timeout(None)
         .max_buf_size(QUANTUM)
         .serve_connection(TokioIo::new(socket), routes);
-    if !drive(&mut connection, http1::Connection::graceful_shutdown, true, &blocked, &client, &server).await {
+    if !drive(&mut connection, http1::Connection::graceful_shutdown, true, &outflow, &client, &server).await {
         return None;
     }
     let parts = connection.into_parts();
@@ -126,10 +128,10 @@ async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
 }
 
 async fn serve_http2(mut socket: Socket, server: &Arc<Server>) {
-    let (client, blocked) = (Arc::new(Client::default()), socket.blocked.clone());
+    let (client, outflow) = (Arc::new(Client::default()), socket.outflow.clone());
     let routes = Routes::new(server, &client, &socket);
     let mut connection = http2::Connection::new(&mut socket, routes, server);
-    drive(&mut connection, http2::Connection::wind_down, false, &blocked, &client, server).await;
+    drive(&mut connection, http2::Connection::wind_down, false, &outflow, &client, server).await;
     drop(connection);
     // The client answers data with window updates. One that met a closed socket would reset it, and lose what it still holds.
     if server.stopping.is_cancelled() && client.activity().has_long_reply {
@@ -138,19 +140,18 @@ async fn serve_http2(mut socket: Socket, server: &Arc<Server>) {
 }
 
 /// Polls a connection until it ends, or must be dropped, or (returning true) can be parked. Only HTTP/1 can.
-/// `blocked` is its socket's flag.
 async fn drive<C: Future + Unpin>(
     connection: &mut C,
     wind_down: fn(Pin<&mut C>),
     can_park: bool,
-    blocked: &AtomicBool,
+    outflow: &Outflow,
     client: &Arc<Client>,
     server: &Server,
 ) -> bool {
     let mut seat = server.lobby.seat(client.clone());
     let (mut stopping, mut changed) = (pin!(server.stopping.cancelled()), pin!(client.changed.notified()));
     let mut tick = pin!(sleep(TICK));
-    let (mut idle_since, mut closing) = (Instant::now(), false);
+    let (mut idle_since, mut taken_at, mut closing) = (Instant::now(), Instant::now(), false);
     poll_fn(|cx| {
         while changed.as_mut().poll(cx).is_ready() {
             changed.set(client.changed.notified());
@@ -167,7 +168,7 @@ async fn drive<C: Future + Unpin>(
                 idle_since = now;
             }
             let reusable = idle && activity.served && !activity.mid_body && !closing;
-            let is_flushed = !blocked.load(Ordering::Relaxed);
+            let is_flushed = !outflow.is_blocked();
             if reusable && can_park && is_flushed {
                 return Poll::Ready(true);
             }
@@ -185,10 +186,18 @@ async fn drive<C: Future + Unpin>(
                 tick.as_mut().reset(now + FAREWELL);
                 cx.waker().wake_by_ref();
             }
+            // Quanta queue for the socket, and the client owes none of them while it takes those ahead.
+            if outflow.take_progress() {
+                taken_at = now;
+            }
             let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_debt };
-            if waiting_since
-                .is_none_or(|since| now < since + if idle && closing && is_flushed { FAREWELL } else { PATIENCE })
-            {
+            let waiting_since = waiting_since.map(|since| since.max(taken_at));
+            let patience = match is_flushed {
+                false => FULL_SOCKET,
+                true if idle && closing => FAREWELL,
+                true => PATIENCE,
+            };
+            if waiting_since.is_none_or(|since| now < since + patience) {
                 seat.update(activity.debts + usize::from(idle && !closing), !ticked);
                 return Poll::Pending;
             }

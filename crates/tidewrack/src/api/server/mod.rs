@@ -2,7 +2,8 @@
 //!
 //! * An idle HTTP/1 connection is *parked*: hyper and its buffers are dropped, and only the socket waits.
 //! * Whenever the server waits for a client to send or take the next [`QUANTUM`] of a body, it records a *debt*. A
-//!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held.
+//!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held. A full socket is
+//!   given longer, from when it last took anything.
 //! * Connections that hold buffers while waiting for their client stand in the *lobby*, which has a fixed size. When
 //!   it is full, the one that has been silent longest is closed, among the teams that have at least an equal share
 //!   of it. So a newcomer never waits. Parked connections have a second, far larger lobby.

@@ -40,12 +40,30 @@ impl Stream for TlsStream<TcpStream> {
     }
 }
 
+/// How a socket's writes fare.
+#[derive(Default)]
+pub struct Outflow {
+    blocked: AtomicBool,
+    resumed: AtomicBool,
+}
+
+impl Outflow {
+    /// Whether the last write or flush had to wait, so that hyper may hold output.
+    pub fn is_blocked(&self) -> bool {
+        self.blocked.load(Ordering::Relaxed)
+    }
+
+    /// Whether the client has made room in a full socket since the last call.
+    pub fn take_progress(&self) -> bool {
+        self.resumed.swap(false, Ordering::Relaxed)
+    }
+}
+
 pub struct Socket {
     pub stream: Box<dyn Stream>,
     /// Bytes already taken from the stream, which are read first.
     pub unread: Bytes,
-    /// Whether the last write or flush had to wait, so that hyper may hold output.
-    pub blocked: Arc<AtomicBool>,
+    pub outflow: Arc<Outflow>,
     /// Whether the reply ends where the connection does, as a stream does in HTTP/1.0. Until it is whole, closing the
     /// socket then resets it, also when the process is killed.
     pub unframed: Arc<AtomicBool>,
@@ -54,7 +72,11 @@ pub struct Socket {
 
 impl Socket {
     pub fn new(stream: Box<dyn Stream>) -> Socket {
-        Socket { stream, unread: Bytes::new(), blocked: Arc::default(), unframed: Arc::default(), resets: false }
+        // Otherwise the kernel takes megabytes, and reports a reader's progress only when a third of them have gone.
+        // Some sandboxes lack the option.
+        #[cfg(target_os = "linux")]
+        let _ = SockRef::from(stream.tcp()).set_tcp_notsent_lowat(super::QUANTUM as u32 / 2);
+        Socket { stream, unread: Bytes::new(), outflow: Arc::default(), unframed: Arc::default(), resets: false }
     }
 
     /// Adds what the stream has next to `unread`. It needs no buffer while it waits.
@@ -94,7 +116,9 @@ impl Socket {
     }
 
     fn note<T>(&self, poll: Poll<T>) -> Poll<T> {
-        self.blocked.store(poll.is_pending(), Ordering::Relaxed);
+        if self.outflow.blocked.swap(poll.is_pending(), Ordering::Relaxed) && poll.is_ready() {
+            self.outflow.resumed.store(true, Ordering::Relaxed);
+        }
         poll
     }
 }

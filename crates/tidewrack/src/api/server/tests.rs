@@ -1,6 +1,9 @@
-//! The windows of HTTP/2, as a client sees them.
+//! The windows of HTTP/2 and the patience with readers, as a client sees them.
 
-use std::future::pending;
+use std::{
+    future::pending,
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use axum::{body::Body, http::Request, routing::post};
 use bytes::Bytes;
@@ -9,7 +12,11 @@ use h2::{
     Reason, SendStream,
     client::{Builder, ResponseFuture, SendRequest},
 };
-use tokio::{net::TcpStream, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpSocket, TcpStream},
+    time::sleep,
+};
 
 use super::*;
 
@@ -67,4 +74,31 @@ async fn windows_are_wide_only_beside_a_long_body_and_waiting_streams_get_only_w
             waiting.iter_mut().find_map(|(reply, _)| reply.now_or_never()).map(|reply| reply.unwrap_err().reason());
         assert_eq!(refusal, (streams > 2).then_some(Some(Reason::REFUSED_STREAM)));
     }
+}
+
+#[tokio::test]
+async fn a_reader_that_is_slow_but_steady_gets_its_whole_reply() {
+    const QUANTA: usize = 256;
+    static MADE: AtomicUsize = AtomicUsize::new(0);
+    let quantum = |_| {
+        MADE.fetch_add(1, Relaxed);
+        io::Result::Ok(vec![0_u8; QUANTUM])
+    };
+    let long = async move || Body::from_stream(futures::stream::iter((0..QUANTA).map(quantum)));
+    let router = Router::new().route("/long", post(long));
+    let (listener, socket) = (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), TcpSocket::new_v4().unwrap());
+    socket.set_recv_buffer_size(QUANTUM as u32).unwrap();
+    let mut stream = socket.connect(listener.local_addr().unwrap()).await.unwrap();
+    tokio::spawn(Server::new(router, None, None, 8 << 20, Metrics::default()).run(vec![listener], pending()));
+    stream.write_all(b"POST /long HTTP/1.1\r\nhost: test\r\nconnection: close\r\n\r\n").await.unwrap();
+    let mut reply = Vec::new();
+    // Just over the least pace, for longer than the server's patience.
+    for _ in 0..PATIENCE.as_secs() + 3 {
+        (&mut stream).take(7_000).read_to_end(&mut reply).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    let made = MADE.load(Relaxed);
+    stream.read_to_end(&mut reply).await.unwrap();
+    assert!(reply.len() > QUANTA * QUANTUM, "it was cut after {} bytes", reply.len());
+    assert!(made < 20 || !cfg!(target_os = "linux"), "the kernel took {made} quanta, which hide a reader's progress");
 }
