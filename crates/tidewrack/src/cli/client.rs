@@ -7,7 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -16,10 +16,10 @@ use prost::Message;
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_cluster::SUPERSEDED;
-use tokio::sync::RwLock;
 
 use super::{
-    nodes::{Node, Nodes, Silent},
+    link::{Link, Tries},
+    nodes::{Failure, Node, Nodes},
     settings,
     terminal::note,
     up::files,
@@ -34,8 +34,6 @@ const SILENCE: Duration = tidewrack_engine::LONGEST_READ.saturating_add(Duration
 const BREAKS: usize = 2;
 /// An upload adds the time that it takes at so many bytes a second, up to what a node allows it.
 const SLOW_UPLOAD: (u64, Duration) = (100_000, Duration::from_secs(120));
-/// A command's requests share its link. One that has failed after this long, or has broken off so often, goes alone from then on.
-const CROWDED_OUT: (Duration, usize) = (Duration::from_secs(30), 2);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
 
 /// Which cluster to ask.
@@ -274,12 +272,11 @@ pub fn unreadable(error: serde_json::Error) -> anyhow::Error {
 
 struct Shared {
     nodes: Nodes,
-    /// Until some node has answered, a failure to connect means a wrong address rather than a passing fault.
+    /// Until some node has taken a connection, a failure to connect means a wrong address rather than a passing fault.
     reached: AtomicBool,
     /// If it may read a cluster that a restore has replaced: whether it has met one.
     rescuing: Option<AtomicBool>,
-    /// Held by every try, and exclusively by one that goes alone.
-    link: RwLock<()>,
+    link: Link,
 }
 
 /// Sends requests to a cluster.
@@ -314,16 +311,10 @@ impl Client {
         // The URL would drop tabs and line ends, and so name another team.
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
         let Shared { nodes, reached, rescuing, link } = &*self.shared;
-        let (mut next_node, mut first_failure, mut unanswered, mut breaks) = (nodes.in_turn(), None, 0, 0);
-        let (mut slowest, mut queued) = (Duration::ZERO, Duration::ZERO);
+        let (mut next_node, mut tries, mut unanswered, mut breaks) = (nodes.in_turn(), Tries::default(), 0, 0);
         loop {
-            let asked = Instant::now();
-            let turn = match slowest >= CROWDED_OUT.0 || breaks >= CROWDED_OUT.1 {
-                true => (None, Some(link.write().await)),
-                false => (Some(link.read().await), None),
-            };
-            queued += first_failure.map_or(Duration::ZERO, |_| asked.elapsed());
-            let (node, sent) = (next_node(), Instant::now());
+            let mut turn = tries.turn(link).await;
+            let node = next_node();
             let url = node.url(["v1"].into_iter().chain(path.iter().copied()));
             let mut request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
@@ -340,6 +331,7 @@ impl Client {
                             match read(reply).await {
                                 Err(error) if error.is::<Broken>() => {
                                     breaks += 1;
+                                    turn.broke_off();
                                     nodes.pass_over(node);
                                     if breaks < nodes.len() {
                                         continue;
@@ -362,18 +354,22 @@ impl Client {
                     }
                     Err(error) => {
                         unanswered += 1;
-                        reached.fetch_or(error.is::<Silent>(), Relaxed);
+                        let is_there = matches!(error, Failure::Dropped(_) | Failure::Silent);
+                        reached.fetch_or(is_there, Relaxed);
+                        let is_passing = is_there || matches!(error, Failure::Unreachable(_)) && turn.was_shared();
+                        if is_passing {
+                            turn.broke_off();
+                        }
                         let error = anyhow::anyhow!("no answer from {}: {error}", node.url([""]));
                         nodes.pass_over(node);
                         if unanswered < nodes.len() {
                             continue;
                         }
-                        (error, reached.load(Relaxed).then_some(PAUSE_AFTER_FAILURE))
+                        (error, (is_passing || reached.load(Relaxed)).then_some(PAUSE_AFTER_FAILURE))
                     }
                 };
             drop(turn);
-            slowest = slowest.max(sent.elapsed());
-            let spent = first_failure.get_or_insert_with(Instant::now).elapsed().saturating_sub(queued);
+            let spent = tries.spent();
             match wait {
                 Some(wait) if spent.saturating_add(wait) < self.retry_for => tokio::time::sleep(wait).await,
                 _ => return Err(error),
@@ -419,14 +415,23 @@ mod tests {
 
     use axum::{Router, extract::State, routing::post};
     use futures::future::try_join_all;
-    use tokio::{net::TcpListener, time::sleep};
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::TcpListener,
+        time::sleep,
+    };
 
     use super::*;
 
     async fn client_of(router: Router) -> Client {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let url = vec![format!("http://{}", listener.local_addr().unwrap())];
+        let client = client_at(&listener);
         tokio::spawn(axum::serve(listener, router).into_future());
+        client
+    }
+
+    fn client_at(listener: &TcpListener) -> Client {
+        let url = vec![format!("http://{}", listener.local_addr().unwrap())];
         Target { url, dir: None, ..Target::local(Path::new("")) }.client(None).unwrap()
     }
 
@@ -452,5 +457,45 @@ mod tests {
         };
         let client = client_of(Router::new().route("/v1/read", post(only_alone)).with_state(Arc::default())).await;
         try_join_all((0..4).map(|_| client.post::<Vec<u8>>(&["read"], &()))).await.unwrap();
+    }
+
+    /// Its node takes `time` over each request, and then sends what `reply` makes of the request's number and whether it was alone.
+    async fn client_of_raw(time: Duration, reply: fn(usize, bool) -> &'static str) -> Client {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (client, counts) = (client_at(&listener), Arc::<[AtomicUsize; 2]>::default());
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let (earlier, ended, counts) =
+                    (counts[0].fetch_add(1, Relaxed), counts[1].load(Relaxed), counts.clone());
+                tokio::spawn(async move {
+                    _ = stream.read(&mut [0; 4096]).await;
+                    sleep(time).await;
+                    let was_alone = earlier == ended && counts[0].load(Relaxed) == earlier + 1;
+                    counts[1].fetch_add(1, Relaxed);
+                    _ = stream.write_all(reply(earlier, was_alone).as_bytes()).await;
+                });
+            }
+        });
+        client
+    }
+
+    const EMPTY_LIST: &str = "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 2\r\n\r\n[]";
+
+    #[tokio::test]
+    async fn a_first_connection_that_drops_is_no_wrong_address() {
+        let client = client_of_raw(Duration::ZERO, |number, _| if number == 0 { "" } else { EMPTY_LIST }).await;
+        client.get::<Vec<u8>>(&["read"]).await.unwrap();
+        let client =
+            client_of_raw(Duration::ZERO, |number, _| if number == 0 { "SSH-2.0\r\n" } else { EMPTY_LIST }).await;
+        client.get::<Vec<u8>>(&["read"]).await.unwrap_err();
+    }
+
+    #[tokio::test]
+    async fn requests_that_are_dropped_in_a_crowd_go_alone_though_that_outlasts_the_time_for_retries() {
+        let time = Duration::from_secs(2);
+        let client = client_of_raw(time, |_, was_alone| if was_alone { EMPTY_LIST } else { "" }).await;
+        let client = Client { retry_for: time, ..client };
+        client.shared.reached.store(true, Relaxed);
+        try_join_all((0..2).map(|_| client.get::<Vec<u8>>(&["read"]))).await.unwrap();
     }
 }

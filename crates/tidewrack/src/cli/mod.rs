@@ -9,6 +9,7 @@ mod demo;
 mod download;
 mod export;
 mod import;
+mod link;
 mod node;
 mod nodes;
 mod pages;

@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow};
 use reqwest::Url;
 use tokio::time::{sleep, timeout};
 
@@ -16,10 +15,37 @@ use tokio::time::{sleep, timeout};
 const QUIET: Duration = Duration::from_secs(5);
 const ANSWER: Duration = Duration::from_secs(10);
 
-/// A node is frozen or cut off.
+/// Why the next part of a reply did not come.
 #[derive(Debug, thiserror::Error)]
-#[error("it has fallen silent")]
-pub struct Silent;
+pub enum Failure {
+    /// Nothing listens at the address, or nothing that speaks its protocol.
+    #[error("{0}")]
+    Absent(String),
+    /// No connection was made in time.
+    #[error("{0}")]
+    Unreachable(String),
+    /// A connection was made, and ended early.
+    #[error("{0}")]
+    Dropped(String),
+    /// The node is frozen or cut off.
+    #[error("it has fallen silent")]
+    Silent,
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Failure {
+        let (is_connect, is_timeout, error) = (error.is_connect(), error.is_timeout(), anyhow::Error::new(error));
+        let is_foreign = error.chain().any(|cause| cause.downcast_ref().is_some_and(hyper::Error::is_parse));
+        let cause = error.root_cause().to_string();
+        if is_connect && is_timeout {
+            Failure::Unreachable(cause)
+        } else if is_connect || is_foreign {
+            Failure::Absent(cause)
+        } else {
+            Failure::Dropped(cause)
+        }
+    }
+}
 
 pub struct Node {
     url: Url,
@@ -47,7 +73,11 @@ impl Node {
 
     /// Waits for the next part of its reply while it is alive. That is no more than `longest`, since behind a load balancer
     /// another node may be the one that answers.
-    pub async fn wait_for<T>(&self, longest: Duration, part: impl Future<Output = reqwest::Result<T>>) -> Result<T> {
+    pub async fn wait_for<T>(
+        &self,
+        longest: Duration,
+        part: impl Future<Output = reqwest::Result<T>>,
+    ) -> Result<T, Failure> {
         let while_alive = async {
             sleep(QUIET).await;
             while self.answers().await.is_some() {
@@ -56,8 +86,8 @@ impl Node {
         };
         tokio::select! {
             biased;
-            part = part => part.map_err(|error| anyhow!("{}", anyhow::Error::new(error).root_cause())),
-            _ = timeout(longest, while_alive) => Err(Silent.into()),
+            part = part => Ok(part?),
+            _ = timeout(longest, while_alive) => Err(Failure::Silent),
         }
     }
 }
