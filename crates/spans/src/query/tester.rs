@@ -65,6 +65,11 @@ impl<'a> Tester<'a> {
         self.in_either_reading(value, Want::Snippet, pacer).await
     }
 
+    /// Where its phrase or pattern first occurs in text that is decoded already.
+    pub async fn find<P: Pacer>(&mut self, decoded: &str, pacer: &mut P) -> Result<Option<Range<usize>>, P::Error> {
+        self.finder.first_match(decoded, 0, pacer).await
+    }
+
     /// Calls `each` with the first `most` matches in a value, and the reading of it that they are in. All of a value matches
     /// if it is equal or compares as it should.
     pub async fn matches<P: Pacer>(
@@ -182,6 +187,6 @@ impl Test {
 
     /// Where its phrase or pattern first occurs in decoded text, in one step.
     pub fn first_match(&self, decoded: &str) -> Option<Range<usize>> {
-        Unpaced::finish(Finder { test: self, matcher: None }.first_match(decoded, 0, &mut Unpaced))
+        Unpaced::finish(Tester::new(self).find(decoded, &mut Unpaced))
     }
 }

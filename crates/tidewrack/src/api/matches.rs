@@ -95,7 +95,7 @@ async fn list_matches(mut team: Team, InPath((trace, span)): InPath<Ids>, body: 
     let work = team.admit_read(false).await?;
     let charge = || team.node().engine().charge(Share::Search, 0);
     let (query, _patterns) = team.within(&work, work.run(compiled(options.q, charge()))).await?;
-    let (chunk, mut slices) = (read_span(&team, &work, ids, start).await?, Slices { nanos: 0, memory: charge() });
+    let (chunk, mut slices) = (read_span(&team, &work, ids, start).await?, Slices::new(charge()));
     // The whole chunk moves here, since its permit covers the decoded copy.
     let find = async move {
         let chunk = chunk;
@@ -106,9 +106,15 @@ async fn list_matches(mut team: Team, InPath((trace, span)): InPath<Ids>, body: 
 }
 
 /// Gives way to other work, and counts the memory of a pattern's automata.
-struct Slices {
+pub struct Slices {
     nanos: usize,
     memory: Charge,
+}
+
+impl Slices {
+    pub fn new(memory: Charge) -> Slices {
+        Slices { nanos: 0, memory }
+    }
 }
 
 impl Pacer for Slices {

@@ -204,3 +204,20 @@ fn the_words_of_a_snippet_are_found_in_either_reading() {
     let text = String::from_iter([&first[DATA]].into_iter().chain(&more).map(|part| part["text"].as_str().unwrap()));
     assert_eq!(text, format!("an Müller {}\"}}", "für ".repeat(1_000)));
 }
+
+#[test]
+fn a_snippet_that_is_cut_keeps_its_match() {
+    let (team, prose) = (SHARED.team(), "so \"für\" 你 ".repeat(60));
+    team.save([span(1, 1, &format!("{prose} connection reset {} code 4711 {prose}", &prose[..150]))]);
+    for (q, matches) in [
+        (r#""connection reset""#, &["connection reset"][..]),
+        (r#"REGEX("code [0-9]+")"#, &["code 4711"]),
+        ("@output.value:connec* 4711", &["connection", "4711"]),
+    ] {
+        let reply = call(&team, "search", json!({"q": q, "fields": ["name"], "max_bytes": 4096}));
+        let snippets = reply[DATA]["hits"][0]["snippets"].as_array().unwrap();
+        let texts = Vec::from_iter(snippets.iter().map(|snippet| snippet["text"].as_str().unwrap()));
+        assert!(matches.iter().all(|found| texts.iter().any(|text| text.contains(found))), "{q}: {texts:?}");
+        assert!(texts.iter().all(|text| text.starts_with("[cut]…") && text.ends_with("…[cut]")), "{texts:?}");
+    }
+}

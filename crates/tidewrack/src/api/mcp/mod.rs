@@ -4,6 +4,7 @@
 //! result, and the tool runs only after those trees are gone.
 
 mod catalog;
+mod clip;
 mod tools;
 
 use std::sync::{Arc, LazyLock};
