@@ -52,3 +52,9 @@ Of the tests inside source files it read only the removed assertions.
 At `9941ae1` the simulated burst took 10.0-12.0 s over 18 seeds, against a limit of 11.7 s. Now it takes 9.0-11.1 s over 24 seeds, and 9.6 s on average, so the test stays as it is.
 Its reads need 8.2-8.9 s. Half of the searches end by 4.2-4.7 s in every seed, and the seeds differ only in the second half. Which change made it faster was not sought.
 The test runs one seed and replays exactly, so a busy machine can't fail it.
+
+## The simulation's five seconds
+
+The simulation's clients failed a run in which any request took over 5.05 s, even one that was answered. With seed 37 a search got its right answer after 5.18 s. A log of its deadline showed reads
+from a throttled store landing until its last millisecond, so promise 4 did not ask for a refusal, and promise 5 forbade one. A search that is answered may now take 3 s more, if the bucket throttled a read meanwhile.
+The limit stands for every refusal, every write and all other searches.

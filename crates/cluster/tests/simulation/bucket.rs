@@ -86,6 +86,8 @@ struct Weather {
     throttle: Option<(Duration, Instant)>,
     /// The reads that it has taken and refused meanwhile.
     reads: [u64; 2],
+    /// When it last refused one.
+    refused_at: Option<Instant>,
     hold: Option<Filter>,
     held: u64,
     panic_on: Option<&'static str>,
@@ -118,6 +120,7 @@ impl Bucket {
             listing: Duration::ZERO,
             throttle: None,
             reads: [0; 2],
+            refused_at: None,
             hold: None,
             held: 0,
             panic_on: None,
@@ -211,12 +214,19 @@ impl Bucket {
         std::mem::take(&mut weather.reads)
     }
 
+    pub fn has_throttled_since(&self, time: Instant) -> bool {
+        self.weather.lock().refused_at >= Some(time)
+    }
+
     /// It saves up the reads of a tenth of a second.
     fn refuses_read(&self) -> bool {
-        let Weather { throttle: Some((gap, due)), reads, .. } = &mut *self.weather.lock() else { return false };
+        let Weather { throttle: Some((gap, due)), reads, refused_at, .. } = &mut *self.weather.lock() else {
+            return false;
+        };
         let refuses = *due > Instant::now() + Duration::from_millis(100);
-        if !refuses {
-            *due = Instant::now().max(*due) + *gap;
+        match refuses {
+            true => *refused_at = Some(Instant::now()),
+            false => *due = Instant::now().max(*due) + *gap,
         }
         reads[usize::from(refuses)] += 1;
         refuses

@@ -21,6 +21,8 @@ use crate::{
 
 /// Promise 4, and a few ticks.
 const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
+/// A search whose reads keep landing is not refused (promise 5), so a throttled store may delay its answer by this much more.
+const WHILE_THROTTLED: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Clients {
@@ -125,7 +127,9 @@ impl World {
         let outcome = via.ask(request).await?;
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
-        assert!(took <= ANSWER_WITHIN || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
+        let was_slowed = class == Class::Search && error.is_none() && self.bucket.has_throttled_since(began);
+        let limit = if was_slowed { ANSWER_WITHIN + WHILE_THROTTLED } else { ANSWER_WITHIN };
+        assert!(took <= limit || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
         let is_final = matches!(error, Some(Error::Damaged(_)));
         assert!(!is_final || self.bucket.may_be_damaged(), "a passing failure got no retry hint: {error:?}");
         match outcome {
