@@ -288,6 +288,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [171](bug-171-slow-giant-downloads.md) | Two slow downloads of giant spans got other teams' reads refused |
 | [176](bug-176-slow-clock-beside-a-dead-node.md) | One slow clock beside a dead node kept expired spans |
 | [177](bug-177-retention-lifted-at-a-start.md) | A retention that was lifted during a start kept expired spans |
+| [178](bug-178-ledger-charged-late.md) | A ledger's growth was charged up to 100 ms late |
 | [186](bug-186-steady-slow-reader.md) | A steady slow reader was cut off |
 | [187](bug-187-import-on-a-slow-uplink.md) | `import` gave up on a slow uplink |
 | [188](bug-188-mcp-search-budget.md) | MCP's `search` passed its budget, and cut the match out of snippets |

@@ -355,6 +355,10 @@ impl Machine for Ledger {
         self.durable
     }
 
+    fn may_grow_much(command: &Command) -> bool {
+        matches!(command, Command::Team(_, TeamCommand::Commit { staged: 1.., .. }))
+    }
+
     fn apply(&mut self, command: Command) -> Self::Outcome {
         match command {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewrack_engine::Share;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use super::LedgerClient;
 use crate::{
@@ -24,7 +24,7 @@ const LEAST_SHARE: u64 = 8;
 const MASS: u64 = 3;
 /// Teams and segments may take one part in so many of the node's memory, and deleted ids one in so many.
 const RECORDS: (u64, u64) = (4, 6);
-/// What the ledgers have grown by is charged this much later at most. Their budgets bound it meanwhile.
+/// What the ledgers have grown by is charged this much later at most, and at once if it may be much.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl LedgerClient {
@@ -70,7 +70,7 @@ impl LedgerClient {
 pub async fn make_room(client: Arc<LedgerClient>) {
     let charge = client.cx.engine.charge(Share::Ledger, 0);
     loop {
-        sleep(LOOK_EVERY).await;
+        _ = timeout(LOOK_EVERY, client.groups.grown()).await;
         let logs: usize = (0..client.group_count).map(|group| client.groups.log_memory(group)).sum();
         let catalog = client.records_in(0..client.group_count, |all| all.catalog);
         charge.set((client.held_in(0..client.group_count) * HELD_BYTES * COPIES + catalog) as usize + logs);

@@ -82,6 +82,11 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
         0
     }
 
+    /// Whether a command may make the state much larger, however short it is.
+    fn may_grow_much(_command: &Self::Command) -> bool {
+        false
+    }
+
     /// Applies a committed command.
     fn apply(&mut self, command: Self::Command) -> Self::Outcome;
 
@@ -211,6 +216,12 @@ impl<M: Machine> Groups<M> {
     /// A clone of this node's copy, once it has passed recovery. Until [`Groups::caught_up`] it may be far behind.
     pub fn local(&self, group: u32) -> Option<M> {
         self.running(group).ok().map(|running| running.state.read(M::clone))
+    }
+
+    /// Returns once a group on this node has applied a command that is large or [may grow it much](Machine::may_grow_much),
+    /// since this last returned. It is for one caller.
+    pub async fn grown(&self) {
+        self.0.0.grown.notified().await;
     }
 
     /// About how much memory this node's copy of the group's log takes.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::member::Member;
@@ -22,6 +22,7 @@ use crate::{Disk, Network, read_durable};
 pub struct Node<M: Machine> {
     pub disk: Arc<dyn Disk>,
     pub room: SnapshotRoom,
+    pub grown: Arc<Notify>,
     pub log_bytes: usize,
     pub witness: Option<Arc<dyn Witness>>,
     pub opened: Instant,
@@ -66,6 +67,7 @@ impl<M: Machine> Node<M> {
         let node = Arc::new(Node {
             disk,
             room: SnapshotRoom::default(),
+            grown: Arc::default(),
             log_bytes,
             witness,
             opened: Instant::now(),

@@ -93,7 +93,7 @@ fn config() -> io::Result<Arc<Config>> {
 
 impl<M: Machine> Running<M> {
     pub async fn start(node: &Node<M>, link: &Link, store: &Store) -> io::Result<Arc<Running<M>>> {
-        let state = State::new(store.clone(), node.room.clone());
+        let state = State::new(store.clone(), node.room.clone(), node.grown.clone());
         let (complaints, quorum) = (Complaints::default(), Arc::<Quorum>::default());
         let peers = Peers(link.clone(), store.clone(), complaints.clone(), quorum.clone());
         let raft = {

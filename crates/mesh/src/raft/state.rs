@@ -10,6 +10,7 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
 
 use super::store::{Store, offload};
 use super::types::{Command, LogId, Membership, Meta, Types};
@@ -34,6 +35,8 @@ pub struct State<M: Machine> {
     applied: Arc<Mutex<Meta>>,
     store: Store,
     room: SnapshotRoom,
+    /// Hears of each command that may have made the machine much larger.
+    grown: Arc<Notify>,
 }
 
 /// Decodes a snapshot file, which must be intact.
@@ -63,8 +66,8 @@ pub fn decode_command<M: Machine>(command: &Command) -> io::Result<M::Command> {
 
 impl<M: Machine> State<M> {
     /// The state before any entry. openraft installs the store's snapshot as it starts.
-    pub fn new(store: Store, room: SnapshotRoom) -> State<M> {
-        State { machine: Arc::default(), former: Arc::default(), applied: Arc::default(), store, room }
+    pub fn new(store: Store, room: SnapshotRoom, grown: Arc<Notify>) -> State<M> {
+        State { machine: Arc::default(), former: Arc::default(), applied: Arc::default(), store, room, grown }
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&M) -> T) -> T {
@@ -130,9 +133,12 @@ impl<M: Machine> RaftStateMachine<Types> for State<M> {
                     let apply = move || {
                         // Skipping a command that others understand would fork the state, so this member stops instead.
                         let command = decode_command::<M>(&command)?;
-                        Ok(machine.write().apply(command))
+                        io::Result::Ok((M::may_grow_much(&command), machine.write().apply(command)))
                     };
-                    let outcome = if is_large { offload(apply).await } else { apply() }?;
+                    let (may_have_grown, outcome) = if is_large { offload(apply).await } else { apply() }?;
+                    if is_large || may_have_grown {
+                        self.grown.notify_one();
+                    }
                     if responder.is_some() {
                         reply = wire::encode(&outcome)?;
                     }

@@ -48,7 +48,8 @@ impl Former<Sum> for Set {
 }
 
 async fn installed(meta: &Meta, file: bytes::Bytes) -> State<Sum> {
-    let mut state = State::new(Store::load(SimDisk::new(1).open(), GROUP).await.unwrap(), Arc::default());
+    let mut state =
+        State::new(Store::load(SimDisk::new(1).open(), GROUP).await.unwrap(), Arc::default(), Arc::default());
     state.install_snapshot(meta, Box::pin(async { Ok(file) })).await.unwrap();
     state
 }

@@ -31,7 +31,7 @@ impl StoreBuilder<Types, Store, State<List>> for Fresh {
     async fn build(&self) -> Result<((), Store, State<List>), StorageError<Types>> {
         let store = Store::load(SimDisk::new(1).open(), GROUP).await.unwrap();
         store.adopt(Log::default()).await.unwrap();
-        Ok(((), store.clone(), State::new(store, Arc::default())))
+        Ok(((), store.clone(), State::new(store, Arc::default(), Arc::default())))
     }
 }
 
