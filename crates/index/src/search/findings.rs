@@ -6,7 +6,7 @@ use super::bits::WIDE;
 use super::candidates::{self, Candidates, Proof};
 use super::first_rows::Page;
 use super::narrowing::Clues;
-use super::plan::{Leaf, PhrasePlan, Plan, Truth};
+use super::plan::{Leaf, Node, PhrasePlan, Plan, Truth};
 use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
 use super::slots::{BySlot, RowSet, Slot, Slots, stretch_of};
@@ -238,7 +238,9 @@ impl<'a, I: Io> Findings<'a, I> {
                 Box::pin(findings.confirm(reader, leaf, phrase)).await?;
             }
         }
+        findings.guard_origins(plan).await;
         findings.hand_down(reader, plan).await?;
+        findings.guard_rows(plan).await;
         Ok(findings)
     }
 
@@ -275,7 +277,7 @@ impl<'a, I: Io> Findings<'a, I> {
                     findings.make_room(index)?;
                     findings.leaves[index].sure.rows.unite(|word| rows.word(word));
                 }
-                Leaf::Text(_) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) => {
+                Leaf::Text(..) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) => {
                     findings.leaves[index].shown = if let Leaf::Inspect(plan, _) = leaf { plan.shown } else { None };
                     findings.make_room(index)?;
                     let maybe = &mut findings.leaves[index].maybe;
@@ -380,6 +382,42 @@ impl<'a, I: Io> Findings<'a, I> {
             }
         }
         Ok(())
+    }
+
+    /// Leaves each leaf that reads whole values unsure only of the rows that may match its guard. Otherwise each branch of
+    /// an `OR` would be tried on the matches of all the others.
+    async fn guard_rows(&mut self, plan: &Plan) {
+        let mut pace = Pace::default();
+        for (index, leaf) in plan.leaves.iter().enumerate() {
+            let guard = match leaf {
+                Leaf::Text(_, guard) | Leaf::Inspect(_, guard) => guard,
+                Leaf::Number(number) => &Node::Leaf(number.marker),
+                _ => continue,
+            };
+            let mut rows = std::mem::take(&mut self.leaves[index].maybe.rows);
+            rows.keep(|word| guard.evaluate(&|leaf| self.leaves[leaf].truth(word)).possible);
+            self.leaves[index].maybe.rows = rows;
+            pace.spent(self.rows.len() / 2).await;
+        }
+    }
+
+    /// The same for origins and the words of an equality.
+    async fn guard_origins(&mut self, plan: &Plan) {
+        let mut pace = Pace::default();
+        for (index, leaf) in plan.leaves.iter().enumerate() {
+            let Leaf::Text(_, words) = leaf else { continue };
+            for word in 0..self.leaves[index].maybe.origins.0.len() {
+                let truth = words.evaluate(&|leaf| {
+                    let Owners { sure, maybe, .. } = &self.leaves[leaf];
+                    // A set of rows says nothing of an origin.
+                    let is_known = matches!(plan.leaves[leaf], Leaf::Phrase(_));
+                    let possible = if is_known { sure.origins.word(word) | maybe.origins.word(word) } else { u64::MAX };
+                    Truth { sure: 0, possible }
+                });
+                self.leaves[index].maybe.origins.0[word] &= truth.possible;
+            }
+            pace.spent(self.origins as usize / 2).await;
+        }
     }
 
     /// Settles the origins, and gives their matches to their rows.

@@ -44,7 +44,8 @@ pub(super) enum Node {
 #[derive(Debug, Clone)]
 pub(super) enum Leaf {
     Phrase(PhrasePlan),
-    Text(TextPlan),
+    /// With its words. Only the values of owners that may hold those are compared with it.
+    Text(TextPlan, Node),
     Number(NumberPlan),
     /// With its guard. Only spans that may match that are read.
     Inspect(InspectPlan, Node),
@@ -277,9 +278,12 @@ impl Plan {
                     let times = [32, 2].get(phrase.probes.len() - 1).filter(|_| phrase.fields.is_none());
                     u64::from(phrase.probes[0].list.count) * times.unwrap_or(&1)
                 }
-                Leaf::Text(_) | Leaf::Number(_) | Leaf::Inspect(..) | Leaf::Field(_) | Leaf::Set(_) | Leaf::Rows(_) => {
-                    ANY
-                }
+                Leaf::Text(..)
+                | Leaf::Number(_)
+                | Leaf::Inspect(..)
+                | Leaf::Field(_)
+                | Leaf::Set(_)
+                | Leaf::Rows(_) => ANY,
             },
             Node::And(parts) => parts.iter().map(|part| self.plenty_of(part)).min().unwrap_or(ANY),
             Node::Or(parts) => parts.iter().map(|part| self.plenty_of(part)).sum(),
@@ -354,13 +358,10 @@ impl<R: Reader> Planner<'_, '_, R> {
     }
 
     fn equality(&mut self, equality: &Equality) -> Node {
-        // Only the values of spans that hold the text's words are compared with it.
         let words = equality.phrase_of_text().map_or(Some(Node::And(Vec::new())), |phrase| self.phrase(&phrase));
         let text = words.and_then(|words| {
-            Some(Node::And(vec![
-                words,
-                self.leaf(Leaf::Text(TextPlan::new(equality, self.fields.of(&equality.fields))?)),
-            ]))
+            let plan = TextPlan::new(equality, self.fields.of(&equality.fields))?;
+            Some(Node::And(vec![words.clone(), self.leaf(Leaf::Text(plan, words))]))
         });
         let tags = self.fields.of(&equality.fields).tags;
         let numbers = tags.iter().copied().map(Some).chain([None]).map_while(|tag| equality.phrase_of_number(tag));

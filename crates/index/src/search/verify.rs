@@ -115,7 +115,7 @@ impl<R: Reader> Settling<'_, '_, R> {
                 let turn = if candidates.are_cheap_to_settle() { cheaply } else { (place, tries) };
                 next = round.try_phrase(tried, (phrase, candidates.judge(leaf, phrase)), turn, spending).await?;
             }
-            Leaf::Text(text) => next = round.try_text(tried, text, cheaply, spending).await?,
+            Leaf::Text(text, _) => next = round.try_text(tried, text, cheaply, spending).await?,
             Leaf::Field(field) => round.try_field(tried, *field, spending).await?,
             Leaf::Set(_) | Leaf::Rows(_) => {}
             Leaf::Number(number) => {
@@ -188,7 +188,7 @@ async fn answer<R: Reader>(
         Leaf::Phrase(phrase) if !checks.is_empty() => {
             union::spells(reader, &phrase.terms, phrase.last.as_ref(), checks).await
         }
-        Leaf::Text(text) => values.compare(reader, text).await,
+        Leaf::Text(text, _) => values.compare(reader, text).await,
         Leaf::Number(number) => number.search(reader, whole).await,
         Leaf::Inspect(plan, _) => Box::pin(plan.search(reader, whole)).await,
         _ => Ok(Vec::new()),

@@ -6,7 +6,7 @@ use tidewrack_index::{Filter, Order, Search, Source};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
-use crate::corpus::{attribute, draft, sealed, spans, tail_of, text};
+use crate::corpus::{attribute, draft, sealed, spans, tail_of, text, with_resource};
 use crate::oracle::{Copy, breakdown, check, check_as_cached, everything};
 use crate::shelf::Shelf;
 
@@ -61,4 +61,24 @@ fn sums_take_in_the_first_matches_when_all_other_rows_are_ruled_out() {
     let query = Query::parse(&format!("\"{}\"", sentence("not"))).unwrap();
     let search = Search { count: true, facets: Some(breakdown(1000)), ..Search::new(query, 0) };
     check_both(spans((1..=6200).map(span).collect()), &[search]);
+}
+
+#[test]
+fn a_branch_of_equalities_is_tried_only_on_the_owners_of_its_own_words() {
+    let tags = |key, at: u64| Vec::from_iter((0..5).map(|tag| text(key, format!("t{}", (at * 7 + tag * 101) % 600))));
+    let span = |at| {
+        let own = [tags("tags", at), vec![text("gen_ai.tool.name", format!("t{}", at % 600))]].concat();
+        with_resource(tags("hosts", at + 3), vec![draft(at, at, own)])
+    };
+    let spans = Vec::from_iter((1..=3000).flat_map(span));
+    let (shelf, copies) = (Shelf::default(), Vec::from_iter(spans.iter().map(|span| Copy::new(span, 1))));
+    let (segment, visible) = (sealed(&shelf, spans, 1), everything());
+    let source = Source::Segment(&segment);
+    let pauses = ["tags", "hosts", "tool"].map(|field| {
+        let branches = Vec::from_iter((0..300).map(|tag| format!("@{field}:=t{tag}")));
+        let search = Search { count: true, ..Search::new(Query::parse(&branches.join(" OR ")).unwrap(), 0) };
+        assert!(check(&shelf, source, &copies, &search, &visible) >= 1500);
+        shelf.measure(source.search(&shelf, &search, &visible)).1.pauses
+    });
+    assert!(pauses.iter().all(|&pauses| pauses < 200), "{pauses:?}");
 }

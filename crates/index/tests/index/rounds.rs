@@ -143,13 +143,17 @@ fn tables_that_are_not_cached_cost_one_round_together() {
 
 #[test]
 fn whole_values_are_compared_together_after_reading_ahead() {
-    let large = large();
-    let (shelf, segment) = (&large.shelf, &large.segment);
-    // Every other span has a value of this length, and they lie in many blocks.
-    let query = Query::parse(&format!("NOT id000000004321 OR @input.value:=\"{}\"", "w1 ".repeat(750))).unwrap();
+    // All spans share a value with the words that the text is looked up by. Their others have its length, and lie in many blocks.
+    let (mut rng, start) = (Rng::with_seed(7), String::from_iter((0..64).map(|at| format!("s{at} "))));
+    let mut words = |count| String::from_iter((0..count).map(|_| format!("w{} ", rng.u32(..3000))));
+    let span = |at| draft(at, at, vec![text("input.value", &start), text("input.value", words(750))]);
+    let batch = spans((0..4000).map(span).collect());
+    let (shelf, copies) = (&Shelf::default(), Vec::from_iter(batch.iter().map(|span| Copy::new(span, 1))));
+    let segment = &sealed(shelf, batch, 1);
+    let query = Query::parse(&format!("NOT absent OR @input.value:=\"{start}{}\"", words(750 - 64))).unwrap();
     let [plain, ahead] = [false, true].map(|snippets| {
         let search = Search { snippets, ..Search::new(query.clone(), 200) };
-        large.ask(&search);
+        check(shelf, Source::Segment(segment), &copies, &search, &everything());
         shelf.cache_only(Some((segment.object, segment.hottest())));
         shelf.measure(Source::Segment(segment).search(shelf, &search, &everything())).1.rounds
     });

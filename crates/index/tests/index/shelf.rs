@@ -19,6 +19,8 @@ pub struct Cost {
     pub bytes: u64,
     /// The most that was claimed at once.
     pub memory: usize,
+    /// How often it paused, which it does after a set amount of work, by its own reckoning.
+    pub pauses: usize,
     /// The longest time between two pauses. Only measurements look at it.
     pub longest_step: Duration,
 }
@@ -85,6 +87,8 @@ impl Shelf {
                 assert!(!state.waiting.is_empty(), "the operation waits for nothing");
                 state.cost.rounds += 1;
                 state.waiting.drain(..).for_each(Waker::wake);
+            } else {
+                self.state().cost.pauses += 1;
             }
         }
     }
