@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::HashSet;
 use std::ops::{ControlFlow, Range};
 
-use super::normal::normal;
+use super::normal::{normal, source_of};
 use super::split::Splitter;
 use crate::query::Phrase;
 
@@ -21,7 +21,7 @@ pub fn snippet(decoded: &str, phrase: &Phrase) -> Option<String> {
     if length > MAX_CHARS
         && let Cow::Owned(normal) = normal(matched)
     {
-        // Places are exact only in normalised text, and the match itself may be short.
+        // Normalising may shorten the match, or part it from a long stretch of marks.
         return snippet(&normal, phrase);
     }
     Some(around(decoded, found))
@@ -46,8 +46,17 @@ pub(crate) fn around(decoded: &str, found: Range<usize>) -> String {
     decoded[start..end].to_owned()
 }
 
-/// Where `phrase` first occurs in decoded text. Where the text is not in NFC, the range may be wider than the match.
+/// Where `phrase` first occurs in decoded text.
 pub fn first_match(text: &str, phrase: &Phrase) -> Option<Range<usize>> {
+    let wide = first_runs(text, phrase)?;
+    let runs = &text[wide.clone()];
+    let Cow::Owned(normal) = normal(runs) else { return Some(wide) };
+    let exact = first_runs(&normal, phrase).map_or(0..runs.len(), |found| source_of(runs, &normal, found));
+    Some(wide.start + exact.start..wide.start + exact.end)
+}
+
+/// The same, but it takes in the whole of a run that is not in NFC.
+fn first_runs(text: &str, phrase: &Phrase) -> Option<Range<usize>> {
     let (whole, phrase) = (phrase.whole_tokens().len(), &phrase.tokens);
     // Knuth-Morris-Pratt over tokens, since both the text and the phrase may be long and periodic.
     if phrase.is_empty() {

@@ -210,6 +210,15 @@ fn a_snippet_centres_on_the_first_match_and_keeps_a_long_one_whole() {
     let prefix = |text| Phrase { is_prefix: true, ..phrase(text) };
     assert_eq!(first_match("wo words wo wo Words", &prefix("wo wo wo")), Some(9..20));
     assert_eq!(first_match("words words", &prefix("wo wo")), None);
+    for (before, found, after, word) in [
+        ("テ\u{3099}ータの", "接続", "か\u{3099}切れた", "接 続"),
+        ("一", "か\u{3099}", "き\u{3099}", "が"),
+        ("\u{1100}\u{1161}", "\u{1100}\u{1161}\u{11A8}", "\u{1102}\u{1161}", "각"),
+        ("un ", "cafe\u{301}", "—noir", "café"),
+    ] {
+        let place = first_match(&[before, found, after].concat(), &prefix(word));
+        assert_eq!(place, Some(before.len()..before.len() + found.len()), "{word}");
+    }
 }
 
 #[test]

@@ -65,7 +65,8 @@ export async function matchingSpans(route, most, signal) {
   const found = [];
   for (const condition of own.hits.length ? conditions : [])
     found.push(...(await witnesses(condition, request, most, signal)));
-  if (isOwn || isFiltered || !found.length) found.push(own);
+  // The echo spells out each reading of a phrase, so it may pass the limits that the typed query keeps.
+  if (isOwn || isFiltered || !found.length) found.push({ ...own, query: own.query && q });
   const sets = found.map(({ hits, query }) => ({
     query,
     keys: new Set(hits.map((hit) => `${hit.span_id} ${hit.start_time_unix_nano}`)),

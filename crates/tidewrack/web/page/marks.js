@@ -13,6 +13,10 @@ import { startsOf } from "./needles.js";
 const LEXEME =
   // biome-ignore lint/suspicious/noControlCharactersInRegex: a colour code starts with ESC.
   /((?:\x1b|\\+(?:u001[bB]|x1[bB]))\[[\d;:?]{0,40}[A-Za-z])|\\+(?:u([\da-fA-F]{4})|x([\da-fA-F]{2})|[nrtbf])?|([[\p{L}\p{N}\p{M}]&&[\0-\uffff]]{1,4096})/gv;
+/** What stands for one UTF-16 unit. */
+const UNIT = /\\+(?:u([\da-fA-F]{4})|x([\da-fA-F]{2})|([nrtbf"/]))?|./gs;
+/** @type {Record<string, string>} */
+const NAMED = { n: "\n", r: "\r", t: "\t", b: "\b", f: "\f" };
 const LETTER = /[\p{L}\p{N}\p{M}]/v;
 const NUMBER = /^-?(\d+(\.\d+)?(e[-+]?\d+)?|Infinity)$/;
 /** What stands before and after a member of a call, in JSON and in the readable view. */
@@ -21,7 +25,7 @@ const [OPENS, CLOSES] = [/(^|["':\n])[^\p{L}\p{N}]*$/v, /^[^\p{L}\p{N}]*(["'\n]|
 const [GIVEN, COMPARED] = [150, 40];
 /** So much at the far end of what is given may be part of a word or of an escape. */
 const RAGGED = 8;
-/** The most places of one match in a text, and of all its matches. */
+/** The most marks of one match in a text, and the most places that are looked at for all its matches. */
 const [MAX_PLACES, MAX_IN_TEXT] = [1000, 400_000];
 /** What the views add or drop between words. */
 const LAYOUT = /(?<=\s)-(?=\s)|[\s"{}[\],:]/g;
@@ -36,9 +40,11 @@ class Words {
   #starts = [];
   /** @type {number[]} */
   #ends = [];
+  #text;
 
   /** @param {string} text */
   constructor(text) {
+    this.#text = text;
     let [line, joinsAt] = ["^", -1];
     for (const { 0: lexeme, 1: colour, 2: long, 3: short, 4: plain, index } of text.matchAll(LEXEME)) {
       const code = long ?? short;
@@ -66,6 +72,17 @@ class Words {
     const run = countUpTo(this.#ends, offset);
     const [own = 0, start = 0, next = 0] = [this.#own[run], this.#starts[run], this.#own[run + 1]];
     return offset > start ? Math.min(own + offset - start, next - 1) : own;
+  }
+
+  /**
+   * The escape of a letter that an offset in the text is inside.
+   * @param {number} offset
+   * @returns {Mark | undefined}
+   */
+  escapeAround(offset) {
+    const run = countUpTo(this.#ends, offset);
+    const [start = offset, end = 0] = [this.#starts[run], this.#ends[run]];
+    return start < offset && this.#text[start] === "\\" ? [start, end] : undefined;
   }
 
   /**
@@ -116,8 +133,25 @@ const signsOf = (text) =>
     .replace(LAYOUT, "");
 
 /**
- * What finds one match. `find` is given the places of each of its needles among the words.
- * @typedef {{needles: string[], find: (shown: string, words: Words, places: number[][]) => Found[]}} Finder
+ * Where some signs first stand in a gap between words, as they are or escaped.
+ * @type {(gap: string, signs: string) => Mark | undefined}
+ */
+function signsIn(gap, signs) {
+  const spelt = [signs, JSON.stringify(signs).slice(1, -1)].find((form) => form && gap.includes(form));
+  if (spelt) return [gap.indexOf(spelt), gap.indexOf(spelt) + spelt.length];
+  if (!signs || !gap.includes("\\")) return undefined;
+  const units = [...gap.matchAll(UNIT)];
+  const decoded = units.map(({ 0: unit, 1: long, 2: short, 3: named = "" }) => {
+    const code = long ?? short;
+    return code ? String.fromCharCode(Number.parseInt(code, 16)) : (NAMED[named] ?? unit.at(-1));
+  });
+  const at = decoded.join("").indexOf(signs);
+  return at < 0 ? undefined : [units[at]?.index ?? 0, units[at + signs.length]?.index ?? gap.length];
+}
+
+/**
+ * What finds one match. `find` is given the places of each of its needles among the words, up to `most` of each.
+ * @typedef {{needles: string[], find: (shown: string, words: Words, places: number[][], most: number) => Found[]}} Finder
  */
 
 /**
@@ -138,11 +172,11 @@ export function finderOf(match) {
   const tails = finderByWords({ ...match, before: end.slice(0, -GIVEN), text: end.slice(-GIVEN) });
   return {
     needles: [...heads.needles, ...tails.needles],
-    find(shown, words, places) {
-      const last = tails.find(shown, words, places.slice(1)).map(({ mark }) => mark);
+    find(shown, words, places, most) {
+      const last = tails.find(shown, words, places.slice(1), most).map(({ mark }) => mark);
       const starts = last.sort((a, b) => a[0] - b[0]).map(([start]) => start);
       return heads
-        .find(shown, words, places)
+        .find(shown, words, places, most)
         .map(({ mark: [start], at }) => ({ mark: [start, last[countUpTo(starts, start)]?.[1] ?? shown.length], at }));
     },
   };
@@ -155,7 +189,11 @@ export function finderOf(match) {
 function finderByWords({ before, text, after, in_call }) {
   const given = before + text + after;
   const own = new Words(given);
-  const [from, until] = [own.placeOf(before.length), own.placeOf(before.length + text.length)];
+  // A match may start or end inside what looks like an escape, as `x64` does in a path.
+  const ending = before.length + text.length;
+  const [first, last] = [own.escapeAround(before.length), own.escapeAround(ending)];
+  const [head, rest] = [first ? given.slice(before.length, first[1]) : "", last ? given.slice(ending, last[1]) : ""];
+  const [from, until] = [own.placeOf(first?.[0] ?? before.length), own.placeOf(last?.[1] ?? ending)];
   const to = until > from && own.line[until - 1] === " " ? until - 1 : until;
   const spare = (/** @type {string} */ side) => ([...side].length >= GIVEN ? RAGGED : in_call ? 1 : 0);
   const left = own.line.slice(Math.max(from - COMPARED, spare(before)), from);
@@ -173,12 +211,15 @@ function finderByWords({ before, text, after, in_call }) {
     let start = words.startOf(place);
     if (!middle) {
       const gap = shown.slice(words.endOf(place), start);
-      const spelt = [text, JSON.stringify(text).slice(1, -1)].find((form) => form && gap.includes(form));
-      start += gap.indexOf(spelt ?? "") - gap.length;
-      return spelt ? [{ mark: [start, start + spelt.length], at: start }] : [];
+      const inGap = signsIn(gap, text);
+      start -= gap.length;
+      return inGap ? [{ mark: [start + inGap[0], start + inGap[1]], at: start + inGap[0] }] : [];
     }
     const at = start;
     let stop = words.endOf(place + middle.length);
+    if (head) start = words.endOf(place + 1) - head.length;
+    stop -= rest.length;
+    if (!shown.startsWith(head, start) || !shown.startsWith(rest, stop)) return [];
     for (let i = lead.length - 1; i >= 0 && shown[start - 1] === lead[i]; i--) start--;
     for (let i = 0; i < trail.length && shown[stop] === trail[i]; i++) stop++;
     // The same word may stand in the prose beside a call.
@@ -189,7 +230,7 @@ function finderByWords({ before, text, after, in_call }) {
   };
   return {
     needles: [left + middle + right],
-    find(shown, words, [whole = []]) {
+    find(shown, words, [whole = []], most) {
       const places = new Set([
         ...whole.map((at) => at + left.length),
         ...placesAtEdges(words.line, left, middle, right),
@@ -197,7 +238,8 @@ function finderByWords({ before, text, after, in_call }) {
       const found = [...places].flatMap((place) => markAt(shown, words, place));
       // The same words may stand elsewhere with other signs between them.
       const alike = found.length > 1 ? found.filter(({ mark }) => hasItsSigns(shown.slice(...mark))) : [];
-      return alike.length ? alike : found;
+      // A view may have changed the signs. But if the places ran out, the match may just lie beyond them.
+      return (alike.length || (found.length > 1 && whole.length >= most) ? alike : found).slice(0, MAX_PLACES);
     },
   };
 }
@@ -244,11 +286,12 @@ export function findAll(shown, finders) {
   if (!finders.length) return [];
   const words = new Words(shown);
   const needles = finders.flatMap((finder) => finder.needles);
-  const places = startsOf(words.line, needles, Math.min(MAX_PLACES, Math.ceil(MAX_IN_TEXT / finders.length)));
+  const most = Math.ceil(MAX_IN_TEXT / finders.length);
+  const places = startsOf(words.line, needles, most);
   let taken = 0;
   return finders.flatMap((finder) => {
     const own = places.slice(taken, taken + finder.needles.length);
     taken += own.length;
-    return finder.find(shown, words, own).map(({ mark, at }) => ({ mark, at, finder }));
+    return finder.find(shown, words, own, most).map(({ mark, at }) => ({ mark, at, finder }));
   });
 }

@@ -39,7 +39,7 @@ export function searchResults(route, signal) {
     const first = await search({ ...request, limit: PAGE, hint: true }, signal);
     const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
     summary.replaceChildren(...describe(route, first, total));
-    const evidence = evidenceFor(first.query, signal);
+    const evidence = evidenceFor(first.query, signal, request.q);
     /** @param {import("./api.js").Results} page */
     const append = async (page) => {
       /** @type {Map<Hit, HTMLElement>} */
@@ -237,9 +237,10 @@ async function showConditions(cards, conditions, route, signal) {
  * or a field's phrase is in them nor which value was equal or compared, so for those the node is asked about each hit.
  * @param {string} q
  * @param {AbortSignal} signal
+ * @param {string} typed what the node echoed as `q`, which may be too long to send back
  * @returns {(hit: Hit) => Promise<Node[]>}
  */
-function evidenceFor(q, signal) {
+function evidenceFor(q, signal, typed = q) {
   const { phrases, isPlain } = partsOf(q);
   const marksIn = highlighter(phrases);
   /** @type {(field: string, text: string, marks: import("./marks.js").Mark[]) => Node} */
@@ -249,7 +250,7 @@ function evidenceFor(q, signal) {
   };
   return async (hit) => {
     const values = Object.entries(hit.fields ?? {}).map(([field, list]) => line(field, clip(list.join(", "), 400), []));
-    const matches = isPlain ? [] : await matchesIn(hit, { q, limit: 1 }, signal).catch(() => []);
+    const matches = isPlain ? [] : await matchesIn(hit, { q: typed, limit: 1 }, signal).catch(() => []);
     const exact = matches.slice(0, MAX_MATCHES).map(({ field, before, text, end, after }) => {
       const matched = end ? `${text} … ${end}` : text;
       return line(field, before + matched + after, [[before.length, before.length + matched.length]]);

@@ -326,6 +326,52 @@ pageTest("a value is marked only for its own matches", async (page, open) => {
   }
 });
 
+/** A passage whose echo, which has both readings of its escapes, is over the limit of tokens. */
+const PASTED = many(55, (i) => many(10, (j) => `w${i}x${j}`).join(" ")).join("\n");
+const rewards = (/** @type {number} */ ones) =>
+  JSON.stringify({ r: [...many(ones, () => 1), -1, ...many(99, () => 1)] });
+
+for (const [
+  i,
+  [name, text, q, readable, raw = readable],
+] of /** @type {[string, string, string, string[], string[]?][]} */ ([
+  ["that starts inside a seeming escape", String.raw`open C:\app\x64\Release`, "x64", ["x64"]],
+  ["inside a seeming escape in JSON", JSON.stringify({ cwd: String.raw`C:\app\x64\Release` }), "x64", ["x64"]],
+  ["that ends inside a seeming escape", String.raw`open C:\app\x64\Release`, 'REGEX("app.x6")', ["app\\x6"]],
+  ["after many that differ by a sign", rewards(1500), 'REGEX("-1")', ["-1"]],
+  [
+    "without letters after many like places",
+    `${"✓ ok\n".repeat(1500)}✗ ok\n${"✓ ok\n".repeat(99)}`,
+    'REGEX("✗")',
+    ["✗"],
+  ],
+  ["of an escaped sign", String.raw`{"t": "a \u2014 b"}`, 'REGEX("—")', ["—"], ["\\u2014"]],
+  ["of an escaped emoji", String.raw`{"t": "a \ud83d\ude00 b"}`, 'REGEX("😀")', ["😀"], ["\\ud83d\\ude00"]],
+  ["in text that is not in NFC", "データベースへの接続ができず接続を閉じた".normalize("NFD"), "接続", ["接続", "接続"]],
+]).entries()) {
+  pageTest(`a match ${name} is marked, and nothing else`, async (page, open) => {
+    await demo.send([span(60 + i, 1, 0, "log", { text })]);
+    await open(firstSpan(60 + i, q));
+    assert.deepEqual(await marks(page), readable);
+    await page.getByRole("button", { name: "Raw view" }).click();
+    await page.getByRole("button", { name: "Readable view" }).waitFor();
+    assert.deepEqual(await marks(page), raw);
+  });
+}
+
+/** @type {(trace: number, q: string) => Parameters<typeof pageTest>[1]} */
+const marksThePassage = (trace, q) => async (page, open) => {
+  await demo.send([span(trace, 1, 0, "log", { text: PASTED })]);
+  await open(firstSpan(trace, q));
+  await page.locator(".detail .attribute, .error:visible").first().waitFor();
+  assert.deepEqual(await page.locator(".error:visible").allTextContents(), []);
+  assert.match((await marks(page)).join(), /^w0x0 w0x1/);
+};
+pageTest("a long pasted passage is marked", marksThePassage(70, JSON.stringify(PASTED)));
+pageTest("bug 190, expected to fail: a long passage inside TRACE is marked", (page, open) =>
+  assert.rejects(marksThePassage(71, `TRACE(${JSON.stringify(PASTED)})`)(page, open), /more than 1024 tokens/),
+);
+
 pageTest("the node lists the matches of a giant value in about the time of one", async () => {
   // Some of the longer words lie across the ends of the stretches that the node tries.
   const start = many(200, (i) => `auk ${" ".repeat(i)}${"auklet ".repeat(600)}`).join("");
