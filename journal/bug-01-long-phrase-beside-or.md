@@ -1,6 +1,6 @@
 # Bug 1: A page misjudged a long phrase beside `OR` or `NOT`
 
-Found by a model tester (index). Another (paths) found that it also lost traces when paging by trace, oldest first.
+Found by a model tester. Another found that it also lost traces when paging by trace, oldest first.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 2: `sum` and `count_by` dropped matches of a long phrase
 
-Found by a model tester (review).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 3: A long search answered with a state that never existed
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 4: A cut trace looked whole over HTTP/1.0
 
-Found by a model tester (review and clients).
+Found by two model testers.
 
 ## How it showed
 

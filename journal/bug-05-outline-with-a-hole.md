@@ -1,6 +1,6 @@
 # Bug 5: An outline with a hole ended as a whole 200
 
-Found by a model tester (queries).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 6: With a retention, paging by trace listed traces twice
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 7: `@tool` missed calls
 
-**Found by** a model tester (`queries`), by reading the manual. `@tool:send_money` found none of three calls that were JSON text in `body.message`,
+**Found by** a model tester, by reading the manual. `@tool:send_money` found none of three calls that were JSON text in `body.message`,
 `message.content` and `message.tool_calls` of a `gen_ai.choice`. Numbered keys such as `message.tool_calls.0.function.name` were missed too, and so were calls nested over 16 deep.
 
 **Cause.** The rule for `gen_ai.choice` compared the field's name exactly, where the manual covers the fields below it. Field names and JSON had
@@ -11,7 +11,7 @@ number stands for an element of a list. The reader has a stack, takes linear tim
 
 Reading the oracle's rules from the manual showed one more difference. The calls in a `gen_ai.choice` belong to `@tool` in any span, but `@tool:=` missed their names in a tool's span.
 
-**The fix made reading slower**, as a model tester (`answers`) found: with a step for each token, 60 MB of small numbers took 2.1-3.7 s instead of 0.5-0.9 s, and
+**The fix made reading slower**, as a model tester found: with a step for each token, 60 MB of small numbers took 2.1-3.7 s instead of 0.5-0.9 s, and
 so met the 429s of bug 79. A step now passes over 64 KiB of an array's numbers and strings (`spans/tests/calls.rs`). Brackets and members still take a step each.
 
 **Cost.** More fields of a `gen_ai.choice` are read as JSON. They were decoded and searched for `@output` already.

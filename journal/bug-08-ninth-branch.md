@@ -1,6 +1,6 @@
 # Bug 8: The ninth branch of an `OR` of an alias lost hits
 
-Found by a model tester (paths).
+Found by a model tester.
 
 ## How it showed
 

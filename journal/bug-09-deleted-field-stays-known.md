@@ -1,6 +1,6 @@
 # Bug 9: `unknown_fields` never forgot a field
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 10: MCP and the command line changed the last digit of doubles
 
-**Found by** a model tester (`clients`): 33 of 200 costs differed from what was sent. 0.011335000000000001 became 0.011335.
+**Found by** a model tester: 33 of 200 costs differed from what was sent. 0.011335000000000001 became 0.011335.
 
 **Cause.** Both read the API's JSON again, and `serde_json` doesn't parse doubles exactly by default.
 

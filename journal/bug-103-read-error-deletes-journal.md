@@ -1,6 +1,6 @@
 # Bug 103: One unreadable journal file had the later ones deleted
 
-Found by a model tester (core).
+Found by a model tester.
 
 ## How it showed
 

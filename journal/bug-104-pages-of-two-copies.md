@@ -1,6 +1,6 @@
 # Bug 104: Following MCP's `next` missed fields, and joined two copies of a value
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 105: After a pause, waiting gRPC exports got a final error
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 106: Paging by trace ended in a 400 at tied start times
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

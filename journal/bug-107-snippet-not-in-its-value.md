@@ -1,6 +1,6 @@
 # Bug 107: `read_value` denied a snippet's own words
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 108: A retried `key rotate` lost the new key
 
-Found by a model tester (operator).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 109: A node whose seeds were drained could not restart while the bucket was down
 
-Found by a model tester (operator).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 11: Log records of format 2 were doubled by a resend, and `@event.name` missed them
 
-The changelog admitted both. A model tester (members) reproduced them. The first is fixed, and the second for records with a body or a severity.
+The changelog admitted both. A model tester reproduced them. The first is fixed, and the second for records with a body or a severity.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 110: The commands gave up on a reply that was cut
 
-Found by a model tester (clients).
+Found by a model tester.
 
 `search`, `export` and `trace` exited with 1 when a node was killed in the middle of a reply, with two healthy ones in `--url`. The retries ended with the
 reply's head, and only whole traces had a loop of their own.

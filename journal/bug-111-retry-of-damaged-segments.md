@@ -1,6 +1,6 @@
 # Bug 111: Restarts kept a mended segment `damaged`
 
-Suspected by one model tester (erasure), and shown by another (core).
+Suspected by one model tester, and shown by another.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 115: A cursor by trace got a 410 within seconds
 
-Found by a model tester (answers), in the fix for [bug 6](bug-06-expiry-repeats-traces.md).
+Found by a model tester, in the fix for [bug 6](bug-06-expiry-repeats-traces.md).
 
 ## How it showed
 

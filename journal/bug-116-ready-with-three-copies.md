@@ -1,6 +1,6 @@
 # Bug 116: Five ready nodes kept a span in three copies
 
-Found by a model tester (shapes).
+Found by a model tester.
 
 ## How it showed
 

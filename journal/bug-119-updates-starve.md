@@ -1,6 +1,6 @@
 # Bug 119: Updates of one span with equal ends starved each other
 
-Found by a model tester (shapes), in the fix for [bug 23](bug-23-late-commit.md).
+Found by a model tester, in the fix for [bug 23](bug-23-late-commit.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 120: `--replicas` was accepted, and then refused after growth
 
-Found by a model tester (shapes).
+Found by a model tester.
 
 ## How it showed
 

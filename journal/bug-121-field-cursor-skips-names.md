@@ -1,6 +1,6 @@
 # Bug 121: The cursor of MCP's `list_fields` skipped names
 
-Found by a model tester (last), in the fix for [bug 104](bug-104-pages-of-two-copies.md).
+Found by a model tester, in the fix for [bug 104](bug-104-pages-of-two-copies.md).
 
 **How it showed.** With names of 200 control characters, following the cursor gave 16 of 22.
 

@@ -1,6 +1,6 @@
 # Bug 122: A node with a full disk was given votes that it could never take up
 
-Found by a model tester (shapes).
+Found by a model tester.
 
 ## How it showed
 

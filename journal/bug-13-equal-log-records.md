@@ -1,6 +1,6 @@
 # Bug 13: Equal log records were saved as one
 
-Found by a model tester (clients), with OpenTelemetry's JavaScript instrumentation for OpenAI.
+Found by a model tester, with OpenTelemetry's JavaScript instrumentation for OpenAI.
 
 ## How it showed
 

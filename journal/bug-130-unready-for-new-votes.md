@@ -1,6 +1,6 @@
 # Bug 130: All nodes failed `/readyz` while they could not take over votes
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

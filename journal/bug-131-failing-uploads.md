@@ -1,6 +1,6 @@
 # Bug 131: A node whose uploads all failed stayed ready
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 132: A fifth node made the other four unready
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 133: A node with an empty disk exited during an outage of the bucket
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 134: `flush` waited a minute for a bucket that refused only writes
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 139: After `accept-loss`, a flush left out the spans that were yet to be saved again
 
-Found by a model tester (tools).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 140: Holders dropped an extent whose seal no checkpoint had
 
-Found by a model tester (tools).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 141: Wide HTTP/2 windows starved a connection's other uploads
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 142: Large resends starved the update of another span
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

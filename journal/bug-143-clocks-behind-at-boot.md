@@ -1,6 +1,6 @@
 # Bug 143: Clocks that were behind at the start switched retention off
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 144: Later pages judged `TRACE(...)` without the spans that had expired
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 145: `export` got its own downloads broken off
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

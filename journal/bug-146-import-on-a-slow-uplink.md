@@ -1,6 +1,6 @@
 # Bug 146: `import` gave up on an upload of over 75 s
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 148: A single node's dead gateway stopped all expiry
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

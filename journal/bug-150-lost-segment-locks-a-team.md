@@ -1,6 +1,6 @@
 # Bug 150: After `accept-loss`, one lost segment made its whole team unreadable
 
-**Found by** a model tester (tools3), on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** A segment was gone for good, and one stray had a span of it. Every read of the team got a 503 with a retry hint, for good. `restore --without-damaged` then left 5 of 100 recent spans, and said that none were unsealed.
 

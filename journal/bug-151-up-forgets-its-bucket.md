@@ -1,6 +1,6 @@
 # Bug 151: `up` forgot its bucket once the node folders were empty
 
-**Found by** a model tester (tools3), on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** After the loss of the node folders and a `restore`, a plain `up` served a new, empty cluster from its test store, and acknowledged imports there.
 

@@ -24,6 +24,6 @@
 
 ## A drain that outlived the loss
 
-A model tester (tools3) lost three of four nodes while the fourth was being drained. It was then ready and took no writes, and left once two nodes had been added, so that three ready nodes had no failure to spare.
+A model tester lost three of four nodes while the fourth was being drained. It was then ready and took no writes, and left once two nodes had been added, so that three ready nodes had no failure to spare.
 The root's `Leap` had kept its standing. It now calls off the drains of the nodes that answer, and takes back those that had left if no other can work. The report names them. That is one more field in format 4.
 Test: `a_drain_that_had_counted_on_the_lost_nodes_is_called_off`.

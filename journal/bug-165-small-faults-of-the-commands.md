@@ -1,6 +1,6 @@
 # Bug 165: Small faults of the commands
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

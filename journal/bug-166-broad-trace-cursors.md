@@ -1,6 +1,6 @@
 # Bug 166: The cursor of a `TRACE(...)` search got its 410 early
 
-Found by model testers (fixes, tools).
+Found by model testers.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 167: A pause or a drain handed the cluster to a copy of the bucket
 
-Found by a model tester (salvage).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 168: A slow store was taken for a full link
 
-Found by a model tester (load).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 169: A steady writer was refused once another team searched
 
-Found by a model tester (load).
+Found by a model tester.
 
 ## How it showed
 

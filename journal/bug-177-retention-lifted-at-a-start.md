@@ -1,6 +1,6 @@
 # Bug 177: A retention that was lifted during a start kept expired spans
 
-Found by a model tester (record).
+Found by a model tester.
 
 ## How it showed
 

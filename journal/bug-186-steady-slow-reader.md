@@ -1,6 +1,6 @@
 # Bug 186: A steady slow reader was cut off
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 187: `import` gave up on a slow uplink
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 188: MCP's `search` passed its budget, and cut the match out of snippets
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 23: A write that got a 503 was committed later, over a newer copy
 
-Found by a model tester (late).
+Found by a model tester.
 
 ## How it showed
 

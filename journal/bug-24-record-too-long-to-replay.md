@@ -1,6 +1,6 @@
 # Bug 24: An acknowledged record was too long for any node to replay
 
-Found by a model tester (review). Another (core) reached it with a key of invalid UTF-8.
+Found by a model tester. Another reached it with a key of invalid UTF-8.
 
 ## How it showed
 

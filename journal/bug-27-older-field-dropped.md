@@ -1,6 +1,6 @@
 # Bug 27: Spans in an older protobuf field were dropped with a full success
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

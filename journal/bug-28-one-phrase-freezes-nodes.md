@@ -1,6 +1,6 @@
 # Bug 28: One phrase search froze two or three nodes
 
-Found by two model testers (overload and index).
+Found by two model testers.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 29: one pattern took a node of 1 GiB to 3 GiB
 
-**Found by** a model tester (`queries`). `REGEX("\b\w{160}(\s)(\s)…\b")`, with 1,500 groups, on one span of 2 KB with a letter outside ASCII.
+**Found by** a model tester. `REGEX("\b\w{160}(\s)(\s)…\b")`, with 1,500 groups, on one span of 2 KB with a letter outside ASCII.
 
 **Cause.** The pattern was compiled with its capture groups, which no search uses. At a `\b` beside such a letter the `regex` crate falls back to its
 PikeVM, whose tables are states × groups. They were made in one step, and reserved nowhere.

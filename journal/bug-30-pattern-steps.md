@@ -1,6 +1,6 @@
 # Bug 30: compiling or running a pattern was one step
 
-**Found by** two model testers (`queries`, `overload`). `(?i)` and 2,000 times `[\s\S]` took half a minute to parse, outside the deadline, and nine such
+**Found by** two model testers. `(?i)` and 2,000 times `[\s\S]` took half a minute to parse, outside the deadline, and nine such
 searches stopped all counts and seals. `\b\w+\b.{0,100}\b[A-Z0-9]{20}\b` on a span of 20 MB got a 503 at 4.7 s, for ever, while its thread ran on.
 
 **Cause.** Nothing bounded the parse, which was done up to six times, and `Regex::is_match` can't pause. Deadlines, fairness and cancelling all act
@@ -21,7 +21,7 @@ overlap work only for patterns of bounded length, and one window of `.{0,2000}` 
 
 **Wrong guess.** The first test of a slow search was answered at once by the old code, because its texts were shorter than any match. The matcher lacked that check, and has it now.
 
-**The first fix caused a bug**, which a model tester (`answers`) found. It left folding to `regex-syntax`, charged each class its width, and spared only those
+**The first fix caused a bug**, which a model tester found. It left folding to `regex-syntax`, charged each class its width, and spared only those
 with every cased letter. So `(?i)` with `[\W_]*` between 35 letters, the usual pattern for a disguised injection, got a 400 where `9941ae1` answered. The library
 can't be given a finished class, so `syntax.rs` now puts the tree together itself and has the library translate the other leaves. The limit on wide classes is gone.
 

@@ -1,6 +1,6 @@
 # Bug 31: a slow search held its tail's lock
 
-**Found by** two model testers (`queries`, `overload`). Beside one count of 17 s on unsealed spans, the team's writes and top-20 searches got 503s.
+**Found by** two model testers. Beside one count of 17 s on unsealed spans, the team's writes and top-20 searches got 503s.
 
 **Cause.** A search held the read lock through all its pauses and its waits for the pool. The next write queued for the write lock, and since the lock
 is fair, every later search queued behind that.

@@ -1,6 +1,6 @@
 # Bug 34: One request took a node of 1 GiB to 1.8 GiB
 
-Found by a model tester (review), who also saw that a key of invalid UTF-8 was counted before its repair.
+Found by a model tester, who also saw that a key of invalid UTF-8 was counted before its repair.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 35: MCP calls of 128 KiB took a node to 2.1 GiB
 
-**Found by** a model tester (`overload`): 200 clients called `read_value` with 15,700 small objects in `_meta`.
+**Found by** a model tester: 200 clients called `read_value` with 15,700 small objects in `_meta`.
 
 **Cause.** The protocol's library parsed each body into trees of 10 MB before any door, and kept them while the tool waited and ran. No account held that
 memory. `POST /v1/search` made such a tree on the event loop too, though it dropped it at once.

@@ -1,6 +1,6 @@
 # Bug 36: Giant spans through a gateway took a node past its memory limit
 
-The docs admitted it, and a model tester (overload) reproduced it.
+The docs admitted it, and a model tester reproduced it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 37: A long `service.name` was stored for each span
 
-Found by a model tester (review).
+Found by a model tester.
 
 ## How it showed
 
@@ -34,4 +34,4 @@ before and after its seal. Two searches got a 429 while the seal had the memory.
 ## Tests
 
 `sizes::long_services_that_take_turns_are_stored_once` in `index`, and `long_service_names_are_not_stored_for_each_span` in `faults/test_large_inputs.py`.
-The index's tests with shrunk thresholds take the same path. `a_span_with_a_giant_name_and_a_giant_service_can_be_used` keeps the lead's case.
+The index's tests with shrunk thresholds take the same path. `a_span_with_a_giant_name_and_a_giant_service_can_be_used` keeps the suspected case.

@@ -1,6 +1,6 @@
 # Bug 38: An acknowledged trace could not be read
 
-Found by two model testers (review and clients). A third (core) found the same for writes.
+Found by two model testers. A third found the same for writes.
 
 ## How it showed
 

@@ -25,5 +25,5 @@ before the fix. Late messages: `a_command_that_arrives_after_…` there, `an_ove
 **Afterwards** a model tester found that a first node with a disk from before the others joined still reported "Nodes that don't answer: none". It asked the voters that the bucket names,
 but did not count them as silent. It does now (`the_report_of_a_loss_names_the_voters_that_an_old_disk_never_knew`).
 
-**Beside an earlier release,** another model tester (tools3) split a running cluster of `751130b`: one node had been upgraded alone, and its `accept-loss` took the others for silent, since they speak another protocol and don't answer through the bucket.
+**Beside an earlier release,** another model tester split a running cluster of `751130b`: one node had been upgraded alone, and its `accept-loss` took the others for silent, since they speak another protocol and don't answer through the bucket.
 It now refuses to remove a node that greets it so (`a_node_of_an_earlier_release_is_not_taken_for_lost` in `faults/test_accept_loss.py`). The start of the upgraded node still asks only its seeds.

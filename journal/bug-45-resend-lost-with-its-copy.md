@@ -1,6 +1,6 @@
 # Bug 45: A resend was lost with the copy that it repeated
 
-Found by a model tester (members).
+Found by a model tester.
 
 ## How it showed
 

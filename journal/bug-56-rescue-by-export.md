@@ -1,6 +1,6 @@
 # Bug 56: The rescue by `export --since` got nothing out, or too little
 
-Found by a model tester (operator).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 57: The recipe for one team imported nothing, or stripped live spans
 
-Found by a model tester (operator).
+Found by a model tester.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 61: A slip at the first start blocked later ones
 
-Found by a model tester (operator).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 63: Every local user could read the journal
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 64: a revoked key still opened `/mcp` and gateways' doors
 
-**Found by** a model tester (`erasure`). A node that had seen a key answered `initialize` and `tools/list` after it was revoked. A gateway never forgot
+**Found by** a model tester. A node that had seen a key answered `initialize` and `tools/list` after it was revoked. A gateway never forgot
 the key, so each search passed the team's door and was counted as the team's. No span was revealed.
 
 **Cause.** A node forgot a key only when its own snapshot or commit was refused. Those calls take no snapshot, and a gateway's are taken elsewhere.

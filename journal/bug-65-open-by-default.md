@@ -1,6 +1,6 @@
 # Bug 65: Traffic between nodes, and the store of `up`, were open by default
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 66: A store's error put the session token in the log
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 67: Deleted text stayed for good in a segment that took too much memory to rewrite
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 68: Deleted text stayed in unfinished uploads, or returned with a late one
 
-Found by two model testers (erasure, late).
+Found by two model testers.
 
 ## How it showed
 

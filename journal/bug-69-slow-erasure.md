@@ -1,6 +1,6 @@
 # Bug 69: A deleted team's text, and segments that expired in an outage, stayed longer than stated
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

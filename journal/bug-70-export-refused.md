@@ -1,6 +1,6 @@
 # Bug 70: An exported trace could be neither imported nor posted
 
-Found by two model testers (review and clients).
+Found by two model testers.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 71: `import` exited with 0 though spans were lost
 
-Found by a model tester (clients).
+Found by a model tester.
 
 | How it showed | Cause | Fix |
 |---|---|---|

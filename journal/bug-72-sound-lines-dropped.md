@@ -1,6 +1,6 @@
 # Bug 72: `import` dropped sound lines
 
-Found by a model tester (clients).
+Found by a model tester.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 73: One paused node hung the commands
 
-Found by a model tester (clients).
+Found by a model tester.
 
 ## How it showed
 

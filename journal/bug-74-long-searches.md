@@ -1,6 +1,6 @@
 # Bug 74: The commands could not finish what the API answers
 
-Found by a model tester (clients).
+Found by a model tester.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 79: A lone search waited behind itself
 
-Found by a model tester (queries). The page near the memory limit was seen by a model developer.
+Found by a model tester. The page near the memory limit was seen by a model developer.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 82: Searches that never reached a door slowed other teams up to 75x
 
-Found by a model tester (overload).
+Found by a model tester.
 
 ## How it showed
 
@@ -30,7 +30,7 @@ Requests without a known key are not made to wait before their handler, since a 
 
 Two readings of the thread's clock for each poll of a handler, and a second hash of the key. A client that makes over about 400 mistakes a second on one node gets its errors up to 2 s late.
 
-At first the operator counted among those without a key, so a model tester (load) saw its 404s held for 2 s beside a revoked key's flood. Requests with the admin token now have no tab.
+At first the operator counted among those without a key, so a model tester saw its 404s held for 2 s beside a revoked key's flood. Requests with the admin token now have no tab.
 
 Two leads are known by reading, and have not been measured. Floods from over 2,048 connections to one node are held back only in part, since each held reply keeps its connection's buffers. Replying at once and
 pausing the idle connection would need none, but behind a proxy it would delay another team's next request. TLS handshakes are charged to nobody, since they come before any key.

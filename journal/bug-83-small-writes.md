@@ -1,6 +1,6 @@
 # Bug 83: A flood of small writes slowed other teams 2.9-5.9x
 
-The journal had admitted it for other floods of spans. A model tester (overload) repeated it with small requests.
+The journal had admitted it for other floods of spans. A model tester repeated it with small requests.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 85: Giant tails failed other teams' searches and writes
 
-The docs admitted it, and a model tester (overload) repeated it.
+The docs admitted it, and a model tester repeated it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 86: A count of 13 s got the final 400 for being too long
 
-Found by a model tester (queries).
+Found by a model tester.
 
 ## How it showed
 

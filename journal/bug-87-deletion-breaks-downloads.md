@@ -1,6 +1,6 @@
 # Bug 87: Deleting any trace broke the download of others
 
-Found by a model tester (erasure).
+Found by a model tester.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 88: A flood of valid searches slowed other teams past 2x
 
-The records admitted it, and a model tester (journal) listed it. A fault test then showed it.
+The records admitted it, and a model tester listed it. A fault test then showed it.
 
 ## How it showed
 

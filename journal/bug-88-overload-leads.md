@@ -1,6 +1,6 @@
 # Bug 88: Three places where teams were served in order of arrival
 
-A model tester (overload) found these by reading, and had no time to try them.
+A model tester found these by reading, and had no time to try them.
 
 | Lead | On real processes | Outcome |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Bug 88: Starved nodes took each other for dead
 
-The [journal](scaling.md#13-what-one-machine-can-show) admitted it, and a model tester (journal) listed it. A fault test then showed it.
+The [journal](scaling.md#13-what-one-machine-can-show) admitted it, and a model tester listed it. A fault test then showed it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 89: Text searches got 503s after the upgrade from 0.1.0
 
-Admitted by the records, and reproduced by a model tester (operator).
+Admitted by the records, and reproduced by a model tester.
 
 ## How it showed
 

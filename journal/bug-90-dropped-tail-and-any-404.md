@@ -1,6 +1,6 @@
 # Bug 90: A deflate body's tail was dropped, and `export` took any 404 for a deletion
 
-Found by a model tester (clients; a second tester confirmed both).
+Found by a model tester. A second one confirmed both.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 91: a `?` or `#` in a store URL was cut off
 
-**Found by** a model tester (`operator`), and confirmed by another. Backups to `gen#1` and `gen#2` both went to `gen`, and both exited with 0. A team
+**Found by** a model tester, and confirmed by another. Backups to `gen#1` and `gen#2` both went to `gen`, and both exited with 0. A team
 that was deleted between them was in neither.
 
 **Cause.** `endpoint` in `engine/src/store/s3.rs` took only the URL's path, which ends at either character.

@@ -1,6 +1,6 @@
 # Bug 93: After a stop, expired spans were served
 
-The docs admitted it, and a model tester (core) reproduced it.
+The docs admitted it, and a model tester reproduced it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Bug 96: The status counted deleted, expired and replaced spans
 
-Seen by one model tester (erasure), and reproduced by another (core).
+Seen by one model tester, and reproduced by another.
 
 ## How it showed
 

@@ -1,4 +1,4 @@
-# `accept-loss --dir` failed while `up` waited for it
+# Bug 232: `accept-loss --dir` failed while `up` waited for it
 
 **Found by** a model tester, on real processes.
 
