@@ -292,3 +292,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [186](bug-186-steady-slow-reader.md) | A steady slow reader was cut off |
 | [187](bug-187-import-on-a-slow-uplink.md) | `import` gave up on a slow uplink |
 | [188](bug-188-mcp-search-budget.md) | MCP's `search` passed its budget, and cut the match out of snippets |
+| [189](bug-189-or-of-equalities.md) | An `OR` of equalities cost branches times matches |
+| [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches. Open: a long passage inside `TRACE` |
+| [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |

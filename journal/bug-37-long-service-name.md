@@ -34,4 +34,4 @@ before and after its seal. Two searches got a 429 while the seal had the memory.
 ## Tests
 
 `sizes::long_services_that_take_turns_are_stored_once` in `index`, and `long_service_names_are_not_stored_for_each_span` in `faults/test_large_inputs.py`.
-The index's tests with shrunk thresholds take the same path. `a_span_with_a_giant_name_and_a_giant_service_can_be_used` keeps the suspected case.
+The index's tests with shrunk thresholds take the same path. `a_span_with_a_giant_name_and_a_giant_service_can_be_used` keeps the case that did not repeat.

@@ -39,7 +39,8 @@ pub struct Tuning {
     pub memory_cache: Option<u64>,
     // Raise it if the nodes together cache less than 0.31% of the input, since searches then take more rounds of reads.
     // Lower it where others need the disk. See `journal/caches.md`.
-    /// Size of the cache in the data folder; 0 for none [default: a quarter of the disk's free space]
+    /// Size of the cache in the data folder; 0 for none [default: a quarter of the disk's free space, up to 32
+    /// times the memory limit]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub disk_cache: Option<u64>,
     // It makes thousands of segments out of a small corpus. In production, memory bounds a segment.
@@ -58,7 +59,7 @@ pub struct Tuning {
     pub replace_after: Option<Duration>,
     // Give 3 to a large cluster only if it need survive just one failure at a time: each write then has two copies
     // fewer to send and sync. 1 survives none, and is for tests.
-    /// Copies of the log and the ledger, fixed at founding [default: 5 with five nodes, 3 with three, else 1]
+    /// Copies of the log and the ledger, fixed at founding if given [default: 5 with five nodes, 3 with three, else 1]
     #[arg(long, value_name = "N", value_parser = replicas)]
     pub replicas: Option<usize>,
     // Eight suit about 6,000 ingest requests a second, so found a cluster that will take more with more. A team stays
