@@ -12,7 +12,7 @@ from rig import background, expect, missed, now, side_by_side, sleep_until, take
 from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
-from rig.otlp import DAY, NOW, SECOND, blob, random_words, span
+from rig.otlp import DAY, NOW, SECOND, blob, random_words, request, span
 from rig.proxies import HOLD, StoreProxy
 
 FIRST, LATER = b"zqcanaryofthedeletedtrace", b"zqcanaryofthelaterdeletion"
@@ -319,6 +319,30 @@ def test_spans_that_expired_during_a_stop_are_hidden_after_it(rig):
         lag <= 10 and not kept and not taken,
         f"expired spans were visible for {lag:.0f} s; lifting kept {kept}; one past retention was taken: {taken}",
     )
+
+
+@takes(90)
+def test_a_slow_bucket_brings_back_nothing_that_expired_during_a_stop(rig):
+    """Teams keep 20 s, and the node is down for 45 s. Each team's first request is sent as soon as it can be taken."""
+    site = rig.site(seeds=1, fail=0)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.serve(0, bucket=proxy.url("/live"))
+    keys = {name: site.team(name) for name in ("lifted", "longer", "read", "written")}
+    for name, key in keys.items():
+        site.retain(name, 20)
+        began = time.time_ns()
+        site.put(key, [span(1, 1, start=began + 10 * SECOND)])
+    site.kill(0)
+    time.sleep(45)
+    proxy.rule = lambda *_: time.sleep(1.1)
+    site.start(0, bucket=proxy.url("/live"))
+    lifted, longer = background(site.retain, "lifted", None), background(site.retain, "longer", 3600)
+    read = background(site.count, keys["read"])
+    late = site.ask("POST", "/v1/traces", keys["written"], request([span(2, 1, start=began + 10 * SECOND)]))
+    lifted.result()
+    longer.result()
+    counts = [site.count(keys["lifted"]), site.count(keys["longer"]), read.result()]
+    expect(counts == [0, 0, 0] and late.ok and bool(late.data), f"expired spans found: {counts}; a late one got {late}")
 
 
 @takes(40)

@@ -294,4 +294,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [188](bug-188-mcp-search-budget.md) | MCP's `search` passed its budget, and cut the match out of snippets |
 | [189](bug-189-or-of-equalities.md) | An `OR` of equalities cost branches times matches |
 | [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches. Open: a long passage inside `TRACE` |
+| [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |

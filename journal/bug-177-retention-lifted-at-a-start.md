@@ -13,6 +13,7 @@ A longer retention first has the present one catch up ([bug 93](bug-93-expired-d
 ## Fix
 
 It is tried again for 2 s, and a node that still has no roster answers with a 503 (`node/admin.rs`). Any other node then lifts the retention all the same, so that an outage of the bucket can't force a team to lose spans.
+[Bug 200](bug-200-slow-bucket-after-a-stop.md) replaced that.
 
 ## Test
 

@@ -7,6 +7,7 @@ mod turns;
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use serde::{Deserialize, Serialize};
@@ -63,11 +64,14 @@ pub struct Applied {
     /// Whether it met a copy of equal end, and so needs a [receipt](super::notes).
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub has_rival: bool,
+    /// What that cutoff stands for.
+    #[serde(with = "tidewrack_index::stored::since_4")]
+    pub retention: Option<Duration>,
 }
 
 impl Applied {
     pub(super) fn by(view: &View) -> Self {
-        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false }
+        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false, retention: view.settings.retention }
     }
 }
 

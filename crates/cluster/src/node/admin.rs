@@ -6,7 +6,7 @@ use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Order};
 use tidewrack_spans::TraceId;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Parts;
@@ -24,8 +24,8 @@ use crate::{
 
 /// A command is tried anew only while the ledger still has its nonce, in case an earlier try got through.
 const RIVALRY: Duration = Duration::from_secs(3);
-/// How long a longer retention waits for the present one to catch up.
-const CATCHING_UP: Duration = Duration::from_secs(2);
+/// By when a longer retention is refused, if the present one has not caught up.
+const CATCHING_UP: Duration = Duration::from_millis(4_500);
 /// How long the status may take if spans have to be counted, and how long while the bucket is silent.
 const COUNTING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(500));
 const COUNTED_AT_ONCE: usize = 64;
@@ -122,18 +122,13 @@ impl Node {
 
     /// Sets how long after its start a span is kept. Copies that have expired stay expired.
     pub async fn set_retention(&self, team: &str, retention: Option<Duration>) -> Result<()> {
+        let began = Instant::now();
         let team = self.0.find_team(team).await?;
-        // A longer one must not keep what expired during a stop. But it is set even if nothing can vouch for that time.
-        let view = View::clone(&self.0.views.latest(team).await.map_err(no_such_team)?.view);
-        if view.settings.retention.is_some_and(|before| retention.is_none_or(|after| after > before)) {
-            let catch_up = async {
-                while self.0.upkeep.catch_up(&view).await.is_err() {
-                    tokio::time::sleep(CATCHING_UP / 20).await;
-                }
-            };
-            if timeout(CATCHING_UP, catch_up).await.is_err() && self.0.members.placement().roster.version == 0 {
-                return Err(Error::Unavailable("the node is starting, and can't tell the time yet".into()));
-            }
+        // A longer one must not keep what expired during a stop.
+        let before = self.0.views.latest(team).await.map_err(no_such_team)?.view.settings.retention;
+        if before.is_some_and(|before| retention.is_none_or(|after| after > before)) {
+            let caught_up = timeout_at(began + CATCHING_UP, self.0.views.caught_up(team)).await;
+            caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
         }
         let now = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;

@@ -30,7 +30,7 @@ use crate::{
     read::Reading,
     tails::{Records, Replica, Tails},
     upkeep::Upkeep,
-    views::Views,
+    views::{Expiry, Views},
     worker::Worker,
     write::Writing,
 };
@@ -77,7 +77,7 @@ impl Node {
         let merge_memory = Worker::merge_memory(&cx.engine);
         let members =
             Arc::new(Members::new(cx.clone(), ledger.clone(), charter, disk.clone(), journal.clone(), merge_memory));
-        let views = Arc::new(Views::new(ledger.clone()));
+        let views = Arc::new(Views::new(ledger.clone(), Expiry::new(&cx, &bucket, &ledger, &members)));
         let replica = Arc::new(Replica::new(cx.clone(), journal, tails.clone()));
         let reading = Arc::new(Reading::new(&cx, &members, &views, &replica));
         let checkers = Arc::new(Checkers::new(&cx, &views));

@@ -108,7 +108,7 @@ impl Node {
 
     /// Starts reading the spans that only the nodes hold, of all traces. If some are sealed meanwhile, others may come with them.
     pub async fn read_unsealed(&self, caller: &Caller, work: &Work) -> Result<TraceReader, Error> {
-        self.0.reading.read_unsealed(caller, work).await
+        self.0.reading.read_unsealed(&Caller { rescuing: true, ..*caller }, work).await
     }
 
     /// Starts reading a trace, or only its spans with one id.

@@ -57,7 +57,11 @@ pub struct Snapshot {
 impl Snapshot {
     /// Takes the newest snapshot, or an earlier one that a cursor names.
     pub async fn take(reading: &Arc<Reading>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
-        let current = reading.views.view_for(caller).await?;
+        let mut current = reading.views.view_for(caller).await?;
+        // A rescue can't wait for the bucket.
+        if !caller.rescuing && reading.views.expiry.shows_overdue(&current.view) {
+            current = work.within(reading.views.caught_up(caller.team)).await??;
+        }
         let (view, placement) = (&current.view, reading.members.placement());
         let sequence = sequence.unwrap_or(view.sequence);
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {

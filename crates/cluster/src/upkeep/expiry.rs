@@ -1,7 +1,4 @@
 //! Makes up for the time in which a group had no ticks to move its teams' cutoffs of retention, or no majority of clocks.
-//!
-//! A cutoff that is far behind the nodes' clocks may mean a stop, or that those are all wrong. What expires is gone for good,
-//! so it moves at once only as far as the clocks got without a jump, and as the bucket's clock has got too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,17 +7,12 @@ use tokio::time::sleep;
 
 use super::Upkeep;
 use crate::{
-    base::fault::{Fault, Outcome},
-    ledger::{
-        Answer, Query, TeamCommand, TeamId, View,
-        retention::{Now, cutoff},
-        revision::Subject,
-    },
+    base::fault::Outcome,
+    ledger::{TeamId, View, retention::Now},
+    views::LAG,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
-/// Ticks make up for fewer nanoseconds than these by themselves.
-const LAG: u64 = 4_000_000_000;
 
 /// By team and retention, how far the time that its cutoff stands for is ahead of the earlier of two clocks that disagree.
 type Offsets = BTreeMap<(TeamId, Duration), u64>;
@@ -32,7 +24,7 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
         let outcome = async {
             let Some(now) = upkeep.steady_now_for(&views).await else { return Ok(()) };
             let paced = upkeep.keep_pace(&views, now, &mut offsets).await;
-            paced.and(upkeep.catch_up_to(&views, now.earliest).await)
+            paced.and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
         };
         if let Err(fault) = outcome.await {
             tracing::debug!(group, %fault, "retention could not catch up");
@@ -47,7 +39,7 @@ pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
     let cx = &upkeep.cx;
     let has_jumped = || (cx.wall_clock)() > cx.clock_without_jumps().saturating_add(LAG);
     while !has_jumped() {
-        match upkeep.bucket.check().and_then(|()| upkeep.bucket_clock()).await {
+        match upkeep.bucket.check().and_then(|()| upkeep.views.expiry.bucket_clock()).await {
             Ok(time) if !has_jumped() => return cx.note_reached(time),
             _ => sleep(ROUND).await,
         }
@@ -55,32 +47,10 @@ pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
 }
 
 impl Upkeep {
-    async fn bucket_clock(&self) -> Outcome<u64> {
-        self.bucket.is_kept()?;
-        Ok(self.cx.engine.store().read_clock(&self.bucket.charter.name("clock")).await?)
-    }
-
     /// `None` if no team needs it.
     async fn steady_now_for(&self, views: &[View]) -> Option<Now> {
         views.iter().find(|view| view.settings.retention.is_some())?;
         self.members.steady_now().await
-    }
-
-    /// Expires what a team's cutoff should have passed by now.
-    pub async fn catch_up(&self, view: &View) -> Outcome<()> {
-        let now = self.members.steady_now().await.ok_or_else(|| Fault::unavailable("too few clocks answer"))?;
-        self.catch_up_to(std::slice::from_ref(view), now.earliest).await
-    }
-
-    async fn catch_up_to(&self, views: &[View], steady: u64) -> Outcome<()> {
-        let lags = |view: &View, time| cutoff(view.settings.retention, time) > view.settings.retain_from + LAG;
-        if !views.iter().any(|view| lags(view, steady)) {
-            return Ok(());
-        }
-        let time = steady.min(self.bucket_clock().await?);
-        try_join_all(views.iter().filter(|view| lags(view, time)).map(|view| self.expire(view.team, time)))
-            .await
-            .map(drop)
     }
 
     /// Two clocks that disagree on the date still agree on how much time passes. So a cutoff that is ahead of the earlier one
@@ -95,17 +65,8 @@ impl Upkeep {
             let offset = offset.max(reached.saturating_sub(now.earliest));
             offsets.insert((view.team, retention), offset);
             let time = now.earliest.saturating_add(offset).min(now.latest);
-            due.extend((offset > 0 && time > reached).then(|| self.expire(view.team, time)));
+            due.extend((offset > 0 && time > reached).then(|| self.views.expiry.expire(view.team, time)));
         }
         try_join_all(due).await.map(drop)
-    }
-
-    async fn expire(&self, team: TeamId, time: u64) -> Outcome<()> {
-        let subject = Subject::Retention(team);
-        let Answer::Revision(seen) = self.ledger.query(self.ledger.group_of(team), Query::Revision(subject)).await?
-        else {
-            return Err(Fault::garbled());
-        };
-        self.ledger.propose_at(team, subject, seen, TeamCommand::CatchUp { time }).await.map(drop)
     }
 }

@@ -1,6 +1,7 @@
 //! The node's copies of teams' views, and the read barrier that makes one current.
 
 mod catalog;
+mod expiry;
 mod keys;
 mod owners;
 
@@ -14,6 +15,7 @@ use std::{
 };
 
 pub use catalog::Catalog;
+pub use expiry::{Expiry, LAG};
 pub use keys::hash;
 pub use owners::Searchers;
 use parking_lot::Mutex;
@@ -52,6 +54,7 @@ impl Current {
 
 pub struct Views {
     ledger: Arc<LedgerClient>,
+    pub expiry: Expiry,
     pub keys: keys::KnownKeys,
     slots: Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>,
 }
@@ -65,8 +68,8 @@ struct Slot {
 }
 
 impl Views {
-    pub fn new(ledger: Arc<LedgerClient>) -> Self {
-        Self { ledger, keys: Default::default(), slots: Mutex::default() }
+    pub fn new(ledger: Arc<LedgerClient>, expiry: Expiry) -> Self {
+        Self { ledger, expiry, keys: Default::default(), slots: Mutex::default() }
     }
 
     fn slot(&self, team: TeamId) -> Arc<Slot> {

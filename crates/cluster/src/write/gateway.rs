@@ -288,7 +288,8 @@ impl Attempt {
             self.write(&plan, self.note(0, 1), &Content::Packed(packed.clone()), writers).await?;
         let spans = part.spans.len();
         self.gate.note_spread(part.spans.iter().filter(|(key, _)| slot_of(key.trace) == slot).count(), spans);
-        let retain_from = self.commit(vec![part.clone()], 0, writers).await?;
+        let applied = self.commit(vec![part.clone()], 0, writers).await?;
+        let retain_from = self.cutoff(applied, part.spans.iter().map(|(key, _)| key.start)).await?;
         let expired = part.spans.partition_point(|(key, _)| key.start < retain_from);
         Ok(Saved { retain_from, spans, expired, repeats })
     }
@@ -312,7 +313,8 @@ impl Attempt {
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let staged = count - parts.len();
-        let retain_from = self.commit(parts, staged, writers).await?;
+        let applied = self.commit(parts, staged, writers).await?;
+        let retain_from = self.cutoff(applied, spans.iter().map(|span| span.key.start)).await?;
         Ok(Saved {
             retain_from,
             spans: spans.len(),
@@ -325,11 +327,20 @@ impl Attempt {
         Note::Part { request: self.request, at: at as u32, of: of as u32 }
     }
 
-    /// Returns the cutoff of retention that the spans were judged by.
-    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, writers: &[Addr]) -> Outcome<u64> {
+    /// The cutoff that judges the spans. One that is far behind would take some now and drop them in silence a moment later.
+    async fn cutoff(&self, applied: Applied, mut starts: impl Iterator<Item = u64>) -> Outcome<u64> {
+        let views = &self.writing.views;
+        let overdue = views.expiry.overdue(applied.retention, applied.retain_from);
+        if overdue.is_empty() || !starts.any(|start| overdue.contains(&start)) {
+            return Ok(applied.retain_from);
+        }
+        Ok(views.caught_up(self.caller.team).await?.view.settings.cutoff_for(applied.saved))
+    }
+
+    async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, writers: &[Addr]) -> Outcome<Applied> {
         let began = Instant::now();
         let mut seen = self.request.seen;
-        let Applied { retain_from, saved, has_rival } = loop {
+        let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
             match self.writing.ledger.propose(self.caller.team, commit).await? {
@@ -357,7 +368,7 @@ impl Attempt {
                 other => other,
             })?;
         }
-        Ok(retain_from)
+        Ok(applied)
     }
 
     /// Returns the floor that its parts must be checked through.

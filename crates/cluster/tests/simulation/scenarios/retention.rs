@@ -218,6 +218,50 @@ fn a_retention_that_is_lifted_while_the_nodes_start_keeps_nothing_that_expired_d
 }
 
 #[test]
+fn a_slow_bucket_lets_nothing_that_expired_during_a_stop_be_kept_read_or_saved() {
+    // With clocks that are ahead, the cutoff stays behind them, so every try needs the bucket's.
+    for (nodes, latency, error) in [(1, 1_100, 0), (3, 1_100, 0), (3, 2_500, 0), (3, 2_500, 40)] {
+        for first_request in ["lift", "lengthen", "read", "write"] {
+            play(nodes, calm(), async |world| {
+                let soon = world.save_two_that_expire().await;
+                world.machines().iter().for_each(|machine| world.sim.power_loss(&machine.addr));
+                world.machines().iter().for_each(|machine| set_clock(machine, error));
+                wait(600_000).await;
+                world.bucket.set_weather(latency..latency + 1, 0.0);
+                world.machines().iter().for_each(|machine| world.boot(machine));
+                let set = async |to| world.set_retention(TEAM, &world.machines()[0], to).await?.ok();
+                match first_request {
+                    "lift" => world.until("it is lifted", async || set(None).await).await,
+                    "lengthen" if error == 0 => world.until("it is set", async || set(Some(DAY * 60)).await).await,
+                    "write" => assert_eq!(world.offer(&[finished(soon)]).await, 1),
+                    _ => {}
+                }
+                assert_eq!(world.retained().await, [aged(2, 29)], "{nodes} {latency} {error} {first_request}");
+            });
+        }
+    }
+}
+
+#[test]
+fn after_a_stop_an_outage_of_the_bucket_refuses_only_what_depends_on_the_cutoff() {
+    play(3, calm(), async |world| {
+        let soon = world.save_two_that_expire().await;
+        world.bucket.hold(|_, path| path.ends_with("clock"));
+        world.stop_for(seconds(600)).await;
+        let (node, began) = (world.any(), world.sim.now());
+        let (lifted, read) = futures::join!(world.set_retention(TEAM, &node, None), world.spans_via(&node));
+        assert!(matches!((&lifted, &read), (Some(Err(Error::Unavailable(_))), None)), "{lifted:?} {read:?}");
+        assert!(world.sim.now() - began < seconds(5));
+        assert_eq!(world.offer(&[aged(3, 31), span(4)]).await, 1);
+
+        // Ticks catch up without the bucket, and then nothing needs it.
+        wait(700_000).await;
+        world.retain_days(&node, None).await;
+        assert!(!world.retained().await.contains(&soon));
+    });
+}
+
+#[test]
 fn nodes_that_all_start_with_clocks_far_ahead_expire_only_what_the_bucket_vouches_for() {
     for nodes in [1, 3] {
         play(nodes, calm(), async |world| {
