@@ -296,3 +296,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches. Open: a long passage inside `TRACE` |
 | [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
+| [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |
+| [192](bug-192-segment-put-back-revives-expired-spans.md) | Putting a segment back revived expired spans |

@@ -291,6 +291,7 @@ impl Ledger {
             }
             TeamCommand::Salvage { stray, part, left_out } => account.salvage(stray, part, left_out, context),
             TeamCommand::Relist => Ok(account.relist_strays()),
+            TeamCommand::MoveOriginals { extent, seen, holders } => Ok(account.move_originals(extent, &seen, holders)),
             TeamCommand::Postpone { undecided } => {
                 account.change_settings(|settings| settings.undecided.extend(undecided));
                 Ok(Done::Plain)
@@ -398,7 +399,10 @@ impl Machine for Ledger {
             Query::Teams(caps) => {
                 Answer::Teams(self.views().map(|(view, _)| (status(view, caps), hides_spans(view))).collect())
             }
-            Query::Extents { holder } => Answer::Extents(self.extents(holder.as_ref())),
+            Query::Extents { holder } => {
+                let originals = holder.iter().flat_map(|holder| self.originals_held_by(holder));
+                Answer::Extents(self.extents(holder.as_ref()).into_iter().chain(originals).collect())
+            }
             Query::Sealed(extents) => {
                 let extents = extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect();
                 Answer::Sealed { extents, durable: self.durable, secured: self.secured }

@@ -1,14 +1,19 @@
 //! Spans of [strays](super::strays) that can't be settled, since a damaged segment may have other copies of them.
 //!
 //! The rest is saved without them, and only the reads that they could change are refused. Once the segment is back or has
-//! left the view, all the team's strays are saved once more, which changes nothing else.
+//! left the view, all the team's strays are saved once more, which changes nothing else. Until then the holders' journals
+//! have the only copies, so a new disk fetches them, and they move on from a holder that is down or leaves.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
+use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Done, account::Account};
+use super::{Done, ExtentSummary, Ledger, Settings, account::Account, strays::Strays};
 
 /// Their traces are named unless they are more than this.
 const MOST_TRACES: usize = 4_096;
@@ -49,7 +54,39 @@ impl LeftOut {
     }
 }
 
+impl Settings {
+    /// All the strays, by extent, if they have been saved but for spans that are left out.
+    pub fn waiting_originals(&self) -> Option<&BTreeMap<u64, Strays>> {
+        (self.strays.is_empty() && self.originals.left_out.is_some()).then_some(&*self.originals.all)
+    }
+}
+
+impl Ledger {
+    /// What a node's journal must have for the sake of spans that are left out.
+    pub(super) fn originals_held_by(&self, holder: &Addr) -> Vec<ExtentSummary> {
+        let mut held = Vec::new();
+        for (view, _) in self.views() {
+            for (&extent, strays) in view.settings.waiting_originals().into_iter().flatten() {
+                if strays.holders.contains(holder) {
+                    let (replicas, batches) = (strays.holders.clone(), strays.end());
+                    held.push(ExtentSummary { team: view.team, extent, replicas, closed: true, batches });
+                }
+            }
+        }
+        held
+    }
+}
+
 impl Account {
+    /// Does nothing unless the extent's strays still wait, and are as they were `seen`.
+    pub(super) fn move_originals(&mut self, extent: u64, seen: &Strays, holders: Vec<Addr>) -> Done {
+        if self.view.settings.waiting_originals().and_then(|all| all.get(&extent)) == Some(seen) {
+            let moved = Strays { holders, runs: seen.runs.clone() };
+            self.change_settings(|settings| _ = Arc::make_mut(&mut settings.originals.all).insert(extent, moved));
+        }
+        Done::Plain
+    }
+
     /// Nothing waits for the spans of a deleted trace.
     pub(super) fn forget_deleted_strays(&mut self) {
         let Some(LeftOut { traces: Some(traces), .. }) = &self.view.settings.originals.left_out else { return };

@@ -192,6 +192,12 @@ pub enum TeamCommand {
     Relist,
     /// Keeps the spans that are visible now in storage, for as long as a cursor lasts.
     Hold,
+    /// These nodes have copied an extent's strays, of which spans are left out, and are their holders from now on.
+    MoveOriginals {
+        extent: u64,
+        seen: super::strays::Strays,
+        holders: Vec<Addr>,
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
@@ -350,7 +356,7 @@ pub enum Query {
         name: String,
     },
     Teams(Caps),
-    /// The extents that a node holds, or all.
+    /// The extents that a node holds, with those that it keeps for spans that are left out, or else all that are listed.
     Extents {
         holder: Option<Addr>,
     },

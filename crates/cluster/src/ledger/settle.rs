@@ -24,8 +24,11 @@ pub enum Fate {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
     Client,
-    /// It is a [stray](super::strays) batch, so a span of it loses where a client's request would be overtaken.
-    Stray,
+    /// It is a [stray](super::strays) batch, so a span of it loses where a client's request would be overtaken. So does
+    /// one that starts before `cutoff`, which a retention has reached since the batch was first written.
+    Stray {
+        cutoff: u64,
+    },
 }
 
 /// What a request would do if it were the next.
@@ -74,6 +77,7 @@ impl Account {
                     _ if self.deleted.contains(&key.trace) || part.deleted.binary_search(&key.trace).is_ok() => {
                         Fate::Loses
                     }
+                    _ if matches!(origin, Origin::Stray { cutoff } if key.start < cutoff) => Fate::Loses,
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
                     (Some(copy), None) if copy.version == version => Fate::Loses,
                     (Some(copy), Some(_)) if copy.version == version && is_mended && is_safe(key.start, copy.saved) => {
@@ -84,7 +88,7 @@ impl Account {
                         let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key);
                         match (is_repeated || sent.any(|copy| !seen.covers(copy.saved)), origin) {
                             (true, Origin::Client) => return None,
-                            (true, Origin::Stray) => Fate::Loses,
+                            (true, Origin::Stray { .. }) => Fate::Loses,
                             (false, _) => Fate::Stands,
                         }
                     }

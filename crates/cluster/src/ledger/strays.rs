@@ -35,6 +35,13 @@ pub struct Strays {
     pub runs: Vec<Run>,
 }
 
+impl Strays {
+    /// How many of the extent's batches a holder needs.
+    pub fn end(&self) -> u32 {
+        self.runs.iter().map(|run| run.batches.end).max().unwrap_or(0)
+    }
+}
+
 /// Batches of one extent whose turns follow each other.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Run {
@@ -103,8 +110,6 @@ pub struct Stray {
 pub struct StraySummary {
     pub holders: Vec<Addr>,
     pub batches: u32,
-    /// They have been saved but for spans that are [left out](super::left_out).
-    pub is_left_out: bool,
 }
 
 impl Settings {
@@ -115,12 +120,9 @@ impl Settings {
 
     /// The strays that are not saved again, or may not be in full.
     pub fn unsaved(&self) -> impl Iterator<Item = StraySummary> {
-        let is_left_out = self.strays.is_empty() && self.originals.left_out.is_some();
-        let strays = if is_left_out { &*self.originals.all } else { &self.strays };
-        strays.values().map(move |Strays { holders, runs }| StraySummary {
+        self.waiting_originals().unwrap_or(&self.strays).values().map(|Strays { holders, runs }| StraySummary {
             holders: holders.clone(),
             batches: runs.iter().map(|run| run.batches.len() as u32).sum(),
-            is_left_out,
         })
     }
 }
@@ -264,7 +266,11 @@ impl Account {
         let next = self.view.next_stray().filter(|next| (next.extent, next.batch) == stray).ok_or(Refusal::Gone)?;
         let parts = vec![part];
         self.may_commit(&parts, false, context)?;
-        let settled = self.settle(&parts, Some(next.sight), Origin::Stray).ok_or(Refusal::Stale)?;
+        // It was first written before the loss that ended its extent's epoch, so every cutoff since then covers it.
+        let mut loss = 0;
+        epoch::advance(&mut loss, epoch::of(next.turn.extent).saturating_add(1));
+        let origin = Origin::Stray { cutoff: self.view.settings.cutoff_for(loss) };
+        let settled = self.settle(&parts, Some(next.sight), origin).ok_or(Refusal::Stale)?;
         self.save(parts, settled);
         let copied_through = self.view.sequence;
         self.change_settings(|settings| {

@@ -17,10 +17,7 @@ use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::{
     Error,
     base::fault::{Fault, Outcome},
-    ledger::{
-        root::{Member, Profile, RootCommand, Roster, Standing},
-        strays::StraySummary,
-    },
+    ledger::root::{Member, Profile, RootCommand, Roster, Standing},
 };
 
 const POLL: Duration = Duration::from_millis(200);
@@ -130,11 +127,8 @@ impl Members {
     /// Lets a draining node leave, or says what that waits for.
     async fn try_to_release(&self, roster: &Roster, node: &Addr) -> Outcome<Option<String>> {
         let placement = &Placement::new(roster.clone(), self.charter.replicas);
-        // First, since they become extents.
-        let stays = |holder: &Addr| roster.members.get(holder).is_some_and(Member::takes_work);
-        let needs_it =
-            |it: &StraySummary| it.holders.contains(node) && !(it.is_left_out && it.holders.iter().any(stays));
-        if self.ledger.strays().await?.iter().any(needs_it) {
+        // First, since they become extents. Those with spans left out are copied to other holders instead.
+        if self.ledger.strays().await?.iter().any(|strays| strays.holders.contains(node)) {
             return Ok(Some("it holds batches from before a loss that are not saved again yet".into()));
         }
         let outlawed = try_join_all((0..self.ledger.group_count).map(|group| self.enforce(placement, group))).await?;

@@ -20,11 +20,12 @@ use crate::base::{
 /// One reply has this much, or else a single record.
 const REPLY_BYTES: usize = 2 << 20;
 
-/// Asks a holder for some of an extent's records. The reply has their lengths, and their bytes as its payload.
 #[derive(Serialize, Deserialize)]
-pub struct Records {
-    stream: u128,
-    from: u32,
+pub enum Records {
+    /// Asks a holder for some of an extent's records. The reply has their lengths, and their bytes as its payload.
+    Read { stream: u128, from: u32 },
+    /// Has a node [complete](Replica::complete) its own copy. The reply is empty.
+    Complete { stream: u128, batches: u32, holders: Vec<Addr> },
 }
 
 impl Call for Records {
@@ -34,7 +35,13 @@ impl Call for Records {
     type Reply = Vec<usize>;
 
     async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let records = replica.journal.read(self.stream, self.from, REPLY_BYTES).await?;
+        let records = match self {
+            Self::Read { stream, from } => replica.journal.read(stream, from, REPLY_BYTES).await?,
+            Self::Complete { stream, batches, holders } => {
+                replica.complete(&replica.cx, stream, batches, &holders).await?;
+                Vec::new()
+            }
+        };
         Ok((records.iter().map(Bytes::len).collect(), records.concat()))
     }
 }
@@ -48,7 +55,7 @@ impl Replica {
             let holder =
                 holders.last().ok_or_else(|| Fault::elsewhere("no holder that answers has the whole extent"))?;
             let from = self.journal.len(stream);
-            match cx.send::<Records>(holder, frame(&Records { stream, from }, Vec::new())).await {
+            match cx.send::<Records>(holder, frame(&Records::Read { stream, from }, Vec::new())).await {
                 Ok((lengths, payload)) if !lengths.is_empty() && lengths.iter().sum::<usize>() == payload.len() => {
                     let mut payload = cx.counted(payload);
                     let append = |(batch, len)| self.journal.append(stream, batch, payload.split_to(len));

@@ -26,7 +26,7 @@ const REPLAY_BYTES: usize = 2 << 20;
 const GIANT_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Replica {
-    cx: Arc<Context>,
+    pub(super) cx: Arc<Context>,
     pub journal: Journal,
     pub tails: Arc<Tails>,
 }

@@ -6,11 +6,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_engine::Class;
 use tidewrack_index::{Search, Source, Visible};
+use tidewrack_mesh::Addr;
 use tidewrack_spans::{otlp::Span, query::Query as Text};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Writing, split, wire::Content, writer::Write};
 use crate::{
@@ -20,17 +21,24 @@ use crate::{
     },
     bucket::restore::damaged,
     ledger::{
-        Answer, Part, Query, Refusal, TeamCommand, TeamId, View, epoch, left_out::LeftOut, notes::Note, strays::Stray,
+        Answer, Part, Query, Refusal, TeamCommand, TeamId, View, epoch,
+        left_out::LeftOut,
+        notes::Note,
+        strays::{Stray, Strays},
     },
-    tails::{self, Lender},
+    tails::{self, Lender, Records},
 };
 
 const ROUND: Duration = Duration::from_millis(500);
 const TEAMS_AT_ONCE: usize = 4;
+const EXTENTS_AT_ONCE: usize = 4;
+/// Copying that takes longer goes on after the next look.
+const COPY_PATIENCE: Duration = Duration::from_secs(10);
 /// The least pause between looks at the segments that spans were left out for. It is at least so many times what a look took.
 const LOOK_PAUSE: (Duration, u32) = (Duration::from_secs(2), 20);
 
-/// Has the strays listed again of which spans were [left out](crate::ledger::left_out), once those can be settled.
+/// Has the strays listed again of which spans were [left out](crate::ledger::left_out), once those can be settled. Until
+/// then it keeps them on enough holders.
 pub async fn watch_left_out(writing: Arc<Writing>) {
     let mut took = Duration::ZERO;
     loop {
@@ -41,7 +49,15 @@ pub async fn watch_left_out(writing: Arc<Writing>) {
             let segments = left_out.segments.iter().filter_map(|&id| view.object(id)).collect();
             if damaged(writing.cx.engine.store(), segments, false).boxed().await.is_ok_and(|left| left.is_empty()) {
                 writing.ledger.propose(view.team, TeamCommand::Relist).await.ok();
+                continue;
             }
+            let originals = view.settings.waiting_originals().into_iter().flatten();
+            let copies =
+                Vec::from_iter(originals.map(|(&extent, strays)| writing.keep_held(view.team, extent, strays)));
+            timeout(COPY_PATIENCE, stream::iter(copies).for_each_concurrent(EXTENTS_AT_ONCE, |copy| copy))
+                .boxed()
+                .await
+                .ok();
         }
         took = began.elapsed().min(Duration::from_secs(3));
     }
@@ -70,6 +86,22 @@ impl Writing {
     fn next_stray(&self, view: &View) -> Option<Stray> {
         let has_leapt = || epoch::of(self.members.placement().roster.version) >= view.epoch();
         view.next_stray().filter(|_| view.settings.lost.is_empty() && has_leapt())
+    }
+
+    /// Copies an extent's strays to as many nodes as a new extent would have, their present holders first.
+    async fn keep_held(&self, team: TeamId, extent: u64, strays: &Strays) {
+        let placement = self.members.placement();
+        let works = |node: &&Addr| placement.roster.members.get(*node).is_some_and(|member| member.takes_work());
+        let writers = placement.writers(team);
+        let Some(first) = strays.holders.iter().chain(&writers).find(works) else { return };
+        let holders = placement.holders(first, team, |node| strays.holders.contains(node));
+        let sources = strays.holders.clone();
+        let call = Records::Complete { stream: tails::stream(team, extent), batches: strays.end(), holders: sources };
+        let calls = Vec::from_iter(holders.iter().filter(works).map(|node| self.cx.call(node, &call)));
+        let copies = join_all(calls).await;
+        if holders != strays.holders && copies.len() > holders.len() / 2 && copies.iter().all(Result::is_ok) {
+            self.ledger.propose(team, TeamCommand::MoveOriginals { extent, seen: strays.clone(), holders }).await.ok();
+        }
     }
 
     async fn salvage_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {

@@ -8,10 +8,15 @@ use crate::spans::trace;
 
 /// The last of three strays updates span 1, whose segment is missing. The scenario is given what puts that back.
 fn play_with_a_missing_segment(scenario: impl AsyncFnOnce(&World, &Machine, &dyn Fn() -> PutBack)) {
+    play_with_more_strays(&[], async |world, machines, put_back| scenario(world, &machines[3], put_back).await);
+}
+
+/// The first stray has `more` spans. The first three machines are lost, and the others are the holders.
+fn play_with_more_strays(more: &[Version], scenario: impl AsyncFnOnce(&World, &[Rc<Machine>], &dyn Fn() -> PutBack)) {
     play_with_ledger_nodes(async |world, machines| {
         let [segment, _] = world.seal_objects(1).await;
         world.checkpoint_no_more().await;
-        world.save(TEAM, &[recent(2)]).await;
+        world.save(TEAM, &[&[recent(2)], more].concat()).await;
         world.save(TEAM, &[renamed(span(1), 70)]).await;
         world.save(TEAM, &[renamed(span(1), 71), recent(3)]).await;
         world.cut_the_power();
@@ -36,7 +41,7 @@ fn play_with_a_missing_segment(scenario: impl AsyncFnOnce(&World, &Machine, &dyn
             let (objects, segment, whole) = (world.bucket.objects().clone(), segment.clone(), whole.clone());
             Box::pin(async move { drop(objects.put(&segment, whole.into()).await.unwrap()) }) as PutBack
         };
-        scenario(world, &machines[3], &put_back).await;
+        scenario(world, &machines, &put_back).await;
     });
 }
 
@@ -70,5 +75,65 @@ fn a_restore_without_the_segment_has_all_other_spans_of_the_strays() {
     play_with_a_missing_segment(async |world, _, _| {
         let restored = world.restore("r", world.bucket.copy(), true).await;
         assert_eq!(restored.spans().await, [recent(2), recent(3)]);
+    });
+}
+
+impl World {
+    async fn replace_disk(&self, machine: &Machine) {
+        self.sim.power_loss(&machine.addr);
+        self.sim.disk(&machine.addr).wipe();
+        self.start_all().await;
+    }
+
+    async fn assert_left_out_spans_return(&self) {
+        let spans = self.until("left-out spans are back", async || self.spans_via(&self.any()).await).await;
+        assert_eq!(spans, [renamed(span(1), 71), recent(2), recent(3)]);
+    }
+}
+
+#[test]
+fn spans_that_were_left_out_outlast_a_new_disk_in_each_holder() {
+    play_with_more_strays(&[], async |world, machines, put_back| {
+        for holder in &machines[3..] {
+            world.replace_disk(holder).await;
+        }
+        put_back().await;
+        world.assert_left_out_spans_return().await;
+    });
+}
+
+#[test]
+fn spans_that_were_left_out_move_on_when_their_holders_are_drained() {
+    play_with_more_strays(&[], async |world, machines, put_back| {
+        for heir in &machines[..3] {
+            world.sim.disk(&heir.addr).wipe();
+            heir.roles.set(machines[3].roles.get());
+            heir.retired.set(false);
+        }
+        world.start_all().await;
+        world.retire(&machines[3]).await;
+        world.retire(&machines[4]).await;
+        world.replace_disk(&machines[5]).await;
+        put_back().await;
+        world.assert_left_out_spans_return().await;
+        world.retire(&machines[5]).await;
+    });
+}
+
+#[test]
+fn a_segment_that_is_put_back_revives_no_expired_stray() {
+    const DAY: u64 = 86_400;
+    let days_ago = |days: u64| crate::spans::EPOCH - days * DAY * 1_000_000_000;
+    let [expired, kept] = [(8, 10), (9, 2)].map(|(id, days)| recent(id).starting(days_ago(days)));
+    play_with_more_strays(&[expired, kept], async |world, machines, put_back| {
+        for retention in [Some(seconds(3 * DAY)), None] {
+            assert_eq!(world.set_retention(TEAM, &machines[3], retention).await, Some(Ok(())));
+        }
+        put_back().await;
+        assert_eq!(world.spans().await, [kept, renamed(span(1), 71), recent(2), recent(3)]);
+        world.flush().await;
+        assert_eq!(world.spans().await, [kept, renamed(span(1), 71), recent(2), recent(3)]);
+        // The checker knows nothing of retention.
+        world.clients.history(TEAM).reads.clear();
     });
 }
