@@ -8,7 +8,9 @@ import socket
 import threading
 import time
 
-from rig import background, expect, takes, wait
+import pytest
+
+from rig import background, bug, expect, missed, takes, wait
 from rig.api import ADMIN
 from rig.client import call
 from rig.otlp import NOW, SECOND, batch, request, span
@@ -202,6 +204,71 @@ def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
     time.sleep(2)
     site.must("accept-loss", "--yes", node=3)
     expect(node.count(key, "first") == 1, "the version that timed out stands")
+
+
+@takes(45)
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_a_version_that_waited_on_a_paused_gateway_replaces_no_later_one_after_a_loss(rig, power_cut):
+    """The gateway resumes once the ledger is gone, so the version is written and never committed."""
+    site = rig.site(flags=["--replicas", 3, "--seal-after", "10min"])
+    holding = ["--roles", "ingest,search,compact"]
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=holding)
+    site.start(6, flags=["--roles", "search"])
+    assert site.ready(*range(7))
+    time.sleep(3)
+    key, node, gateway = site.team("acme"), site.at(3), site.at(6)
+    first, second = (span(5000, 5000, {"text": text}) for text in ("first", "second"))
+    node.put(key, [span(5000, 5000)])
+    site.flush()
+    gateway.put(key, batch(1, 1))
+    site.pause(6)
+    late = background(gateway.post, key, [first])
+    time.sleep(0.3)
+    node.put(key, [second])
+    site.kill(0, 1, 2)
+    site.resume(6)
+    assert not late.result().ok
+    if power_cut:
+        site.kill(3, 4, 5, 6)
+        site.start(3, 4, 5, flags=holding)
+        time.sleep(3)
+    report = site.must("accept-loss", "--yes", node=3)
+    expect(node.count(key, "second") == 1, "the version that was never committed stands")
+    expect(b"So many holders" not in report, f"all holders are whole, but the report is {report!r}")
+
+
+@bug(193)
+@takes(60)
+def test_a_large_request_that_waited_on_a_paused_gateway_replaces_no_later_version_after_a_loss(rig):
+    """It has two parts. The check of a sealed span waits for the bucket, so it is written and never committed."""
+    site = rig.site(disk_cache="0", flags=["--replicas", 3, "--memory-cache", 0, "--seal-after", "10min"])
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
+    site.start(6, flags=["--roles", "search"])
+    assert site.ready(*range(7))
+    time.sleep(3)
+    key, node, gateway, sealed = site.team("acme"), site.at(3), site.at(6), batch(1, 50)
+    first, second = (span(9000, 9000, {"text": text}) for text in ("first", "second"))
+    node.put(key, sealed)
+    site.flush()
+    time.sleep(8)
+    site.pause(6)
+    late = background(gateway.post, key, [sealed[0], first, *batch(100, 4096)])
+    time.sleep(0.3)
+    node.put(key, [second])
+    site.pause("store0")
+    site.resume(6)
+    failed = late.result()
+    site.resume("store0")
+    if failed.ok:
+        missed("the request was committed")
+    time.sleep(8)
+    assert node.count(key, "second") == 1
+    site.kill(0, 1, 2)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=3)
+    expect(node.count(key, "second") == 1, "the version that was never committed stands")
 
 
 @takes(30)

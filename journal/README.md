@@ -298,3 +298,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |
 | [192](bug-192-segment-put-back-revives-expired-spans.md) | Putting a segment back revived expired spans |
+| [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one. Open: a request of several parts |
+| [194](bug-194-no-roster-after-a-power-cut.md) | After a power cut, `accept-loss` took ledger nodes for lost holders |
+| [195](bug-195-lost-strays-not-counted.md) | `accept-loss` gave up the strays of an earlier loss without counting them |
+| [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |

@@ -9,7 +9,8 @@
 **First fix, in part.** Each log record got a note with the sequence number that its gateway had seen, and strays went by that. It is exact between acknowledged requests. But a failed request through a gateway that knew of every commit outranked a later one through a gateway that was behind.
 
 **Fix** (`ledger/notes.rs`). Order matters only between *rivals*: copies of one span with equal ends. A request that meets a rival, in the ledger or in its own extent, writes a *receipt* with its sequence number before it is acknowledged.
-That is its place. Any other request was the first or was never acknowledged, and takes the earliest place that it can have had. A request that failed before another began has seen less than that one's receipt, so it yields.
+[Bug 193](bug-193-paused-gateways-version-after-a-loss.md) has since made the rules for a request without one stricter.
+The receipt is its place. Any other request was the first or was never acknowledged, and takes the earliest place that it can have had. A request that failed before another began has seen less than that one's receipt, so it yields.
 
 | Case | Now |
 |---|---|
@@ -24,7 +25,7 @@ That is its place. Any other request was the first or was never acknowledged, an
 
 1. **Two rivals without receipts.** F and V have a span that the team has never saved, and go to two extents through two gateways. In one history F fails, and V is then acknowledged. In the other V fails, and F is then acknowledged.
    The one commit is in the lost end, and no node has seen both requests. So every remaining disk is the same in both, but for the clock readings, which wrong clocks can make the same too. The clocks decide, and the report counts those spans.
-   The same holds in one extent if the failed part arrives last: an update whose receipt is lost looks like that.
+   If receipts may be lost, the same holds in one extent if the failed part arrives last: an update without its receipt looks like that.
 2. **A receipt may be lost** with a majority of the holders. A batch without one is then either a failed request or an acknowledged update. It replaces what it is known to follow, so that no acknowledged version yields to a guess,
    and an unnamed resend does not count against it. The report says when so many holders are lost.
 

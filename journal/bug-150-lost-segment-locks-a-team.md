@@ -10,7 +10,7 @@
 
 - Only a read that they could change is refused, with the object's name and no retry hint. So is a flush, once it has sealed the rest.
 - The leader looks at the segment every few seconds. Once that is whole or has expired, all the strays are saved once more, and open cursors expire.
-- Deleting their traces ends the wait. A drain moves them to other holders ([bug 191](bug-191-left-out-spans-never-copied.md)), and `restore` counts the batches.
+- Deleting their traces ends the wait, if they are at most 4,096. A drain moves them to other holders ([bug 191](bug-191-left-out-spans-never-copied.md)), and `restore` counts the batches.
 
 **Not taken.** Letting such spans stand unchecked. The segment may have a later version, and would show each of them twice once it is back.
 

@@ -14,8 +14,6 @@
 
 **Not taken.** Having a drain wait for the segment, which may never come back.
 
-**What remains.** If all their holders are lost at once, `accept-loss` gives these batches up without counting them in its report.
-
 **Cost.** While spans are left out, one call every few seconds to each holder of each such extent.
 
 **Tests.** The simulation's `losses/left_out.rs`: `spans_that_were_left_out_outlast_a_new_disk_in_each_holder` and `spans_that_were_left_out_move_on_when_their_holders_are_drained`.

@@ -257,7 +257,7 @@ pub async fn damaged(store: &Store, objects: Vec<Object>, quick: bool) -> Result
 
 fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
     let segments = || views(checkpoints).flat_map(|view| view.segments.values());
-    let strays = match views(checkpoints).flat_map(|view| view.settings.unsaved()).map(|it| it.batches).sum::<u32>() {
+    let strays = match views(checkpoints).flat_map(|view| view.unsaved()).map(|it| it.batches_from(0)).sum::<u32>() {
         0 => String::new(),
         batches => format!(" what `accept-loss` had yet to save again of {batches} batches,"),
     };

@@ -124,7 +124,7 @@ impl Account {
         parts.extend(earlier.into_iter().flat_map(BTreeMap::values).cloned());
         let allowed = if is_whole { self.check_key(key) } else { Err(Refusal::Gone) };
         let allowed = allowed.and_then(|_| self.may_commit(&parts, is_admitted, context));
-        let sight = seen.map(|through| Sight { through, also: None });
+        let sight = seen.map(Sight::through);
         let Some(settled) = allowed.map(|()| self.settle(&parts, sight, Origin::Client)).transpose() else {
             return Ok(Done::Overtaken(self.advice()));
         };

@@ -13,7 +13,12 @@ const TEAM_BITS: u32 = 16;
 
 /// Moves a counter into the epoch's range.
 pub fn advance(counter: &mut u64, epoch: Epoch) {
-    *counter = (*counter + 1).max(u64::from(epoch) << COUNTER_BITS);
+    *counter = (*counter + 1).max(start(epoch));
+}
+
+/// Where the epoch's range starts.
+pub fn start(epoch: Epoch) -> u64 {
+    u64::from(epoch) << COUNTER_BITS
 }
 
 /// The last epoch that a counter was moved into.

@@ -5,6 +5,9 @@
 //! extent, is acknowledged only once a *receipt* in the journals has its sequence number. That is its place. Any other request
 //! was the first or was never acknowledged, and takes the earliest place that it can have had. Only between two of those do
 //! the gateways' clocks decide.
+//!
+//! So while no receipt can be lost, a request that has none and follows such a copy is *refuted*: it was never acknowledged.
+//! It is dropped, since it may have been sent before that copy and have waited on a gateway that was paused.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -15,7 +18,10 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::strays::{Run, Sight, Turn};
+use super::{
+    epoch,
+    strays::{Run, Sight, Turn},
+};
 
 /// Stored as postcard at the end of a log record, from format 4 on.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -122,11 +128,14 @@ struct Placed<'a> {
     turn: Turn,
     /// It is a part of a request that has no receipt.
     is_unproven: bool,
+    /// The sequence number in its receipt.
+    saved: Option<u64>,
 }
 
 /// Of a team's batches, by extent and number, keeps the unlisted ones that may have been acknowledged.
 pub fn sift(batches: &BTreeMap<(u64, u32), Held>, evidence: &Evidence<impl Fn(u64) -> bool>) -> Sifted {
-    let mut placed = place(batches, evidence);
+    let refuted = refuted(&place(batches, &BTreeSet::new(), evidence), evidence.has_all_receipts);
+    let mut placed = place(batches, &refuted, evidence);
     let left_to_clocks = follow_clocks(&mut placed);
     placed.sort_by_key(|batch| (batch.turn, batch.extent));
     outrank_logged(&mut placed, evidence.settled + 1..evidence.sequence + 1);
@@ -144,17 +153,58 @@ pub fn sift(batches: &BTreeMap<(u64, u32), Held>, evidence: &Evidence<impl Fn(u6
     Sifted { runs: all, left_to_clocks, may_lack_receipts }
 }
 
-fn place<'a>(batches: &'a BTreeMap<(u64, u32), Held>, evidence: &Evidence<impl Fn(u64) -> bool>) -> Vec<Placed<'a>> {
+/// The batches that follow a rival in their extent, or one whose receipt they had seen. They come by extent and number.
+fn refuted(placed: &[Placed], has_all_receipts: bool) -> BTreeSet<(u64, u32)> {
+    let mut refuted = BTreeSet::new();
+    if !has_all_receipts {
+        return refuted;
+    }
+    // By epoch, since a commit may have been lost before the next.
+    let mut first_saved = HashMap::<_, u64>::new();
+    for (held, saved) in placed.iter().filter_map(|batch| Some((batch.held, batch.saved?))) {
+        for print in &held.spans {
+            first_saved
+                .entry((epoch::of(saved), print.span))
+                .and_modify(|first| *first = saved.min(*first))
+                .or_insert(saved);
+        }
+    }
+    for extent in placed.chunk_by(|a, b| a.extent == b.extent) {
+        // Each span's content so far, or `None` if it has had several.
+        let mut contents = HashMap::new();
+        for batch in extent {
+            let mut has_rival = false;
+            for print in &batch.held.spans {
+                let content = contents.entry(print.span).or_insert(Some(print.content));
+                content.take_if(|content| *content != print.content);
+                let saved = first_saved.get(&(epoch::of(batch.extent), print.span));
+                has_rival |= content.is_none() || saved.is_some_and(|&saved| saved <= batch.turn.seen);
+            }
+            if has_rival && batch.is_unproven && batch.held.state != State::Logged {
+                refuted.insert((batch.extent, batch.batch));
+            }
+        }
+    }
+    refuted
+}
+
+/// A request goes with a part of it that is `refuted`, unless that was written once more.
+fn place<'a>(
+    batches: &'a BTreeMap<(u64, u32), Held>,
+    refuted: &BTreeSet<(u64, u32)>,
+    evidence: &Evidence<impl Fn(u64) -> bool>,
+) -> Vec<Placed<'a>> {
     let (mut parts, mut receipts) = (BTreeMap::<u64, BTreeSet<u32>>::new(), BTreeMap::new());
-    for held in batches.values() {
+    let is_out = |place, held: &Held| held.state == State::ShutOut || refuted.contains(place);
+    for (place, held) in batches {
         match held.note {
             Some(Note::Receipt { request, saved, .. }) => _ = receipts.insert(request, saved),
-            _ if held.state == State::ShutOut => {}
+            _ if is_out(place, held) => {}
             Some(Note::Part { request, at, .. }) => _ = parts.entry(request.id).or_default().insert(at),
             _ => {}
         }
     }
-    let candidates = || batches.iter().filter(|(_, held)| held.state != State::ShutOut);
+    let candidates = || batches.iter().filter(|&(place, held)| !is_out(place, held));
     // One that can't be read may be the missing part of any request.
     let all_are_known = candidates().all(|(_, held)| held.note.is_some() || held.state == State::Logged);
     let (mut placed, mut before, mut reached) = (Vec::new(), Turn::default(), Reached::default());
@@ -163,11 +213,12 @@ fn place<'a>(batches: &'a BTreeMap<(u64, u32), Held>, evidence: &Evidence<impl F
         if before.extent != extent {
             (before, reached) = (first, Reached::default());
         }
+        let (mut saved, mut refuted_through) = (None, 0);
         let (seen, turn, is_unproven) = match (held.note, held.state) {
             (None, State::Unlisted { presumed }) => (presumed, Turn { batch, ..before }, false),
             (None, _) => continue,
             (Some(Note::Copy { sight, turn }), _) => {
-                placed.push(Placed { extent, batch, held, sight, turn, is_unproven: false });
+                placed.push(Placed { extent, batch, held, sight, turn, is_unproven: false, saved });
                 continue;
             }
             (Some(Note::Receipt { saved, known, .. }), _) => {
@@ -182,16 +233,21 @@ fn place<'a>(batches: &'a BTreeMap<(u64, u32), Held>, evidence: &Evidence<impl F
                 if evidence.revoked.contains(&request.key) || (is_partial && (evidence.would_be_whole)(request.id)) {
                     continue;
                 }
-                match receipts.get(&request.id) {
-                    Some(&saved) => (saved, Turn { seen: saved, ..first }, false),
+                saved = receipts.get(&request.id).copied();
+                // The ledger judges each batch alone, so it could drop only a part of a larger request.
+                if saved.is_none() && evidence.has_all_receipts && of == 1 {
+                    refuted_through = evidence.settled;
+                }
+                match saved {
+                    Some(saved) => (saved, Turn { seen: saved, ..first }, false),
                     // It may be older than that resend, and if it was acknowledged it replaced nothing.
                     None if evidence.has_all_receipts && earliest < evidence.resent => (0, before, true),
                     None => (earliest, before, true),
                 }
             }
         };
-        let sight = Sight { through: seen.min(evidence.sequence), also: None };
-        placed.push(Placed { extent, batch, held, sight, turn, is_unproven });
+        let sight = Sight { through: seen.min(evidence.sequence), also: None, refuted_through };
+        placed.push(Placed { extent, batch, held, sight, turn, is_unproven, saved });
     }
     placed
 }
@@ -307,8 +363,27 @@ mod tests {
     }
 
     #[test]
+    fn a_teams_first_commit_follows_a_rival_that_failed() {
+        let batches =
+            [(1, 0, part(1, (0, 100), (0, 1))), (1, 1, part(2, (0, 200), (0, 1))), (1, 2, receipt(2, 1, 201))];
+        for is_whole in [false, true] {
+            assert_eq!(sifted(&batches, is_whole), [(1, 0, 0), (1, 1, 1)]);
+        }
+    }
+
+    #[test]
+    fn a_request_is_dropped_whole_if_a_part_follows_a_rival_and_has_no_receipt() {
+        let late = |seen| [(2, 0, part(2, (seen, 300), (0, 2))), (3, 0, part(2, (seen, 300), (1, 2)))];
+        let saved = [(1, 0, part(1, (10, 100), (0, 1))), (1, 1, receipt(1, 11, 110))];
+        assert_eq!(sifted(&[saved, late(11)].concat(), true), [(1, 0, 10)]);
+        assert_eq!(sifted(&[saved, late(11)].concat(), false).len(), 3);
+        assert_eq!(sifted(&[saved, late(10)].concat(), true).len(), 3);
+        assert_eq!(sifted(&[(2, 1, part(1, (3, 0), (0, 1))), late(3)[1], (2, 2, late(3)[0].2)], true), [(2, 1, 3)]);
+    }
+
+    #[test]
     fn copies_that_a_second_loss_leaves_keep_their_order() {
-        let copy = |batch| Some(Note::Copy { sight: Sight { through: 5, also: None }, turn: Turn::first_in(1, batch) });
+        let copy = |batch| Some(Note::Copy { sight: Sight::through(5), turn: Turn::first_in(1, batch) });
         assert_eq!(sifted(&[(9, 0, copy(1)), (9, 1, copy(0))], true), [(9, 1, 5), (9, 0, 5)]);
     }
 

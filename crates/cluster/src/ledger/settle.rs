@@ -84,6 +84,10 @@ impl Account {
                         Fate::Repeats
                     }
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
+                        if copy.saved <= seen.refuted_through {
+                            let fates = parts.iter().map(|part| vec![Fate::Loses; part.spans.len()]).collect();
+                            return Some(Settled { fates, marks: Vec::new(), has_rival });
+                        }
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
                         let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key);
                         match (is_repeated || sent.any(|copy| !seen.covers(copy.saved)), origin) {

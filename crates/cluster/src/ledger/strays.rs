@@ -57,9 +57,15 @@ pub struct Sight {
     pub through: u64,
     /// From the first of these, and before the second.
     pub also: Option<(u64, u64)>,
+    /// Another version that was saved by this number shows that the batch was never acknowledged. It is then dropped whole.
+    pub refuted_through: u64,
 }
 
 impl Sight {
+    pub fn through(through: u64) -> Self {
+        Self { through, also: None, refuted_through: 0 }
+    }
+
     pub fn covers(self, saved: u64) -> bool {
         saved <= self.through || self.also.is_some_and(|(start, end)| (start..end).contains(&saved))
     }
@@ -90,9 +96,7 @@ pub struct Turn {
 impl Turn {
     /// The earliest that a batch can have: after all of earlier epochs, since a loss closes their extents.
     pub fn first_in(extent: u64, batch: u32) -> Self {
-        let mut seen = 0;
-        epoch::advance(&mut seen, epoch::of(extent));
-        Self { seen, began: 0, extent, batch }
+        Self { seen: epoch::start(epoch::of(extent)), began: 0, extent, batch }
     }
 }
 
@@ -108,8 +112,17 @@ pub struct Stray {
 /// What is left of one extent's strays.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct StraySummary {
+    pub team: TeamId,
+    pub extent: u64,
     pub holders: Vec<Addr>,
-    pub batches: u32,
+    runs: Vec<Range<u32>>,
+}
+
+impl StraySummary {
+    /// How many there are from this batch on.
+    pub fn batches_from(&self, first: u32) -> u32 {
+        self.runs.iter().map(|run| run.end.saturating_sub(run.start.max(first))).sum()
+    }
 }
 
 impl Settings {
@@ -117,17 +130,20 @@ impl Settings {
     pub fn awaits_strays(&self) -> bool {
         !self.strays.is_empty() || self.originals.left_out.is_some()
     }
-
-    /// The strays that are not saved again, or may not be in full.
-    pub fn unsaved(&self) -> impl Iterator<Item = StraySummary> {
-        self.waiting_originals().unwrap_or(&self.strays).values().map(|Strays { holders, runs }| StraySummary {
-            holders: holders.clone(),
-            batches: runs.iter().map(|run| run.batches.len() as u32).sum(),
-        })
-    }
 }
 
 impl View {
+    /// The strays that are not saved again, or may not be in full.
+    pub fn unsaved(&self) -> impl Iterator<Item = StraySummary> {
+        let strays = self.settings.waiting_originals().unwrap_or(&self.settings.strays);
+        strays.iter().map(|(&extent, Strays { holders, runs })| StraySummary {
+            team: self.team,
+            extent,
+            holders: holders.clone(),
+            runs: runs.iter().map(|run| run.batches.clone()).collect(),
+        })
+    }
+
     /// Those of an extent's first `batches` that may have been committed after this view. Each comes with what it is taken
     /// to have seen if it has no note: what was written before it, and not committed after anything that was written later.
     pub fn unlisted(&self, extent: u64, batches: u32) -> Vec<(u32, u64)> {
@@ -184,7 +200,7 @@ impl View {
 
 impl Ledger {
     pub(super) fn strays(&self) -> Vec<StraySummary> {
-        self.views().flat_map(|(view, _)| view.settings.unsaved()).collect()
+        self.views().flat_map(|(view, _)| view.unsaved()).collect()
     }
 
     /// Lists the strays that nodes hold, and gives up those of an earlier loss that none does any more. Whoever has batches of
@@ -267,8 +283,7 @@ impl Account {
         let parts = vec![part];
         self.may_commit(&parts, false, context)?;
         // It was first written before the loss that ended its extent's epoch, so every cutoff since then covers it.
-        let mut loss = 0;
-        epoch::advance(&mut loss, epoch::of(next.turn.extent).saturating_add(1));
+        let loss = epoch::start(epoch::of(next.turn.extent).saturating_add(1));
         let origin = Origin::Stray { cutoff: self.view.settings.cutoff_for(loss) };
         let settled = self.settle(&parts, Some(next.sight), origin).ok_or(Refusal::Stale)?;
         self.save(parts, settled);

@@ -123,11 +123,12 @@ impl LedgerClient {
     }
 
     pub async fn strays(&self) -> Outcome<Vec<StraySummary>> {
-        let of_group = async |group| match self.query(group, Query::Strays).await? {
-            Answer::Strays(strays) => Ok(strays),
-            _ => Err(Fault::garbled()),
-        };
-        Ok(try_join_all((0..self.group_count).map(of_group)).await?.concat())
+        Ok(try_join_all((0..self.group_count).map(|group| self.strays_in(group))).await?.concat())
+    }
+
+    pub async fn strays_in(&self, group: u32) -> Outcome<Vec<StraySummary>> {
+        let Answer::Strays(strays) = self.query(group, Query::Strays).await? else { return Err(Fault::garbled()) };
+        Ok(strays)
     }
 
     /// The views of a group's teams, or none if this node doesn't lead it.

@@ -75,7 +75,7 @@ impl Parts {
     /// Seals all that has been saved until now. That includes the batches that a loss left with their holders, once they are
     /// saved again. Returns how many of those are stuck.
     async fn seal_all(&self) -> Outcome<u32> {
-        let count = async || Outcome::Ok(self.ledger.strays().await?.iter().map(|it| it.batches).sum::<u32>());
+        let count = async || Outcome::Ok(self.ledger.strays().await?.iter().map(|it| it.batches_from(0)).sum::<u32>());
         let (mut fewest, mut progress) = (count().await?, Instant::now());
         self.seal_extents().await?;
         if fewest == 0 {

@@ -1,4 +1,4 @@
-//! What a data folder says of its node. Each file is text, followed by its XXH3-64.
+//! What a data folder says of its node. Each is a [small file](small_files) of text.
 //!
 //! | file | holds |
 //! |---|---|
@@ -7,12 +7,12 @@
 
 use std::{io, time::Duration};
 
-use tidewrack_mesh::{Addr, Disk, read_durable};
+use tidewrack_mesh::{Addr, Disk};
 use tokio::time::sleep;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     StartError,
+    base::small_files,
     bucket::FORMED,
     members::{ADDRESS, Members},
 };
@@ -49,7 +49,7 @@ pub async fn check(disk: &dyn Disk, me: &Addr) -> Result<Origin, StartError> {
 /// Makes the folder this node's.
 pub async fn claim(disk: &dyn Disk, me: &Addr) -> io::Result<()> {
     if read(disk, ADDRESS).await?.is_none() {
-        write(disk, ADDRESS, me.as_str()).await?;
+        small_files::write(disk, ADDRESS, me.as_str().as_bytes()).await?;
     }
     Ok(())
 }
@@ -63,19 +63,13 @@ pub async fn remember_voters(disk: &dyn Disk, members: &Members) {
         let placement = members.placement();
         let Some(voters) = placement.roster.voters.last().filter(|_| placement.roster.version > 0) else { continue };
         let now = Vec::from_iter(voters.iter().map(Addr::as_str)).join("\n");
-        if now != kept && write(disk, VOTERS, &now).await.is_ok() {
+        if now != kept && small_files::write(disk, VOTERS, now.as_bytes()).await.is_ok() {
             kept = now;
         }
     }
 }
 
-async fn write(disk: &dyn Disk, name: &str, text: &str) -> io::Result<()> {
-    disk.write_atomic(name, [text.as_bytes(), &xxh3_64(text.as_bytes()).to_le_bytes()].concat().into()).await
-}
-
 /// `None` if the file is missing or damaged.
 async fn read(disk: &dyn Disk, name: &str) -> io::Result<Option<String>> {
-    let file = read_durable(disk, name).await?;
-    let sound = file.split_last_chunk().filter(|(text, sum)| xxh3_64(text).to_le_bytes() == **sum);
-    Ok(sound.map(|(text, _)| String::from_utf8_lossy(text).into_owned()))
+    Ok(small_files::read(disk, name).await?.map(|text| String::from_utf8_lossy(&text).into_owned()))
 }

@@ -12,7 +12,10 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::notes::{Note, Print},
+    ledger::{
+        notes::{Note, Print},
+        root::Roster,
+    },
 };
 
 /// How much of the journal is read at a time.
@@ -20,13 +23,18 @@ const READ_BYTES: usize = 1 << 20;
 
 /// Asks a node for the notes of these batches of these streams, as far as it can read them.
 #[derive(Serialize, Deserialize)]
-pub struct Notes(pub Vec<(u128, Range<u32>)>);
+pub struct Notes {
+    pub batches: Vec<(u128, Range<u32>)>,
+    /// Asks for its last roster too, if that is newer than this version.
+    pub roster_after: Option<u64>,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Noted {
     pub notes: Vec<(u128, u32, Note, Vec<Print>)>,
     /// Whether its disk is neither new nor unreadable in part. A restart alone raises no doubt.
     pub trusts_its_disk: bool,
+    pub roster: Option<Roster>,
 }
 
 impl Call for Notes {
@@ -37,7 +45,7 @@ impl Call for Notes {
     async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Noted, Vec<u8>)> {
         let (journal, mut notes) = (&writing.replica.journal, Vec::new());
         let mut trusts_its_disk = writing.members.has_joined_with_its_disk().await;
-        for (stream, mut batches) in self.0 {
+        for (stream, mut batches) in self.batches {
             batches.end = batches.end.min(journal.len(stream));
             while !batches.is_empty() {
                 let records = journal.read(stream, batches.start, READ_BYTES).await.unwrap_or_default();
@@ -51,6 +59,10 @@ impl Call for Notes {
                 }
             }
         }
-        Ok((Noted { notes, trusts_its_disk }, Vec::new()))
+        let roster = match self.roster_after {
+            Some(version) => writing.members.last_roster().await.filter(|roster| roster.version > version),
+            None => None,
+        };
+        Ok((Noted { notes, trusts_its_disk, roster }, Vec::new()))
     }
 }

@@ -21,7 +21,7 @@ use crate::{
         epoch::{self, Epoch},
         notes::{self, Evidence, Held, Note, Sifted},
         root::{Roster, Standing},
-        strays::Holdings,
+        strays::{Holdings, StraySummary},
     },
     members::Placement,
     tails::{self, team_of},
@@ -29,6 +29,7 @@ use crate::{
 };
 
 const GROUPS_AT_ONCE: usize = 8;
+const NODES_AT_ONCE: usize = 16;
 const TEAMS_AT_ONCE: usize = 8;
 
 pub struct Plan {
@@ -39,6 +40,8 @@ pub struct Plan {
     pub recalled: BTreeSet<Addr>,
     /// The batches that the groups list, and no node that answers holds.
     pub missing: u32,
+    /// How many of those are strays of an earlier loss, which the leap itself gives up.
+    pub missing_strays: u32,
     /// The batches that such nodes hold, and whose commits, if they had any, are lost with the ends of the logs.
     pub unlisted: u32,
     /// What can't be known of their order, as in [`Sifted`].
@@ -52,6 +55,8 @@ pub struct Group {
     /// It takes the place of the state that is left.
     checkpoint: Option<Arc<Checkpoint>>,
     extents: Vec<ExtentSummary>,
+    /// The strays of an earlier loss that still wait.
+    unsaved: Vec<StraySummary>,
     /// What it goes on from, unless it has its majority.
     views: BTreeMap<TeamId, View>,
     /// The same as far as it is known to be committed, as its seals are.
@@ -100,6 +105,7 @@ impl Plan {
             silent,
             recalled,
             missing: 0,
+            missing_strays: 0,
             unlisted: 0,
             left_to_clocks: 0,
             may_lack_receipts: false,
@@ -109,9 +115,12 @@ impl Plan {
             return Err(Fault::Final(Error::Invalid(report::damage(&damaged))));
         }
         let journaled = roll.journaled().await?;
+        let left = |team, extent| journaled.get(&tails::stream(team, extent)).map_or(0, |&(batches, _)| batches);
+        let unsaved = plan.groups.iter().flat_map(|group| &group.unsaved);
+        plan.missing_strays = unsaved.map(|strays| strays.batches_from(left(strays.team, strays.extent))).sum();
+        plan.missing = plan.missing_strays;
         for held in plan.groups.iter().flat_map(|group| &group.extents) {
-            let left = journaled.get(&tails::stream(held.team, held.extent));
-            plan.missing += held.batches.saturating_sub(left.map_or(0, |&(batches, _)| batches));
+            plan.missing += held.batches.saturating_sub(left(held.team, held.extent));
         }
         for (stream, held) in journaled {
             let group = &mut plan.groups[parts.ledger.group_of(team_of(stream)) as usize];
@@ -123,12 +132,18 @@ impl Plan {
 
     /// Reads the notes of the batches that nothing lists, and keeps those that may have been acknowledged.
     async fn find_strays(&mut self, parts: &Parts, roll: &Roll<'_>) -> Outcome<()> {
-        let (holders, minority) = self.possible_holders(parts, &roll.roster);
-        let none = Notes(Vec::new());
-        let replies =
-            try_join_all(Vec::from_iter(roll.answering.iter().map(|node| parts.cx.call(node, &none)))).await?;
-        let trusted = roll.answering.iter().zip(replies).filter(|(_, reply)| reply.trusts_its_disk);
-        let doubted = &holders - &trusted.map(|(node, _)| node.clone()).collect();
+        // The root group's copy may be old or lost. Later calls bring only what is newer than the earlier ones have.
+        let (mut roster, mut trusted) = (roll.roster.clone(), BTreeSet::new());
+        for nodes in Vec::from_iter(&roll.answering).chunks(NODES_AT_ONCE) {
+            let call = Notes { batches: Vec::new(), roster_after: Some(roster.version) };
+            let replies = try_join_all(Vec::from_iter(nodes.iter().map(|node| parts.cx.call(node, &call)))).await?;
+            for (&node, reply) in nodes.iter().zip(replies) {
+                trusted.extend(reply.trusts_its_disk.then(|| node.clone()));
+                roster = reply.roster.filter(|its| its.version > roster.version).unwrap_or(roster);
+            }
+        }
+        let (holders, minority) = self.possible_holders(parts, &roster);
+        let doubted = &holders - &trusted;
         let mut sifts = Vec::new();
         for group in &self.groups {
             let teams = group.in_doubt().into_iter();
@@ -197,6 +212,7 @@ impl Group {
                     source: Source::Majority,
                     checkpoint: None,
                     extents,
+                    unsaved: ledger.strays_in(group).await?,
                     views: BTreeMap::new(),
                     settled: BTreeMap::new(),
                     seals: BTreeSet::new(),
@@ -222,11 +238,12 @@ impl Group {
         let settled = settled.into_iter().map(|(view, _)| (view.team, view)).collect();
         let checkpoint = checkpoint.filter(|_| !passed);
         let Checkpoint { teams, resends, .. } = checkpoint.as_deref().map_or_else(|| state.checkpoint(), Clone::clone);
+        let unsaved = teams.iter().flat_map(|(view, _)| view.unsaved()).collect();
         let views = teams.into_iter().map(|(view, _)| (view.team, view)).collect();
         let seals = state.unsecured_seals().filter(|_| checkpoint.is_none()).collect();
         let (extents, holdings) = (Vec::new(), Holdings { has_lost_its_end: true, ..Holdings::default() });
         let mut planned =
-            Self { remains, source, checkpoint, extents, views, settled, seals, resends, revoked, holdings };
+            Self { remains, source, checkpoint, extents, unsaved, views, settled, seals, resends, revoked, holdings };
         state.apply(planned.leap(Epoch::MAX))?;
         planned.extents = state.extents(None);
         Ok(planned)
@@ -266,8 +283,8 @@ impl Group {
     ) -> Outcome<(TeamId, Sifted)> {
         let places = Vec::from_iter(batches.keys().copied());
         let runs = places.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
-        let call =
-            Notes(runs.map(|run| (tails::stream(team, run[0].0), run[0].1..run[0].1 + run.len() as u32)).collect());
+        let runs = runs.map(|run| (tails::stream(team, run[0].0), run[0].1..run[0].1 + run.len() as u32));
+        let call = Notes { batches: runs.collect(), roster_after: None };
         let held = self.holdings.extents.range((team, 0)..=(team, u64::MAX));
         // A disk that has a part of a request is no older than that request.
         let mut witnesses = BTreeSet::new();

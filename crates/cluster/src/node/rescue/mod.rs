@@ -187,7 +187,7 @@ impl Parts {
         }
         // Until a heartbeat brought the news, new extents would still count the lost nodes toward their majority.
         self.members.refresh_roster().await?;
-        let mut lost = 0;
+        let mut lost = plan.missing_strays;
         for held in self.ledger.extents(None).await? {
             match self.give_up_missing(&held, roll, epoch).await {
                 Err(Fault::Ledger(Refusal::NoTeam)) => {}

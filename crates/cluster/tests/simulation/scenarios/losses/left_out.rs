@@ -137,3 +137,23 @@ fn a_segment_that_is_put_back_revives_no_expired_stray() {
         world.clients.history(TEAM).reads.clear();
     });
 }
+
+#[test]
+fn the_report_counts_the_batches_that_were_left_out_if_their_holders_are_lost() {
+    play_with_more_strays(&[], async |world, machines, put_back| {
+        for heir in &machines[..3] {
+            world.sim.disk(&heir.addr).wipe();
+            heir.retired.set(false);
+        }
+        world.start_all().await;
+        wait(10_000).await;
+        machines[3..].iter().for_each(|holder| world.switch_off(holder));
+        let foreseen = world.accept_loss_via(&machines[0], false).await.unwrap();
+        assert!(foreseen.contains("give up 3 unsealed batches"), "{foreseen}");
+        let told = world.accept_loss_via(&machines[0], true).await.unwrap();
+        assert!(told.contains("Gave up 3 unsealed batches"), "{told}");
+        put_back().await;
+        world.clients.history(TEAM).writes.iter_mut().for_each(|write| write.acknowledged = NEVER);
+        assert_eq!(world.spans().await, [span(1), recent(2), recent(3)]);
+    });
+}

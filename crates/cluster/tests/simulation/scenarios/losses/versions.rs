@@ -191,3 +191,61 @@ fn what_only_a_deposed_leader_has_logged_hides_and_outranks_nothing() {
         });
     }
 }
+
+/// To the cluster, a request that has waited on a paused gateway is one that began after the pause.
+#[test]
+fn a_version_that_began_late_and_was_never_committed_replaces_no_acknowledged_one() {
+    // Only a first copy that is a stray too, and in another extent, is left to the clocks.
+    let cases = [(false, false, false), (false, true, false), (false, true, true)];
+    let updates = [false, true].into_iter().flat_map(|is_listed| [(true, is_listed, false), (true, is_listed, true)]);
+    for (is_update, is_listed, is_apart) in cases.into_iter().chain(updates) {
+        play_with_gateways(async |world, machines, [paused, other, _]| {
+            if is_update {
+                world.save_via(other, &[span(2)]).await;
+            }
+            if !is_listed {
+                world.checkpoint_no_more().await;
+            }
+            world.save_via(other, &[renamed(span(2), 71)]).await;
+            if is_listed {
+                world.checkpoint_no_more().await;
+            }
+            if is_apart {
+                world.seal_unnoticed(other).await;
+            }
+            world.fail_via(paused, &[renamed(span(2), 70), span(3)]).await;
+            let report = world.lose_the_voters(machines).await;
+            assert_eq!(world.spans().await, [span(1), renamed(span(2), 71)]);
+            assert!(!report.contains("last versions"), "{report}");
+        });
+    }
+}
+
+#[test]
+fn a_power_cut_takes_no_ledger_node_for_a_holder_and_hides_no_lost_one() {
+    for lost_holders in [0, 1, 2] {
+        play_with_gateways(async |world, machines, [failing, other, last]| {
+            let sent = Vec::from_iter((1..=700).map(span));
+            world.save_via(other, &sent).await;
+            world.flush().await;
+            world.fail_via(failing, &[renamed(span(2), 70)]).await;
+            world.save_via(other, &sent).await;
+            // The checkpoint then lists no extent, and so no holder.
+            world.checkpoint_no_more().await;
+            world.cut_the_power();
+            let holders = [failing, other, last];
+            let (lost, left) = holders.split_at(lost_holders);
+            lost.iter().for_each(|holder| world.switch_off(holder));
+            machines[3..]
+                .iter()
+                .filter(|it| left.iter().any(|left| left.addr == it.addr))
+                .for_each(|it| world.boot(it));
+            wait(2_000).await;
+            let report = world.lose_the_voters(machines).await;
+            assert_eq!(report.contains("So many holders"), lost_holders == 2, "{report}");
+            if lost_holders < 2 {
+                assert_eq!(world.spans().await, sent);
+            }
+        });
+    }
+}
