@@ -71,7 +71,7 @@ pub struct Applied {
 
 impl Applied {
     pub(super) fn by(view: &View) -> Self {
-        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false, retention: view.settings.retention }
+        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false, retention: None }
     }
 }
 

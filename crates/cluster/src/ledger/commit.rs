@@ -132,6 +132,7 @@ impl Account {
         let (settled, mut applied) = (settled?, Applied::by(&self.view));
         if seen.is_some() {
             (applied.saved, applied.has_rival) = (self.view.sequence + 1, settled.has_rival);
+            applied.retention = self.view.settings.retention;
         }
         self.save(parts, settled);
         Arc::make_mut(&mut self.applied[0]).insert(request, applied);
