@@ -7,16 +7,17 @@ import itertools
 import os
 import random
 import socket
+import statistics
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 
 import pytest
 
 from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.api import ADMIN
 from rig.client import PROTOBUF, call, open_trace, raw_post
-from rig.load import expect_within_2x, flood, judge_rounds, searching, steady
+from rig.load import Strangers, expect_within_2x, flood, judge_rounds, searching, steady
 from rig.otlp import prose, random_ids, request, span
 
 MARK = 0x1122334455667788
@@ -308,31 +309,35 @@ def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
     make, numbers = with_new_ids(writer, [span(MARK, 1, {"text": prose(100)})]), itertools.count(1000)
 
     def write(rate, seconds, searcher):
-        unloaded = searching(rig, site, searcher, 3)()
+        """The numbers of the refused writes, and how many times the unloaded median each search took."""
+        unloaded = statistics.median(searching(rig, site, searcher, 3)())
         during = searching(rig, site, searcher, seconds)
         statuses = steady(site.port(0), lambda _: make(next(numbers)), rate, seconds)
-        factor = during() / unloaded
-        print(f"{rate} a second got {statuses}; {unloaded:.1f} ms became {factor:.1f}x")
-        return statuses.total() - statuses[200], factor
+        factors = [took / unloaded for took in during()]
+        print(f"{rate} a second got {Counter(statuses)}; {unloaded:.1f} ms became {statistics.median(factors):.1f}x")
+        return [n for n, status in enumerate(statuses) if status != 200], factors
 
     def is_borne(rate):
-        refused, factor = write(rate, 3, writer)
-        return not refused and factor <= 1.4
+        refused, factors = write(rate, 3, writer)
+        return not refused and statistics.median(factors) <= 1.4
 
-    rates = filter(is_borne, (3000, 2400, 1900, 1500, 1200, 950))
+    rates = filter(is_borne, (3000, 2400, 1900, 1500, 1200))
     rate = None
 
     def play():
         nonlocal rate
-        rate = rate or next(rates, None) or missed("the machine is too slow")
-        # A stall of the machine slows the other team too, for which the writer is rightly held back. That does not repeat.
-        refused = write(rate, 6, other)[0] and write(rate, 6, other)[0]
-        figure = f"{refused} of {6 * rate} writes were refused"
+        rate, strangers = rate or next(rates, None) or missed("the machine is too slow"), Strangers(rig.lane)
+        refused, factors = write(rate, 6, other)
+        figure = f"{len(refused)} of {6 * rate} writes were refused"
         if not refused:
             return True, figure
+        # A writer is rightly held back once three searches in a row have taken twice as long.
+        before, taken = factors[: 10 * refused[0] // rate], strangers.share()
+        is_just = any(min(before[n : n + 3]) > 2 for n in range(len(before) - 2))
+        print(f"others took {taken:.0%}; the searches before the first refusal:", *(f"{x:.1f}" for x in before))
         time.sleep(9)
         rate = rate if is_borne(rate) else None
-        return False if rate else None, figure
+        return None if is_just or taken > 0.1 or not rate else False, figure
 
     judge_rounds(play)
 

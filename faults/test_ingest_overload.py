@@ -4,7 +4,7 @@ import itertools
 import os
 import time
 
-from rig import background, bug, expect, now, side_by_side, sleep_until, takes
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
 from rig.client import raw_post
 from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
@@ -124,7 +124,10 @@ def test_starved_nodes_do_not_take_each_other_for_dead(rig):
 @takes(55, cores=2)
 def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(rig):
     write = starve(rig, rig.cluster(8))
-    usual, flooded = write(24, 20), write(200, 20)
+    usual = write(24, 20)
+    if usual[200] < 50:
+        missed(f"the nodes were too starved to compare with: 24 connections got {usual}")
+    flooded = write(200, 20)
     expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
 
 

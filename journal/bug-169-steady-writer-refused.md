@@ -42,13 +42,14 @@ Three nodes shared three cores of a busy machine, whose unloaded median moved be
 Other teams may now take up to twice as long beside a busy team that is not held back. A flood of small writes is held back a second or two later, since it takes three slow searches of one team or more.
 Each search takes the pool's lock once more, and a node remembers each team that searched for an hour.
 
-A writer that does slow others twofold, even for a second, is still held back and can get 503s. On a busy machine one round of nine lost 39% of its writes although the rate was borne before and after it; the cause was not traced.
+A writer that does slow others twofold, even for a second, is still held back and can get 503s. On a busy machine one round of nine lost 39% of its writes although the rate was borne before and after it. A later round lost 65%, and its searches were recorded:
+four in a row took 2.0 to 3.4 times the usual as the writes began, and the round's median was 1.1 times. So a slowdown of 0.4 s can cost the writer seconds of refusals. Why it is not let go sooner was not found.
 A writer near a node's capacity can also be refused if the other team has only parts of its searches there.
 A team whose searches differ much can seem slowed when it is not, and the probes then decide as before.
 
 ## Test
 
 `test_a_steady_writer_is_not_refused_for_another_teams_search` in `faults/test_fairness.py`. It sent 3,000 writes a second at first, which a busy machine refuses with no searcher at all. It now takes the highest
-rate at which the writer's own searches, for which nobody is held back, stay within 1.4x, and refusals must repeat.
+rate at which the writer's own searches, for which nobody is held back, stay within 1.4x. [Changed tests](changed-tests.md#the-steady-writer) has how it tells noise.
 
 In `restraint::tests`: `small_writes_that_slow_nobody_twofold_…`, `a_writer_that_was_refused_for_a_passing_slowdown_…` and `refused_searches_keep_a_third_or_more_…`.

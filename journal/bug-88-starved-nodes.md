@@ -57,6 +57,18 @@ The door narrows for the time that requests spend in the engine's queues. Here t
 An attempt had the door count all of a slow write's stay as queueing. Seven runs then saved 0 to 291 (median 78), against 0 to 42 in six runs without it. So the narrowest door is not enough, and the change was dropped, since
 an outage would narrow the door for all teams too. A profile of these nodes is flat, with under 5% in copying bodies. Elections are not the cause either: runs with few of them saved 72 to 119.
 
+A second attempt, on a busy machine, with one run for each figure:
+
+| Door | Saved in 20 s from 200 connections | From 24 |
+|---|---|---|
+| As it is | 79, 36, 43 | 131, 193, 273 |
+| Fixed at two or four places from the start | 385, 421 | 315, 374 |
+| Counts a write's stay if that is over 1.5 s | 300, 157, 170, 319 | 225, 183, 312, 340 |
+| The same, but only on a node that fails the trial of starvation | 76, 224, 4, 23, 230, 33, 81 | 156, 220, 84, 80, 100, 131, 71 |
+
+So a narrow door is enough if it is narrow in time. The third row would let an outage or a large upload narrow it for all teams. The fourth would not, but was not shown to help, and had no run of the old door beside it.
+Neither was kept. Holding refusals back for 4 s made no clear difference.
+
 ## Tests
 
 `starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, the unit tests of `turns.rs` and `starvation.rs`, and the simulation's

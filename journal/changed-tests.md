@@ -58,3 +58,20 @@ The test runs one seed and replays exactly, so a busy machine can't fail it.
 The simulation's clients failed a run in which any request took over 5.05 s, even one that was answered. With seed 37 a search got its right answer after 5.18 s. A log of its deadline showed reads
 from a throttled store landing until its last millisecond, so promise 4 did not ask for a refusal, and promise 5 forbade one. A search that is answered may now take 3 s more, if the bucket throttled a read meanwhile.
 The limit stands for every refusal, every write and all other searches.
+
+A second model found that looser than it had to be. One throttled read of anybody's excused any search, even one that had waited 8 s for a majority. Now a search may be only as late as its own work has earned,
+and still only while the bucket throttles, up to 8 s. One that only waited has the old limit. That limit can't return for the rest, since the product rightly answers them.
+
+## Whole values after reading ahead
+
+`48e944d` gave `whole_values_are_compared_together_after_reading_ahead` other data. A model that did not write it found it as strict. Its assertion and its check by brute force are the same, it passes by
+the least margin (3 rounds against 4), and with the bug of `69096d4` put back it fails with 19.
+
+## The steady writer
+
+The test of bug 169 could pass at 950 writes a second, and failed only after four runs with refusals. Now it skips below 1,200, and two such runs fail it. A run with refusals is set aside, and never counted as a pass,
+if three searches in a row took twice the usual before the first refusal, if other programs took a tenth of the cores, or if the machine no longer bears the rate.
+
+## Starved nodes
+
+`starved_nodes_save_as_much_of_a_flood_…` passed if the nodes saved nothing from 24 connections. It now skips if they save under 50.

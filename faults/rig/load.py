@@ -76,8 +76,8 @@ async def _exchange(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, 
     return int(head[9:12])
 
 
-def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> Counter[int]:
-    """Sends `make(n)` on a schedule, however long the answers take, and returns their statuses."""
+def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> list[int]:
+    """Sends `make(n)` on a schedule, however long the answers take, and returns their statuses in that order."""
     idle: list[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = []
 
     async def send(n: int) -> int:
@@ -89,12 +89,12 @@ def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> 
         idle.append(connection)
         return status
 
-    async def send_all() -> Counter[int]:
+    async def send_all() -> list[int]:
         began, sent = now(), []
         for n in range(rate * seconds):
             await asyncio.sleep(max(0, began + n / rate - now()))
             sent.append(asyncio.create_task(send(n + 1)))
-        statuses = Counter(await asyncio.gather(*sent))
+        statuses = await asyncio.gather(*sent)
         for _, writer in idle:
             writer.close()
         return statuses
@@ -102,8 +102,8 @@ def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> 
     return asyncio.run(send_all())
 
 
-def searching(rig: Rig, site: Site, key: str, seconds: float) -> Callable[[], float]:
-    """Searches ten times a second through the first node. The result waits for the median, in ms."""
+def searching(rig: Rig, site: Site, key: str, seconds: float) -> Callable[[], list[float]]:
+    """Searches ten times a second through the first node. The result waits for what each took, in ms."""
     result = FORK.SimpleQueue()
 
     def run() -> None:
@@ -111,8 +111,8 @@ def searching(rig: Rig, site: Site, key: str, seconds: float) -> Callable[[], fl
         for n in range(int(10 * seconds)):
             sleep_until(began + n / 10)
             reply = site.at(0).search(key, q=WORDS[0])
-            times.append(reply.seconds if reply.ok else math.inf)
-        result.put(statistics.median(times) * 1000)
+            times.append(reply.seconds * 1000 if reply.ok else math.inf)
+        result.put(times)
 
     _fork(rig, run)
     return result.get

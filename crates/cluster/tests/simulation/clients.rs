@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell, RefMut},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -21,8 +21,9 @@ use crate::{
 
 /// Promise 4, and a few ticks.
 const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
-/// A search whose reads keep landing is not refused (promise 5), so a throttled store may delay its answer by this much more.
-const WHILE_THROTTLED: Duration = Duration::from_secs(3);
+/// A search whose reads keep landing is not refused (promise 5). So while the store throttles, it may be answered as late as
+/// its own work has earned, up to this.
+const WHILE_THROTTLED: Duration = Duration::from_secs(8);
 
 #[derive(Default)]
 pub struct Clients {
@@ -106,6 +107,8 @@ impl World {
         F: Future<Output = Result<T>> + Send,
     {
         let (key, rescuing) = (self.clients.key(team), self.clients.rescuing.get());
+        let earned = Arc::new(OnceLock::new());
+        let noted = earned.clone();
         let request = async move |node: Node| {
             let mut caller = node.authenticate(&key, Scope::Full).await?;
             caller.rescuing = rescuing;
@@ -113,12 +116,20 @@ impl World {
                 Class::Search => node.admit_read(&caller, false).await?,
                 _ => node.admit_write(&caller).await?,
             };
-            serve(node, caller, work).await
+            let search = (class == Class::Search).then(|| work.clone());
+            serve(node, caller, work).await.inspect(|_| _ = search.map(|work| noted.set(work.past().earned)))
         };
-        self.in_time(via, class, request).await
+        self.in_time(via, class, &earned, request).await
     }
 
-    async fn in_time<T, F>(&self, via: &Machine, class: Class, request: impl FnOnce(Node) -> F) -> Option<Result<T>>
+    /// `earned` is set by a search that is answered.
+    async fn in_time<T, F>(
+        &self,
+        via: &Machine,
+        class: Class,
+        earned: &OnceLock<Duration>,
+        request: impl FnOnce(Node) -> F,
+    ) -> Option<Result<T>>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -127,8 +138,8 @@ impl World {
         let outcome = via.ask(request).await?;
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
-        let was_slowed = class == Class::Search && error.is_none() && self.bucket.has_throttled_since(began);
-        let limit = if was_slowed { ANSWER_WITHIN + WHILE_THROTTLED } else { ANSWER_WITHIN };
+        let earned = earned.get().filter(|_| self.bucket.has_throttled_since(began));
+        let limit = earned.map_or(ANSWER_WITHIN, |&earned| earned.clamp(ANSWER_WITHIN, WHILE_THROTTLED));
         assert!(took <= limit || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
         let is_final = matches!(error, Some(Error::Damaged(_)));
         assert!(!is_final || self.bucket.may_be_damaged(), "a passing failure got no retry hint: {error:?}");
@@ -151,7 +162,7 @@ impl World {
                     .await
                     .map(drop)
             };
-            self.in_time(via, Class::Search, read).await
+            self.in_time(via, Class::Search, &OnceLock::new(), read).await
         };
         matches!(self.until("a key is judged", attempt).await, Err(Error::Unauthorized(_)))
     }
