@@ -301,4 +301,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one. Open: a request of several parts |
 | [194](bug-194-no-roster-after-a-power-cut.md) | After a power cut, `accept-loss` took ledger nodes for lost holders |
 | [195](bug-195-lost-strays-not-counted.md) | `accept-loss` gave up the strays of an earlier loss without counting them |
+| [220](bug-220-full-link-on-thirty-nodes.md) | A burst on a full link still collapsed on thirty nodes |
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |

@@ -22,10 +22,10 @@ Telling a queue by its order was considered and not built: on a link that drops 
 
 ## What is left
 
-A store whose slower quarter takes over 1.5 s can still be mistaken, for about 6 s. A node whose first reads meet other nodes' queue joins in the cut later.
-
-On thirty simulated nodes with 56 reads a round, which CI does not run, a burst on a link of a half, a quarter and a ninth took 1.17 and 1.38 times what its reads need, and the last did not end within twice.
-Before this fix it was 1.17 and 1.55, where the test stopped.
+Past 1.5 s, reads are no longer cut if much later ones have overtaken them. Over 30 simulated pairs of such a store and a load, that took the refusals from 145 to 16, and `a_very_slow_store_whose_reads_overtake_…` tests it.
+Most cold searches run out of time on such a store anyway. One that turns so slow during a wide search can still be mistaken, for about 6 s: at first it looks just like a queue that other nodes have made.
+For stores that take at least a second, the fix of [bug 220](bug-220-full-link-on-thirty-nodes.md) made that likelier: up to 3 refusals of 20, from none. `a_store_that_turns_very_slow_…` is expected to fail.
+A node whose first reads meet other nodes' queue joins in the cut later.
 
 ## Test
 

@@ -263,6 +263,34 @@ async fn a_store_whose_times_scatter_gets_no_search_refused_on_a_node_that_was_n
     assert_eq!(refusals, []);
 }
 
+/// How many searches the intake refuses in 6 s, if the store takes so many milliseconds more after its first second.
+/// Most of the others run out of time.
+async fn refused_by_a_very_slow_store((least, most): (u64, u64), width: u64, gap: u64, first: u64) -> usize {
+    let cluster = Cluster::new(3, width, 1e9, Keeping::Delaying(most, least)).await;
+    let search = async |number: u64| {
+        sleep(Duration::from_millis(first + gap * number)).await;
+        cluster.search(10 * number + 1, number as u32 % 6, 0).await
+    };
+    let outcomes = join_all((0..6_000 / gap).map(search)).await;
+    outcomes.iter().filter(|outcome| outcome.is_err_and(|hint| hint != Duration::from_secs(1))).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_very_slow_store_whose_reads_overtake_each_other_gets_no_search_refused() {
+    for delays in [(0, 3_000), (500, 2_000)] {
+        for (width, gap) in [(24, 100), (4, 10)] {
+            assert_eq!(refused_by_a_very_slow_store(delays, width, gap, 1_000).await, 0, "{delays:?}, {width} wide");
+        }
+    }
+}
+
+/// Known issue 168.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is taken for a full link")]
+async fn a_store_that_turns_very_slow_during_a_wide_search_gets_no_search_refused() {
+    assert_eq!(refused_by_a_very_slow_store((1_500, 1_700), 56, 500, 0).await, 0, "it is taken for a full link");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_quiet_team_is_served_beside_a_flood_that_has_the_store_throttling() {
     let cluster = Cluster::new(3, 4, 1_000.0, Keeping::Slowly(0.1)).await;

@@ -24,9 +24,9 @@ const MEMORY: Duration = Duration::from_secs(2);
 /// The share of the time allowed that a cut aims for. The queue must drain, or it would come to seem usual.
 const CUT: f64 = 0.55;
 /// What the slots grow by in a round trip that is in time, for each round of reads that waits, up to so many. So nodes
-/// that share a link settle where all their reads wait alike.
+/// that share a link settle where all their reads wait alike, even one that was cut to the least.
 const GROWTH: f64 = 0.1;
-const MOST_ROUNDS: f64 = 4.0;
+const MOST_ROUNDS: f64 = 30.0;
 /// The store is slow, and the way to it not full, if the pace is less than this share of the usual.
 const FALLEN: f64 = 0.65;
 /// A node with less than this in flight is not the cause.
@@ -34,11 +34,13 @@ const ONSET: f64 = 16.0;
 const LEAST: f64 = 3.0;
 /// The latest so many reads that were sent below the onset show what the store takes by itself, but for a few stragglers.
 const LONE: (usize, usize) = (16, 2);
-/// Reads that take longer than this are soon sent again, so fewer are tried whatever the lone ones took.
+/// Reads that take longer than this are soon sent again, so fewer are tried whatever the lone ones took, unless
+/// much later ones overtake them.
 const HARMLESS: Duration = Duration::from_millis(1_500);
-/// Cuts that have brought no answers in time for this long never will.
+/// Cuts that have brought no answers in time for this long never will. A limit outlasts a shorter silence, since all reads
+/// time out in a long queue.
 const IN_VAIN: Duration = Duration::from_secs(6);
-/// Without answers for this long the node is idle or the store is down, which requests should be told.
+/// Without answers for this long the node is idle or the store may be down, which requests should be told.
 const SILENCE: Duration = Duration::from_secs(2);
 /// A limit that has neither changed nor held anything back for this long is lifted.
 const UNUSED: Duration = Duration::from_secs(5);
@@ -56,6 +58,8 @@ pub(super) struct Congestion {
     slots: Option<f64>,
     /// What three reads in four take without a queue.
     usual: Duration,
+    /// What it was before the store last seemed slow, and when that was. A queue that others have begun seems so at first.
+    former: (Duration, Instant),
     /// The slots that have lately been in flight for each second that a read took.
     usual_pace: f64,
     /// What they have taken lately.
@@ -71,6 +75,8 @@ pub(super) struct Congestion {
     timely: Instant,
     /// When any one was. A queue starts short, so its first answers are.
     quick: Option<Instant>,
+    /// When the newest read that has landed was sent.
+    newest: Instant,
     /// What the latest lone reads took, or `Duration::MAX` while they are in flight, and how many there have been.
     lone: (VecDeque<Duration>, usize),
     /// How many cuts in a row seem to have been in vain.
@@ -89,6 +95,7 @@ impl Congestion {
             each,
             slots,
             usual,
+            former: (usual, now),
             usual_pace,
             latency: usual,
             onset,
@@ -96,6 +103,7 @@ impl Congestion {
             judged: now,
             timely: now,
             quick: None,
+            newest: now,
             lone: Default::default(),
             doubts: 0,
             last_answer: now,
@@ -108,8 +116,13 @@ impl Congestion {
     /// How many reads may be in flight, and the time between two of them, if that is limited.
     pub fn limit(&mut self, now: Instant) -> Option<(f64, Duration)> {
         self.slots =
-            self.slots.filter(|_| now - self.last_answer < SILENCE && now - self.resized.max(self.needed) < UNUSED);
+            self.slots.filter(|_| now - self.last_answer < IN_VAIN && now - self.resized.max(self.needed) < UNUSED);
         self.slots.map(|slots| (slots / self.each).max(LEAST)).map(|reads| (reads, self.latency.div_f64(reads)))
+    }
+
+    /// Whether there is a limit, and reads are being answered.
+    pub fn is_moving(&mut self, now: Instant) -> bool {
+        self.limit(now).is_some() && now - self.last_answer < SILENCE
     }
 
     /// Notes a read that joins so many slots in flight. If those are few, this returns its number among the lone reads.
@@ -137,8 +150,9 @@ impl Congestion {
 
     /// Notes an answer, after which so many reads are in flight, and so many wait.
     pub fn answered(&mut self, answer: Answer, (in_flight, waiting): (usize, usize), now: Instant) {
+        self.limit(now);
         if now - std::mem::replace(&mut self.last_answer, now) >= SILENCE {
-            (self.slots, self.usual_pace, self.judged) = (None, 0.0, now);
+            (self.usual_pace, self.judged, self.timely) = (0.0, now, now);
             self.batch.clear();
         }
         // Those that were sent before a cut can't show what it did.
@@ -146,6 +160,7 @@ impl Congestion {
         if took <= self.usual + LATE.1 {
             self.quick = Some(now);
         }
+        self.newest = self.newest.max(answer.sent);
         if answer.sent > self.cut {
             self.batch.push((answer, took));
         }
@@ -165,9 +180,8 @@ impl Congestion {
         let (company, each) = (mean(|answer| answer.company), mean(|answer| answer.slots));
         let (pace, kept) =
             (company / latency.as_secs_f64().max(1e-3), (-(now - self.judged).div_duration_f64(MEMORY)).exp());
-        let allowed_by = |(times, more)| self.usual.mul_f64(times).max(self.usual + more);
-        let (allowed, aim) =
-            (allowed_by(if self.slots.is_some() { STILL_LATE } else { LATE }), allowed_by(STILL_LATE).mul_f64(CUT));
+        let allowed_by = |usual: Duration, (times, more)| usual.mul_f64(times).max(usual + more);
+        let allowed = allowed_by(self.usual, if self.slots.is_some() { STILL_LATE } else { LATE });
         self.usual_pace += (pace - self.usual_pace) * (1.0 - kept * kept);
         self.each = (self.each + each) / 2.0;
         self.latency = (self.latency + latency.min(allowed)) / 2;
@@ -188,20 +202,26 @@ impl Congestion {
         let is_only_slow = match self.slots {
             None => {
                 pace < (if is_scattered { 1.0 } else { FALLEN }) * self.usual_pace
-                    || self.quick.is_none_or(|at| now - at > SILENCE)
+                    || self.quick.is_none_or(|at| now - at > SILENCE + latency)
             }
             Some(_) => self.doubts >= 2 || now - self.timely > IN_VAIN,
         };
-        let fitting = (pace * aim.as_secs_f64()).max(LEAST);
+        let is_overtaken = now - self.newest < latency * 2 / 3;
+        let is_in_doubt = self.slots.is_none() && now - self.former.1 < IN_VAIN;
+        let usual = if is_in_doubt { self.usual.min(self.former.0) } else { self.usual };
+        let fitting = (pace * allowed_by(usual, STILL_LATE).as_secs_f64() * CUT).max(LEAST);
         if is_only_slow {
+            if self.slots.is_none() {
+                self.former = (usual, now);
+            }
             // The first of the slow answers are the least slow.
             (self.usual, self.usual_pace) = (latency.mul_f64(1.5), pace);
             (self.slots, self.resized) = (self.slots.map(|_| self.onset.0), now);
         } else if self.slots.is_some()
-            || held > fitting.max(ONSET) && (latency > HARMLESS || self.is_quicker_alone(latency))
+            || held > fitting.max(ONSET) && (latency > HARMLESS && !is_overtaken || self.is_quicker_alone(latency))
         {
             if self.slots.is_none() {
-                (self.onset, self.timely) = ((held, pace), now);
+                (self.onset, self.timely, self.usual) = ((held, pace), now, usual);
             }
             (self.slots, self.cut, self.resized) = (Some(fitting), now, now);
         }

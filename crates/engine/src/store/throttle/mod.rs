@@ -75,6 +75,8 @@ pub(crate) struct Turn {
     throttle: Arc<Throttle>,
     permit: Option<Permit>,
     slots: usize,
+    /// The slots of all reads that had a turn when it got its own.
+    company: usize,
     /// Its number among the reads that had little company, and when it began.
     lone: Option<(usize, Instant)>,
 }
@@ -116,7 +118,7 @@ impl Throttle {
     }
 
     pub fn is_congested(&self) -> bool {
-        self.state.lock().congestion.limit(Instant::now()).is_some()
+        self.state.lock().congestion.is_moving(Instant::now())
     }
 
     /// Waits until a read that takes so many slots may be sent.
@@ -134,13 +136,13 @@ impl Throttle {
             Some(None) => Some(self.wait(account).await),
             Some(permit) => permit,
         };
-        let lone = self.change(|state, now| {
+        let (lone, company) = self.change(|state, now| {
             state.in_flight += 1;
             state.unpermitted += usize::from(permit.is_none());
             state.slots += slots;
-            state.congestion.sent(state.slots - slots).map(|number| (number, now))
+            (state.congestion.sent(state.slots - slots).map(|number| (number, now)), state.slots)
         });
-        Turn { throttle: self.clone(), permit, slots, lone }
+        Turn { throttle: self.clone(), permit, slots, company, lone }
     }
 
     /// This counts as waiting for the store and not for a turn, so a search that was let in is not refused for it.
@@ -212,6 +214,8 @@ impl Throttle {
 impl Turn {
     /// Notes that the read, which was `sent` with so many slots in use, has been answered.
     pub fn landed(&self, sent: Instant, company: usize) {
+        // A read that timed out keeps its slots while it waits for another turn, with nothing in flight.
+        let company = company.min(self.company);
         let answer = Answer { sent, company, slots: self.slots };
         self.throttle
             .change(|state, now| state.congestion.answered(answer, (state.in_flight, state.waiting.iter().sum()), now));
