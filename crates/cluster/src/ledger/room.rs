@@ -121,6 +121,23 @@ mod tests {
     }
 
     #[test]
+    fn ids_are_archived_from_seven_eighths_of_the_room_by_the_teams_with_a_share() -> Result<(), Refusal> {
+        let mut ledger = Ledger::new(0, 1);
+        ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 40_000 * DELETED_BYTES }))?;
+        let (large, small) = (create(&mut ledger, 1)?, create(&mut ledger, 2)?);
+        let mut due_after = |team, ids: std::ops::Range<u128>| {
+            for trace in ids.map(|id| TraceId(id.to_be_bytes())) {
+                ledger.apply(Command::Team(team, TeamCommand::Delete { key: KEY, trace }))?;
+            }
+            ledger.apply(Command::Team(team, TeamCommand::Purged { through: u64::MAX, except: Vec::new() }))?;
+            Ok::<_, Refusal>(ledger.due_to_archive(false))
+        };
+        assert!(due_after(small, 0..12_000)?.is_empty() && due_after(large, 0..22_999)?.is_empty());
+        assert_eq!(due_after(large, 22_999..23_000)?, [large]);
+        Ok(())
+    }
+
+    #[test]
     fn a_team_can_go_on_deleting_traces() -> Result<(), Refusal> {
         let mut ledger = Ledger::new(0, 1);
         ledger.apply(Command::Room(Records { catalog: 1 << 20, deleted: 1 << 20 }))?;

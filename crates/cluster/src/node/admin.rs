@@ -50,6 +50,11 @@ fn no_such_team(fault: Fault) -> Fault {
     }
 }
 
+/// The deleted ids that fill the ledger are on their way to the bucket, so a retry helps.
+fn full_as_backlog(fault: Fault) -> Fault {
+    if let Fault::Ledger(Refusal::Full) = fault { Refusal::Backlog.into() } else { fault }
+}
+
 fn no_such_key() -> Error {
     Error::NotFound("the team has no key with that id".into())
 }
@@ -63,13 +68,7 @@ impl Node {
     pub async fn delete_trace(&self, caller: &Caller, work: &Work, trace: TraceId) -> Result<()> {
         self.0.has_formed()?;
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
-        // The ids that fill the ledger are on their way to the bucket.
-        let delete = async {
-            delete
-                .await
-                .map_err(|fault| if let Fault::Ledger(Refusal::Full) = fault { Refusal::Backlog.into() } else { fault })
-        };
-        let deleted = self.while_kept(work, async { Ok(work.within(delete).await??) }).await;
+        let deleted = self.while_kept(work, async { Ok(work.within(delete).await?.map_err(full_as_backlog)?) }).await;
         deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))
     }
 
@@ -332,5 +331,16 @@ impl Parts {
             self.checkpoint_revocation(self.ledger.group_of(team)).await;
         }
         Ok(key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deletion_that_the_ledger_has_no_room_for_gets_a_retry_hint() {
+        assert!(matches!(full_as_backlog(Refusal::Full.into()).into(), Error::Overloaded(_)));
+        assert!(matches!(full_as_backlog(Refusal::NoKey.into()).into(), Error::Unauthorized(_)));
     }
 }

@@ -66,7 +66,8 @@ impl Reading {
                 let page = reply.hits.iter().map(|(hit, _)| hit).collect();
                 listed = listed.after(&snapshot, &search, page).boxed().await?;
             }
-            let verdicts = if begins_verdicts { Some(Verdicts::of(&snapshot, is_held)?) } else { verdicts.clone() };
+            let verdicts =
+                if begins_verdicts { Some(Verdicts::of(&snapshot, is_held).boxed().await?) } else { verdicts.clone() };
             let next_cursor =
                 Some(signer.sign(&Cursor { snapshot: snapshot.sequence, after: last.key, listed, verdicts }));
             Ok(SearchReply { next_cursor, stats: searched.stats(), ..reply })

@@ -16,14 +16,14 @@ use crate::{
     ledger::holds::Cutoffs,
 };
 
-/// How long a first page waits for its hold.
+/// How long a first page waits for its hold before it searches. Only one that gives out a cursor needs it.
 const PATIENCE: Duration = Duration::from_millis(1_000);
 
 /// What the first page judged by.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Verdicts {
     cutoffs: Cutoffs,
-    hold: Option<u64>,
+    hold: u64,
     /// None of its spans starts before this.
     first: u64,
 }
@@ -38,14 +38,20 @@ impl Reading {
 
 impl Verdicts {
     /// Those of a first page.
-    pub fn of(snapshot: &Snapshot, is_held: bool) -> Outcome<Self> {
-        let settings = &snapshot.current.view.settings;
-        let hold = settings.present_hold().filter(|_| is_held);
-        if hold.is_none() && settings.retention.is_some() {
-            return Err(Fault::unavailable("the ledger has not yet taken note of what this search's cursor needs"));
+    pub async fn of(snapshot: &Snapshot, is_held: bool) -> Outcome<Self> {
+        let (view, views) = (&snapshot.current.view, &snapshot.reading.views);
+        let (cutoffs, mut hold) = (view.settings.cutoffs(), view.settings.present_hold().filter(|_| is_held));
+        // Without a retention the cutoffs stand still, so a later hold does as well. One may be set before the next page.
+        if hold.is_none() && view.settings.retention.is_none() {
+            views.hold(view.team).await?;
+            let later = views.latest(view.team).await?.view;
+            hold = later.settings.present_hold().filter(|_| later.settings.cutoffs() == cutoffs);
         }
+        let hold = hold.ok_or_else(|| {
+            Fault::unavailable("the ledger has not yet taken note of what this search's cursor needs")
+        })?;
         let first = snapshot.cutoff().max(*snapshot.starts(&Filter::default()).start());
-        Ok(Self { cutoffs: settings.cutoffs(), hold, first })
+        Ok(Self { cutoffs, hold, first })
     }
 
     /// What a later page must search in place of these, if any span has expired since the first.
@@ -54,7 +60,7 @@ impl Verdicts {
         if cutoff <= self.first {
             return Ok(None);
         }
-        if !self.hold.is_some_and(|hold| snapshot.current.view.settings.has_hold(hold, &self.cutoffs)) {
+        if !snapshot.current.view.settings.has_hold(self.hold, &self.cutoffs) {
             return Err(Error::CursorExpired.into());
         }
         let filter = Filter { start: search.filter.start.max(cutoff), ..search.filter.clone() };

@@ -123,3 +123,42 @@ fn a_cursor_judges_traces_as_its_first_page_did_for_ten_minutes_and_then_the_exp
         });
     }
 }
+
+#[test]
+fn a_cursor_whose_hold_was_slow_outlasts_a_retention_that_is_set_afterwards() {
+    play(3, calm(), async |world| {
+        world.offer_named(POISON, &[aged(1, 40)]).await;
+        world.offer_named(SEND, &[span(2), span(3), span(4)]).await;
+        let sync = |millis: std::ops::Range<u64>| {
+            world.machines().iter().for_each(|machine| world.sim.disk(&machine.addr).set_sync_ms(millis.clone()))
+        };
+        sync(1_200..1_201);
+        let (_, cursor) = world.page_of("TRACE(@name:7)", None).await.unwrap();
+        sync(1..2);
+        wait(5_000).await;
+        world.retain_days(&world.any(), Some(30)).await;
+        let (hits, _) = world.page_of("TRACE(@name:7)", cursor).await.unwrap();
+        assert_eq!(Vec::from_iter(hits.iter().map(|hit| hit.key)), [span(2).key]);
+    });
+}
+
+#[test]
+fn segments_that_a_hold_keeps_apart_are_merged_though_the_team_goes_on_searching() {
+    play(1, calm(), async |world| {
+        for id in 1..=3 {
+            world.offer(&[aged(id, 40), span(10 + id)]).await;
+            world.flush().await;
+        }
+        world.page_of("TRACE(@name:7)", None).await.unwrap();
+        world.retain_days(&world.any(), Some(30)).await;
+        world.retain_days(&world.any(), None).await;
+        world.admin("merging starts", async |node| node.compact().await).await;
+        let mut segments = Vec::new();
+        for _ in 0..40 {
+            wait(20_000).await;
+            world.page_of("TRACE(@name:7)", None).await.unwrap();
+            segments.push(world.team_statuses().await[0].segments);
+        }
+        assert_eq!((segments[30], segments[39], world.retained().await.len()), (3, 1, 3));
+    });
+}
