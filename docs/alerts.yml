@@ -27,7 +27,7 @@ groups:
         expr: sum by (job) (tidewrack_damaged_objects) > 0
         labels: {severity: critical}
         annotations:
-          summary: "Segments are missing or corrupt, and searches that need them fail. `tidewrack status` names them."
+          summary: "Objects are missing or corrupt, and requests that need them fail. `tidewrack status` names them."
       - alert: TidewrackRefusingRequests
         expr: >-
           sum by (job) (rate(tidewrack_http_request_seconds_count{route!="/readyz", status=~"429|503"}[5m]))

@@ -295,6 +295,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [189](bug-189-or-of-equalities.md) | An `OR` of equalities cost branches times matches |
 | [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches. Open: a long passage inside `TRACE` |
 | [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
+| [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
 | [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |

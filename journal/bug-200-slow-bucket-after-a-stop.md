@@ -25,6 +25,8 @@ Hiding by the node's clock was dropped on paper: a wrong one would hide spans th
 If the bucket is down after a stop, those requests are refused until it is back or ticks have caught up, which takes as long as the stop. A team can't lift its retention in that time, so spans go on expiring.
 A node whose clock is over 10 s ahead asks the others' clocks for each such request. Format 4 has the retention in a commit's outcome.
 
+The fix first set that field for commands of released formats too, which `logged_commands_lead_to_the_same_states` caught.
+
 ## What stays
 
 A node whose own clock is behind does not notice the lag, and reads by the old cutoff until the leader has caught up.

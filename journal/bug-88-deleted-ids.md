@@ -22,7 +22,7 @@ refuses parts that were checked below the floor, and staged requests already hol
 **Cost.** Only for a team that has archived: a write reads up to 8 KiB for each of its traces, from the caches or the bucket, and gets a 503 if it can't. A team moves one batch for each seal, so deletions that are faster
 still get a 429. The ledger keeps about 200 bytes for each leaf. Format 4 has the leaves, and a field in each part. Nothing was timed.
 
-**What stays.** A damaged leaf is not in `damaged_objects`. Refused writes name it, and a flush does if it is missing.
+A damaged leaf was [not reported](bug-201-damaged-leaf.md).
 
 **Tests.** `a_team_can_go_on_deleting_traces` with a small room, the test in `base/leaves.rs`, and `deletions/archive.rs` in the simulation. `random_runs_keep_every_promise_while_deleted_ids_are_archived` is the random simulation with every id archived at once. An id is archived only once its deletion is done, so that may be after a run's faults, and before its restore or loss.
 The real room was not filled again on real processes.

@@ -245,7 +245,7 @@ pub struct TeamStatus {
     pub upgrade_pending_bytes: u64,
     /// Deleted traces that have not yet left its segments.
     pub deletions_pending: u64,
-    /// Names of its segment objects that are missing or corrupt.
+    /// Names of its segments and leaves that are missing or corrupt.
     pub damaged_objects: Vec<String>,
     /// How long after its start a span is kept.
     pub retention: Option<Duration>,

@@ -3,7 +3,7 @@
 //! A leaf's object has its ids in order, 16 bytes each, and then the first of each page again.
 
 use bytes::Bytes;
-use tidewrack_engine::PAGE;
+use tidewrack_engine::{PAGE, Store};
 use tidewrack_index::{Io, Output, Result, Reuse};
 use tidewrack_spans::TraceId;
 
@@ -34,6 +34,17 @@ pub async fn find(io: &impl Io, leaf: Leaf, traces: &[TraceId]) -> Result<Vec<Tr
     Ok(found)
 }
 
+/// Those of the damaged leaves whose objects have been put back, as they then are.
+pub async fn mended(store: &Store, leaves: &[Leaf]) -> Vec<Leaf> {
+    let mut mended = Vec::new();
+    for &leaf in leaves {
+        if leaf.damaged && store.check(leaf.object.id, leaf.object.len, 0..leaf.object.len).await.is_ok() {
+            mended.push(Leaf { damaged: false, ..leaf });
+        }
+    }
+    mended
+}
+
 /// Writes a leaf's ids and some more, as leaves of up to `most`.
 pub async fn add(
     io: &impl Io,
@@ -54,7 +65,7 @@ pub async fn add(
     for ids in all.chunks(all.len().div_ceil(all.len().div_ceil(most))) {
         let firsts = ids.iter().step_by(IDS_A_PAGE);
         out.write(Bytes::from_iter(ids.iter().chain(firsts).flat_map(|id| id.0))).await?;
-        leaves.push(Leaf { first: ids[0], ids: ids.len() as u32, object: out.finish().await? });
+        leaves.push(Leaf { first: ids[0], ids: ids.len() as u32, object: out.finish().await?, damaged: false });
     }
     Ok(leaves)
 }

@@ -64,7 +64,7 @@ impl Metrics {
         }
         registry.register("nodes", "The cluster's members, as this node last heard", self.nodes.clone());
         registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());
-        let about = "Segments that are missing or corrupt, in the groups that this node leads";
+        let about = "Segments and lists of deleted ids that are missing or corrupt, in the groups that this node leads";
         registry.register("damaged_objects", about, self.damaged_objects.clone());
         let about =
             "1 if the store refused this node's last listing of unfinished uploads, which may keep deleted spans";

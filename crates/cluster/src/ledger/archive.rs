@@ -21,6 +21,8 @@ pub struct Leaf {
     pub first: TraceId,
     pub ids: u32,
     pub object: Object,
+    /// Its object is missing or corrupt, so the ids of its range stay in the ledger.
+    pub damaged: bool,
 }
 
 /// Ids that are in leaves too, and the floor at which the ledger may forget them.
@@ -44,7 +46,7 @@ impl View {
     pub(super) fn swap_leaves(&mut self, leaving: &[u128], new: &[Leaf]) {
         if !new.is_empty() || self.leaves.iter().any(|leaf| leaving.contains(&leaf.object.id)) {
             let leaves = Arc::make_mut(&mut self.leaves);
-            leaves.retain(|leaf| !leaving.contains(&leaf.object.id));
+            leaves.retain(|leaf| !leaving.contains(&leaf.object.id) && new.iter().all(|it| it.object != leaf.object));
             leaves.extend(new);
             leaves.sort_by_key(|leaf| leaf.first);
         }
@@ -52,20 +54,25 @@ impl View {
 }
 
 impl Account {
-    /// A job's batch, sorted: the ids from one on, and round to it again. A deletion that is pending stays, or a second one
-    /// of its trace would change its number.
+    /// For each leaf that is whole, from one on and round to it again, the ids that can go there. A deletion that is pending
+    /// stays, or a second one of its trace would change its number.
+    fn archivable(&self, from: TraceId) -> impl Iterator<Item = impl Iterator<Item = TraceId>> {
+        let leaves = &self.view.leaves;
+        let start = leaves.partition_point(|leaf| leaf.first < from);
+        let whole =
+            (start..leaves.len().max(1)).chain(0..start).filter(|&at| leaves.get(at).is_none_or(|it| !it.damaged));
+        whole.map(move |at| {
+            let first = if at == 0 { TraceId::default() } else { leaves[at].first };
+            let ids = self.deleted.starting_at(&first).map(|(id, ())| *id);
+            let ids = ids.take_while(move |id| leaves.get(at + 1).is_none_or(|next| *id < next.first));
+            ids.filter(|id| !self.view.purging.contains_key(id))
+        })
+    }
+
+    /// A job's batch, sorted.
     pub fn to_archive(&self, from: TraceId) -> Vec<TraceId> {
-        let later = self.deleted.starting_at(&from).map(|(id, ())| id);
-        let all = later.chain(self.deleted.iter().map(|(id, ())| id).take_while(|id| **id < from));
-        let (mut ids, mut last, mut leaves) = (Vec::new(), None, 0);
-        for id in all.filter(|id| !self.view.purging.contains_key(id)).take(BATCH.0) {
-            let leaf = leaf_of(&self.view.leaves, id);
-            leaves += usize::from(std::mem::replace(&mut last, leaf) != leaf);
-            if leaves > BATCH.1 {
-                break;
-            }
-            ids.push(*id);
-        }
+        let runs = self.archivable(from).filter_map(|mut ids| Some(std::iter::once(ids.next()?).chain(ids)));
+        let mut ids = Vec::from_iter(runs.take(BATCH.1).flatten().take(BATCH.0));
         ids.sort_unstable();
         ids
     }
@@ -92,6 +99,7 @@ impl Ledger {
                 && account.leaving.is_none()
                 && account.view.settings.lost.is_empty()
                 && account.view.jobs.values().all(|job| job.inputs != Inputs::DeletedIds)
+                && account.archivable(TraceId::default()).flatten().next().is_some()
         };
         let crowding = self.crowding_with_ids();
         let due = self.accounts.iter().filter(|(_, account)| (is_eager || crowding(account)) && can(account));

@@ -452,7 +452,6 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
     let directories = view.directories.values().map(|listing| listing.directory.stored());
     let leaves = view.leaves.iter().map(|leaf| leaf.object.len);
     let merging = view.jobs.values().filter(|job| !matches!(job.inputs, super::Inputs::Extent(_))).count();
-    let damaged = view.segments.values().filter(|sealed| sealed.damaged);
     TeamStatus {
         number: view.team,
         demand: Default::default(),
@@ -465,7 +464,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         compactions_pending: (merging + policy::merges(view, caps).len()) as u64,
         upgrade_pending_bytes: view.outdated_bytes(),
         deletions_pending: view.purging.len() as u64,
-        damaged_objects: damaged.map(|sealed| format!("{:032x}", sealed.id())).collect(),
+        damaged_objects: view.damaged().map(|id| format!("{id:032x}")).collect(),
         retention: view.settings.retention,
     }
 }

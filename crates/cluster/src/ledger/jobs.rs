@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use tidewrack_index::Mark;
 
 use super::{
-    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID, account::Account, epoch::Epoch,
-    recent::Recent,
+    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID, account::Account, archive::Leaf,
+    epoch::Epoch, recent::Recent,
 };
 
 impl Account {
@@ -77,7 +77,7 @@ impl Account {
             }
         }
         self.swap(swap);
-        if let Some(ids) = archived {
+        if let Some(ids) = archived.filter(|ids| !ids.is_empty()) {
             self.archived(ids);
         }
         Ok(Done::Plain)
@@ -98,12 +98,14 @@ impl Account {
         self.change(Change::Swap(Arc::new(swap)));
     }
 
-    /// A damaged directory is dropped, as it can be made again. A damaged segment stays: its object may come back.
+    /// A damaged directory is dropped, as it can be made again. A damaged segment or leaf stays: its object may come back.
     pub fn damaged(&mut self, objects: &[u128]) -> Done {
         let segments = objects.iter().filter_map(|id| self.view.segments.get(id));
+        let leaves = self.view.leaves.iter().filter(|leaf| objects.contains(&leaf.object.id));
         self.swap(Swap {
             objects: objects.iter().filter_map(|&id| Some(self.view.directory_with(id)?.object.id)).collect(),
             new_segments: segments.map(|sealed| Arc::new(Sealed { damaged: true, ..Sealed::clone(sealed) })).collect(),
+            new_leaves: leaves.map(|&leaf| Leaf { damaged: true, ..leaf }).collect(),
             ..Swap::default()
         });
         Done::Plain

@@ -396,10 +396,17 @@ impl View {
         Some(&listing.directory).filter(|directory| directory.objects().any(|object| object.id == id))
     }
 
-    /// The segment or part of a directory with this id.
+    /// The segment, leaf or part of a directory with this id.
     pub fn object(&self, id: u128) -> Option<Object> {
         let directory = || self.directory_with(id)?.objects().find(|object| object.id == id);
-        self.segments.get(&id).map(|sealed| sealed.segment.object).or_else(directory)
+        let leaf = || self.leaves.iter().map(|leaf| leaf.object).find(|object| object.id == id);
+        self.segments.get(&id).map(|sealed| sealed.segment.object).or_else(directory).or_else(leaf)
+    }
+
+    /// The segments and leaves that are known to be missing or corrupt.
+    pub fn damaged(&self) -> impl Iterator<Item = u128> + '_ {
+        let leaves = self.leaves.iter().filter(|leaf| leaf.damaged).map(|leaf| leaf.object.id);
+        self.segments.values().filter(|sealed| sealed.damaged).map(|sealed| sealed.id()).chain(leaves)
     }
 
     /// The extents, segments and directories that jobs are replacing.

@@ -60,7 +60,7 @@ impl Call for Checkpointed {
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
         let leaves = ledger.views().flat_map(|(view, _)| view.leaves.iter());
-        let needed = needed.chain(leaves.map(|leaf| Needed { object: leaf.object, was_damaged: false }));
+        let needed = needed.chain(leaves.map(|leaf| Needed { object: leaf.object, was_damaged: leaf.damaged }));
         Ok((needed.collect(), Vec::new()))
     }
 }

@@ -14,11 +14,13 @@ use tokio::time::sleep;
 
 use super::Upkeep;
 use crate::{
-    base::fault::Outcome,
-    ledger::{TeamCommand, TeamId, View, object_maker},
+    base::{fault::Outcome, leaves},
+    ledger::{Inputs, TeamCommand, TeamId, View, object_maker},
 };
 
 const ROUND: Duration = Duration::from_secs(2);
+/// How often a damaged leaf is read, in case it has been put back.
+const RECHECK: Duration = Duration::from_secs(10);
 const LOOKS: u32 = 3;
 const LOOKS_AT_ONCE: usize = 4;
 /// How many places of a long directory's object are tried, to tell a damaged page from a damaged object.
@@ -37,8 +39,24 @@ pub async fn confirm(upkeep: Arc<Upkeep>) {
             suspects.values_mut().for_each(|(_, failed)| *failed = 0);
         }
         let views = (0..upkeep.ledger.group_count).flat_map(|group| upkeep.ledger.led_views(group));
-        let damaged = views.map(|view| view.segments.values().filter(|sealed| sealed.damaged).count());
+        let damaged = views.map(|view| view.damaged().count());
         upkeep.cx.metrics.damaged_objects.set(damaged.sum::<usize>() as i64);
+    }
+}
+
+/// Starts a job for each team whose damaged leaves have been put back. A segment shows that by its rewrite.
+pub async fn notice_mended(upkeep: Arc<Upkeep>) {
+    loop {
+        sleep(RECHECK).await;
+        for group in 0..upkeep.ledger.group_count {
+            let mut views = upkeep.ledger.led_views(group);
+            views.retain(|view| view.leaves.iter().any(|leaf| leaf.damaged));
+            for view in views {
+                if !leaves::mended(upkeep.cx.engine.store(), &view.leaves).await.is_empty() {
+                    upkeep.assign_merge(&view, Inputs::DeletedIds).await.ok();
+                }
+            }
+        }
     }
 }
 
@@ -72,7 +90,7 @@ async fn look_again(upkeep: &Upkeep, suspects: &mut BTreeMap<u128, (Suspect, u32
 /// Whether the team needs the object, does not know it to be damaged, and can't read it.
 async fn fails(upkeep: &Upkeep, Suspect { id, range }: &Suspect) -> Outcome<bool> {
     let view = upkeep.views.latest(object_maker(*id).0).await?.view;
-    let known = view.segments.get(id).is_some_and(|sealed| sealed.damaged);
+    let known = view.damaged().any(|damaged| damaged == *id);
     let Some(object) = view.object(*id).filter(|_| !known) else { return Ok(false) };
     Ok(is_unreadable(upkeep.cx.engine.store(), object, range.clone()).await)
 }

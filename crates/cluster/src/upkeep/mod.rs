@@ -75,6 +75,7 @@ impl Upkeep {
         self.cx.serve::<Running>(&self.worker);
         self.cx.serve::<Checkpointed>(self);
         self.cx.tasks.keep_running(damage::confirm(self.clone()));
+        self.cx.tasks.keep_running(damage::notice_mended(self.clone()));
         self.cx.tasks.keep_running(expiry::anchor_clock(self.clone()));
         self.cx.tasks.keep_running(journals::drop_sealed(self.clone()));
         self.cx.tasks.keep_running(leader::lead(self.clone()));

@@ -430,9 +430,14 @@ impl RunningJob {
         Ok(self.listed(directory, segments))
     }
 
-    /// Adds a batch of deleted ids to the leaves. It starts at any of those, so a damaged one does not stop every job.
+    /// Adds a batch of deleted ids to the leaves. It starts at any of those, so one whose damage is not yet known does not stop
+    /// every job. If damaged ones are whole again, it only says so.
     async fn archive(&self, job: u64, view: &View) -> Outcome<Outputs> {
         let Worker { cx, ledger, .. } = &*self.worker;
+        let leaves = leaves::mended(cx.engine.store(), &view.leaves).await;
+        if !leaves.is_empty() {
+            return Ok(Outputs::Leaves { ids: Arc::default(), replaced: Vec::new(), leaves });
+        }
         let leaf = view.leaves.get(cx.random.number() as usize % view.leaves.len().max(1));
         let query = Query::ToArchive { team: self.team, from: leaf.map(|leaf| leaf.first).unwrap_or_default() };
         let Answer::ToArchive(ids) = ledger.query(ledger.group_of(self.team), query).await? else {

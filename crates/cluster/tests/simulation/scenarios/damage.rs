@@ -26,13 +26,13 @@ impl World {
     }
 }
 
-async fn flip(bucket: &Bucket, path: &Path) {
+pub(super) async fn flip(bucket: &Bucket, path: &Path) {
     let mut bytes = bucket.objects().get(path).await.unwrap().bytes().await.unwrap().to_vec();
     bytes[0] ^= 1;
     bucket.objects().put(path, bytes.into()).await.unwrap();
 }
 
-async fn copy(from: &Bucket, to: &Bucket, path: &Path) {
+pub(super) async fn copy(from: &Bucket, to: &Bucket, path: &Path) {
     let bytes = from.objects().get(path).await.unwrap().bytes().await.unwrap();
     to.objects().put(path, bytes.into()).await.unwrap();
 }
