@@ -1,13 +1,17 @@
 """What is large but valid is saved in bounded memory and space, and can be read back."""
 
 import http.client
+import os
+import shutil
+import subprocess
 import threading
 import time
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 
 import pytest
 
-from rig import background, expect, missed, now, side_by_side, takes
+from rig import background, expect, missed, now, side_by_side, takes, wait
 from rig.api import PATIENCE
 from rig.client import PROTOBUF, open_trace
 from rig.otlp import NOW, attribute, field, prose, random_ids, request, span
@@ -239,3 +243,73 @@ def test_teams_that_slowly_read_giant_spans_get_no_read_of_another_refused(rig):
     hurry.set()
     are_whole = [got.result() == data for got, data in zip(downloads, whole, strict=True)]
     expect(read.ok and all(are_whole), f"another team's trace got {read.status}; the slow ones were whole: {are_whole}")
+
+
+def _dawdle(rig, site, key):
+    """Reads trace 1 as JSON at 100 kB/s until the test ends. Returns the node's temporary files, once they are written."""
+    client, over = rig.enter_context(closing(http.client.HTTPConnection("127.0.0.1", site.port(0)))), threading.Event()
+    client.request("GET", f"/v1/traces/{1:032x}", headers={"Authorization": f"Bearer {key}"})
+    reply = client.getresponse()
+    assert reply.status == 200, reply.read()
+    rig.callback(over.set)
+
+    def read():
+        while not over.wait(0.1) and reply.read(10_000):
+            pass
+
+    def sizes():
+        found = {}
+        for path in Path(f"/proc/{site.running[0].pid}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                if path.readlink().parent == site.folder(0) and not path.stat().st_nlink:
+                    found[path] = path.stat().st_size
+        return found
+
+    def are_written():
+        before = sizes()
+        time.sleep(2)
+        return before and before == sizes()
+
+    background(read)
+    assert wait(are_written, PATIENCE), "nothing waits on disk"
+    return list(sizes())
+
+
+@takes(30)
+def test_a_slow_download_leaves_room_on_the_disk_for_other_teams_counts(rig):
+    """The span's JSON is longer than the disk."""
+    if subprocess.run(["unshare", "-m", "true"], check=False).returncode:
+        pytest.skip("needs root, for a small disk")
+    site = rig.site(seeds=1, latency="0", fail=0, disk_cache="0")
+    site.folder(0).mkdir()
+    site.serve(
+        0, under=["unshare", "-m", "sh", "-c", 'mount -t tmpfs -o size=200m x "$0" && exec "$@"', site.folder(0)]
+    )
+    slow, other = site.teams(2)
+    site.put(slow, [span(1, 1, {"text": "\x01" * 40_000_000})])
+    for first in range(1, 40_000, 5_000):
+        site.put(other, [span(n, n, {"id": os.urandom(200).hex()}) for n in range(first, first + 5_000)])
+    site.flush()
+    disk = f"/proc/{site.running[0].pid}/root{site.folder(0)}"
+    assert wait(lambda: shutil.disk_usage(disk).used < 100 << 20, PATIENCE)
+
+    def count():
+        return site.ask("POST", "/v1/search", other, {"limit": 0, "count_by": ["@id"]}, seconds=10)
+
+    assert (alone := count()).ok, alone
+    _dawdle(rig, site, slow)
+    expect((beside := count()).ok, f"with {shutil.disk_usage(disk).free >> 20} MiB free, the count got {beside}")
+
+
+@takes(30)
+def test_a_slow_download_keeps_no_text_of_a_deleted_trace_on_disk(rig):
+    site = rig.single(latency="0", fail=0)
+    key = site.team("acme")
+    site.put(key, [span(1, 1, {"text": "confidential " * 2_000_000})])
+    site.flush()
+    files = _dawdle(rig, site, key)
+    site.delete(key, 1)
+    site.flush()
+    assert site.erased("acme", 120)
+    left = sum(path.read_bytes().count(b"confidential") for path in files)
+    expect(not left, f"the node's temporary files have the word {left} times")

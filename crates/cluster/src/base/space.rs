@@ -7,9 +7,11 @@
 //! |---|---|---|
 //! | the journal | the reserve | it refuses records |
 //! | a search's temporary file | one and a half times that | the search goes to another node |
+//! | a slow download's temporary file | one and three quarters | its span waits in memory |
 //! | the disk cache | twice that | it shrinks |
 //!
 //! Searches may always borrow a quarter of the reserve between them, so that they go on when every node's journal is full.
+//! Downloads last as long as their clients like, so between them they get only a quarter of the room that searches could have.
 
 use std::{
     io,
@@ -30,17 +32,20 @@ const RESERVE: (u64, u64) = (4 << 20, 512 << 20);
 const MEASURE_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Space {
-    /// As last measured, less what searches have taken since.
+    /// As last measured, less what temporary files have taken since.
     free: AtomicU64,
     /// The most that the node has had, used or free. A neighbour that fills the disk doesn't make the ledger need less.
     room: AtomicU64,
     /// The size of the ledger's files, each of which is replaced by writing its successor first.
     ledger: AtomicU64,
+    /// The size of the disk cache, which makes room for temporary files, and that of downloads' files.
+    cache: AtomicU64,
+    downloads: AtomicU64,
 }
 
 impl Default for Space {
     fn default() -> Self {
-        Self { free: u64::MAX.into(), room: 0.into(), ledger: 0.into() }
+        Self { free: u64::MAX.into(), room: 0.into(), ledger: 0.into(), cache: 0.into(), downloads: 0.into() }
     }
 }
 
@@ -64,7 +69,25 @@ impl Space {
     /// Whether a search may write so many more bytes, which then count as used. `all` is what searches have with them.
     pub fn take_for_search(&self, bytes: u64, all: u64) -> bool {
         let quarter = self.reserve() / 4;
-        let least = if all <= quarter { 2 * quarter } else { 6 * quarter };
+        self.take(bytes, if all <= quarter { 2 * quarter } else { 6 * quarter })
+    }
+
+    /// The same for a download, which must give them back by [`Self::end_download`].
+    pub fn take_for_download(&self, bytes: u64) -> bool {
+        let (quarter, before) = (self.reserve() / 4, self.downloads.fetch_add(bytes, Relaxed));
+        let room = self.free.load(Relaxed).saturating_add(self.cache.load(Relaxed) + before);
+        let fits = before + bytes <= room.saturating_sub(6 * quarter) / 4 && self.take(bytes, 7 * quarter);
+        if !fits {
+            self.end_download(bytes);
+        }
+        fits
+    }
+
+    pub fn end_download(&self, bytes: u64) {
+        self.downloads.fetch_sub(bytes, Relaxed);
+    }
+
+    fn take(&self, bytes: u64, least: u64) -> bool {
         self.free.fetch_update(Relaxed, Relaxed, |free| free.checked_sub(bytes).filter(|&left| left >= least)).is_ok()
     }
 }
@@ -74,7 +97,9 @@ pub async fn tend(cx: Arc<Context>, disk: Arc<dyn Disk>, journal: Journal) {
     loop {
         let measured = async {
             let ledger = disk.folder("ledger").list().await?.iter().map(|file| file.len).sum();
-            cx.space.note(disk.free_bytes().await?, journal.bytes() + cx.engine.disk_cache_bytes(), ledger);
+            let (free, cache) = (disk.free_bytes().await?, cx.engine.disk_cache_bytes());
+            cx.space.note(free, journal.bytes() + cache, ledger);
+            cx.space.cache.store(cache, Relaxed);
             io::Result::Ok(())
         };
         if let Err(error) = measured.await {

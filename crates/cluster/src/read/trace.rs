@@ -12,12 +12,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Reading,
+    aside::Aside,
     coordinator::plain_search,
     gathered::{hits_memory, origin_sizes},
     plan::Plan,
     searcher::Operation,
     snapshot::Snapshot,
-    spill::{Block, Scratch},
 };
 use crate::{
     Caller, Result, TraceChunk,
@@ -61,7 +61,7 @@ pub struct TraceReader {
     most: usize,
     sieve: Sieve,
     /// Parts of the reply that wait on disk for a slow client.
-    aside: Option<(Scratch, VecDeque<Block>)>,
+    aside: Option<Aside>,
 }
 
 impl Reading {
@@ -164,17 +164,22 @@ impl TraceReader {
 
     /// Keeps a part of the reply in a temporary file, unless there is no room for that.
     pub fn put_aside(&mut self, part: &[u8]) -> bool {
-        let Reading { cx, spilled, .. } = &*self.snapshot.reading;
-        let new = || (Scratch::new(&cx.config.scratch, spilled, &cx.space), VecDeque::new());
-        let (scratch, blocks) = self.aside.get_or_insert_with(new);
-        scratch.write(part).map(|block| blocks.push_back(block)).is_ok()
+        let cx = &self.snapshot.reading.cx;
+        self.aside = self.aside.take().or_else(|| Aside::new(&cx.config.scratch, &cx.space).ok());
+        self.aside.as_mut().is_some_and(|aside| aside.push(part).is_ok())
+    }
+
+    /// The size of that file.
+    pub fn bytes_aside(&self) -> usize {
+        self.aside.as_ref().map_or(0, |aside| aside.bytes() as usize)
     }
 
     /// The first of those parts that is left. The file goes once there is none.
     pub fn take_back(&mut self) -> Result<Option<Vec<u8>>> {
-        let part = self.aside.as_mut().and_then(|(scratch, blocks)| Some(scratch.read(blocks.pop_front()?)));
+        let part = self.aside.as_mut().map_or(Ok(None), Aside::pop);
+        let part = part.map_err(|cause| Fault::unavailable(format!("a download's temporary file failed: {cause}")))?;
         self.aside.take_if(|_| part.is_none());
-        Ok(part.transpose()?)
+        Ok(part)
     }
 
     /// Sizes the next chunks by this one's origins. The largest would be in a chunk of any size.

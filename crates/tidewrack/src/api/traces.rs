@@ -33,7 +33,7 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Only a chunk with a giant span takes more memory.
 const GIANT_CHUNK: usize = 16 << 20;
-/// While a chunk waits on disk it keeps one part in so many of its memory, so that its team's share bounds the files too.
+/// While a chunk waits on disk it keeps one part in so many of its memory or of its file, so that its team's share bounds the files too.
 const DISK_PER_MEMORY: usize = 16;
 
 /// What stands before, between and after the chunks of a reply in JSON.
@@ -249,7 +249,7 @@ async fn send_waiting_parts(reader: &mut TraceReader, parts: &Parts) -> Result<(
 async fn end_chunk(reader: &mut TraceReader, chunk: TraceChunk, parts: &Parts) -> Result<()> {
     let TraceChunk { spans, mut permit } = chunk;
     drop(spans);
-    permit.shrink_to(permit.bytes() / DISK_PER_MEMORY);
+    permit.shrink_to(permit.bytes().max(reader.bytes_aside()) / DISK_PER_MEMORY);
     send_waiting_parts(reader, parts).await
 }
 
