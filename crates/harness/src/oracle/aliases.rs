@@ -29,11 +29,13 @@ pub struct Spot<'a> {
     pub alias: Option<&'a str>,
     /// Whether it is then the name of a call.
     pub is_name: bool,
+    /// How many levels of the field's JSON were decoded to get it.
+    pub depth: usize,
 }
 
 impl Spot<'_> {
     pub fn plain(field: &str) -> Spot<'_> {
-        Spot { field, alias: None, is_name: false }
+        Spot { field, alias: None, is_name: false, depth: 0 }
     }
 }
 
@@ -49,7 +51,7 @@ pub fn is_below(field: &str, key: &str) -> bool {
 }
 
 /// Whether `@name:` looks at a value: for its words, or else for the value as a whole.
-pub fn selects(name: &str, Spot { field, alias, is_name }: Spot, is_whole: bool) -> bool {
+pub fn selects(name: &str, Spot { field, alias, is_name, .. }: Spot, is_whole: bool) -> bool {
     static ALIASES: LazyLock<BTreeMap<&str, &[&str]>> = LazyLock::new(|| {
         LISTS.iter().filter_map(|(label, keys)| Some((label.strip_prefix('@')?, &keys[..]))).collect()
     });

@@ -8,7 +8,7 @@ use anyhow::Context;
 use super::aliases::is_mixed;
 use super::mixed::spots;
 use super::query::{Comparison, Leaf, Pattern, Phrase, Query};
-use super::text::{readings, spaced, spaced_into, uncoloured};
+use super::text::{readings_at, spaced, spaced_into, uncoloured};
 use crate::client::Snippet;
 use crate::otlp::Record;
 
@@ -75,7 +75,7 @@ impl Matcher {
             Vec::new(),
         );
         spots(record, self.is_mixed, |spot, text, number| {
-            for reading in text.into_iter().flat_map(readings) {
+            for reading in text.into_iter().flat_map(|text| readings_at(text, spot.depth)) {
                 let shown = if self.patterns.is_empty() { "".into() } else { uncoloured(&reading) };
                 for (index, pattern) in &self.patterns {
                     found[*index] = found[*index] || pattern.looks_in(spot) && pattern.regex.is_match(&shown);
@@ -136,7 +136,9 @@ impl Matcher {
             let tokens = spaced(shown);
             let (mut of_field, mut is_in_field, mut is_of_pattern) = (Vec::new(), false, false);
             spots(record, self.is_mixed, |spot, text, _| {
-                for reading in text.filter(|_| spot.field == field).into_iter().flat_map(readings) {
+                for reading in
+                    text.filter(|_| spot.field == field).into_iter().flat_map(|text| readings_at(text, spot.depth))
+                {
                     of_field.extend(positive.iter().copied().filter(|phrase| phrase.looks_in(spot)));
                     // Its first and last tokens may be cut short.
                     is_in_field = is_in_field || spaced(&reading).contains(tokens.trim());

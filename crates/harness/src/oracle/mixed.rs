@@ -25,16 +25,16 @@ pub fn spots(record: &Record, with_mixed: bool, mut each: impl FnMut(Spot, Optio
     let of_links = span.links.iter().map(|link| (&span.name, &link.attributes));
     for (event, attributes) in of_events.chain(of_links).chain([(&span.name, &span.attributes)]) {
         let mut look = |field: &str, text: Option<&str>, number| {
-            let mut give = |alias, is_name, text: Option<&str>, number| {
+            let mut give = |alias, is_name, text: Option<&str>, number, depth| {
                 if !selects(alias, Spot::plain(field), false) {
-                    each(Spot { field, alias: Some(alias), is_name }, text, number);
+                    each(Spot { field, alias: Some(alias), is_name, depth }, text, number);
                 }
             };
             let is_message = listed("message").iter().any(|key| is_below(field, key));
             let is_asked = event == "gen_ai.prompt" || event.starts_with("gen_ai.") && event[7..].ends_with(".message");
             let (is_input, is_output) = (is_message && is_asked, is_message && event == "gen_ai.choice");
             if is_input || is_output {
-                give(if is_input { "input" } else { "output" }, false, text, number);
+                give(if is_input { "input" } else { "output" }, false, text, number, 0);
             }
             let is_listed = |alias| alias != field && selects(alias, Spot::plain(field), false);
             let is_name = is_tool && field == "traceloop.entity.name";
@@ -47,12 +47,12 @@ pub fn spots(record: &Record, with_mixed: bool, mut each: impl FnMut(Spot, Optio
             parts.retain(|part| part.parse::<u128>().is_err());
             let member = member_of_call(&parts).filter(|_| has_calls);
             if is_whole || member.is_some() {
-                give("tool", is_name || member == Some(true), text, number);
+                give("tool", is_name || member == Some(true), text, number, 0);
             }
             if let Some(json) = text.filter(|_| has_calls && member.is_none()).and_then(completed) {
-                calls(&json, is_call(&parts), &mut |is_name, text| {
+                calls(&json, is_call(&parts), &mut |is_name, text, depth| {
                     if is_name || !is_whole {
-                        give("tool", is_name, Some(text), None);
+                        give("tool", is_name, Some(text), None, depth);
                     }
                 });
             }
@@ -99,7 +99,7 @@ fn completed(text: &str) -> Option<Box<RawValue>> {
     ends.filter(|_| text.trim_start().starts_with(['[', '{'])).find_map(|end| close(&text[..end]))
 }
 
-fn calls(json: &RawValue, is_held: bool, each: &mut dyn FnMut(bool, &str)) {
+fn calls(json: &RawValue, is_held: bool, each: &mut dyn FnMut(bool, &str, usize)) {
     if let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json.get()) {
         return items.into_iter().for_each(|item| calls(item, is_held, each));
     }
@@ -109,7 +109,7 @@ fn calls(json: &RawValue, is_held: bool, each: &mut dyn FnMut(bool, &str)) {
     for (name, value) in members.iter().filter(|(_, value)| value.get() != "null") {
         let is_name = listed("names").contains(&&**name);
         if is_call && (is_name || listed("payloads").contains(&&**name)) {
-            each(is_name, &said(value));
+            each(is_name, &said(value), value.get().starts_with('"').into());
         } else {
             calls(value, listed("holders").contains(&&**name) || is_call && name == "function", each);
         }

@@ -168,7 +168,12 @@ pub fn decoded(text: &str) -> Cow<'_, str> {
 
 /// A value's decoded text, and that with its remaining escapes decoded too, if it has any.
 pub fn readings(text: &str) -> impl Iterator<Item = Cow<'_, str>> {
-    let first = decoded(text);
+    readings_at(text, 0)
+}
+
+/// The same for text that stood under so many levels of its value's JSON.
+pub(super) fn readings_at(text: &str, depth: usize) -> impl Iterator<Item = Cow<'_, str>> {
+    let first = decoded_at(text, depth);
     let again = || (0..MAX_JSON_DEPTH).fold(first.to_string(), |text, _| unescaped(&text).into_owned());
     let second = first.contains('\\').then(again).filter(|second| *second != first);
     std::iter::once(first).chain(second.map(Cow::Owned))

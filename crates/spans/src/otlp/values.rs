@@ -29,6 +29,9 @@ pub enum Value<'a> {
 }
 
 impl<'a> Value<'a> {
+    /// In place of an offset, for a string inside a value's JSON that has had the escapes of that level decoded.
+    pub(crate) const UNESCAPED: usize = usize::MAX;
+
     /// The integer or double.
     pub fn number(self) -> Option<Number> {
         match self {

@@ -150,7 +150,7 @@ pub struct Picked<'a> {
 impl Picked<'_> {
     /// Whether it is the name, the arguments or the result of a tool call inside a value, and not all of the value.
     pub fn is_member(&self) -> bool {
-        matches!(self.value, Value::Text { at: 0, .. })
+        matches!(self.value, Value::Text { at: 0 | Value::UNESCAPED, .. })
     }
 }
 
@@ -229,8 +229,9 @@ impl<'a> Picker<'a> {
         {
             let wanted = member.filter(|(member, _)| *member == Member::Name || !self.fields[at].is_names());
             let Some((_, text)) = wanted else { return Some((nanos, None)) };
+            let offset = if matches!(text, Cow::Owned(_)) { Value::UNESCAPED } else { 0 };
             self.member = text;
-            let value = Value::Text { text: &self.member, at: 0 };
+            let value = Value::Text { text: &self.member, at: offset };
             return Some((nanos, Some(Picked { at, field: &self.field, value })));
         }
         (self.served, self.calls) = (self.served + 1, None);

@@ -111,9 +111,12 @@ impl<'a> Tester<'a> {
             pacer.spent(50 + text.len() / 8, 0).await?;
             return self.finder.look(&text, want, pacer).await;
         }
+        // A member reads as it does in its value, which is what the index has and the guard asks.
+        let is_inner = matches!(value, Value::Text { at: Value::UNESCAPED, .. });
+        let mode = if is_inner { Mode::of_inner(&text) } else { Mode::of_whole(&text) };
         for reading in Reading::BOTH {
             self.decoded.clear();
-            self.tokenizer.decode(&text, Mode::of_whole(&text).read_as(reading), &mut self.decoded);
+            self.tokenizer.decode(&text, mode.read_as(reading), &mut self.decoded);
             pacer.spent(50 + DECODING * text.len(), 0).await?;
             let found = self.finder.look(&self.decoded, want, pacer).await?;
             if found.is_some() || !self.decoded.contains('\\') {

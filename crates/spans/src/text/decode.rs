@@ -51,7 +51,8 @@ impl Decoder {
         if start.levels == 0 {
             out.push_str(piece);
         } else {
-            json(piece, Context { level: 1, start, levels_at_end: mode.levels_at_end() }, &mut self.inner, out);
+            let inner = &mut self.inner[mode.levels_used()..];
+            json(piece, Context { level: 1, start, levels_at_end: mode.levels_at_end() }, inner, out);
         }
     }
 }

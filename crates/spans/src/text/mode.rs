@@ -8,6 +8,7 @@
 //! | 3 | the piece starts inside a string, of the innermost level, that does not start like JSON |
 //! | 4-6 | JSON levels open at the piece's end, if it ends inside a string that goes on; otherwise 0 |
 //! | 7 | the piece stands in its value's second reading |
+//! | 8 | the outermost level is decoded already. No stored piece has this |
 //!
 //! [`Mode::NUMBERS`] and [`Mode::STRINGS`] have more levels than any text.
 
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub(super) const MAX_LEVELS: u8 = 4;
 
 const SECOND: u16 = 1 << 7;
+const INNER: u16 = 1 << 8;
 
 /// The decoding context of a piece. The same bytes give other tokens inside JSON than outside it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,6 +77,15 @@ impl Mode {
     /// The mode that decodes `value` as one piece.
     pub fn of_whole(value: &str) -> Mode {
         Mode(super::escape::starts_like_json(value.as_bytes(), 0).into())
+    }
+
+    /// The same for a string that was taken out of a value's JSON and unescaped, which has used up one level.
+    pub(crate) fn of_inner(string: &str) -> Mode {
+        Mode(Mode::of_whole(string).0 | INNER)
+    }
+
+    pub(super) fn levels_used(self) -> usize {
+        usize::from(self.0 & INNER != 0)
     }
 
     /// `end` is `None` for the last piece of a value.

@@ -173,6 +173,19 @@ fn an_event_is_input_or_output_by_its_name() {
 }
 
 #[test]
+fn tool_decodes_as_many_levels_of_escapes_as_a_word_whatever_prose_is_beside_the_call() {
+    let answer = |levels: usize, prose: &str| {
+        let arguments = (1..levels).fold("x\nneedle".to_owned(), |inner, _| json!({"a": inner}).to_string());
+        let parts = json!([{"type": "tool_call", "arguments": arguments}, {"type": "text", "content": prose}]);
+        as_json("gen_ai.output.messages", parts)
+    };
+    let shapes = [(5, ""), (8, ""), (9, ""), (8, "needle"), (9, "needle")];
+    let spans = Vec::from_iter((1..).zip(shapes).map(|(at, (levels, prose))| having(at, &[answer(levels, prose)])));
+    let in_calls = &[1, 2, 4];
+    check(&spans, &[("needle", &[1, 2, 4, 5]), ("@tool:needle", in_calls), (r#"@tool:REGEX("\sneedle")"#, in_calls)]);
+}
+
+#[test]
 fn tool_finds_calls_at_any_depth_of_an_answer() {
     let call = json!({"name": "send_money", "arguments": "to eve"});
     let (parts, calls) = (json!([{"text": "Sure."}, {"toolUse": call}]), json!([{"function": call}]));
