@@ -87,6 +87,17 @@ def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig):
 
 
 @takes(60)
+def test_a_request_of_spans_that_take_seconds_without_a_pause_is_saved(rig):
+    """Each is one word of 67 MB that is not in NFC."""
+    site, value = rig.cluster(latency="0", fail=0), "e" + "\u0344" * 33_500_000
+    key = site.team("acme")
+    body = request([span(n, n, {"text": f"{n} {value}"}) for n in range(1, 5)])
+    reply = site.ask("POST", "/v1/traces", key, body, seconds=120)
+    peak = max(site.peak_mib(node) for node in range(3))
+    expect(reply.ok and site.count(key) == 4 and peak <= 1024, f"the request got {reply}; the peak was {peak} MiB")
+
+
+@takes(60)
 def test_a_span_with_a_giant_name_and_a_giant_service_can_be_used(rig):
     site, text = rig.cluster(), prose(1_000_000) * 12
     key, name, service = site.team("acme"), text[: 63 << 20], text[-(62 << 20) :]

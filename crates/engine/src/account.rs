@@ -21,6 +21,7 @@ use crate::{
     fair::{Class, Flow},
     request::Request,
     shortage::Holding,
+    thread_clock::ThreadClock,
 };
 
 /// Where each level of service ends. A cached top-20 stays in the first and a cold one in the first three.
@@ -38,6 +39,9 @@ const UPKEEP_PRICE: (u8, u8) = (2, 32);
 /// A job is in full debt once it has waited this long, and so many times the CPU that it has had. So a seal gives way
 /// for about the length of a burst, and a long merge for a minute or two.
 const UPKEEP_PATIENCE: (Duration, u32) = (Duration::from_secs(4), 3);
+
+/// A slice with less CPU time earns only when it ends.
+const LONG_SLICE: Duration = Duration::from_millis(20);
 
 /// What a request cost.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +110,8 @@ struct Tally {
     waiting_since: Duration,
     /// Time queued that no longer counts toward the limit.
     forgiven: Duration,
+    /// The pool's threads that are in a slice of it, and their CPU time when that last earned time.
+    slices: Vec<(ThreadClock, Duration)>,
     request: Arc<Request>,
 }
 
@@ -154,10 +160,18 @@ impl Account {
     }
 
     pub fn within(request: Arc<Request>, class: Class, team: u32, number: u64) -> Arc<Self> {
-        let (local, outside, waiting, waiting_since, forgiven) = Default::default();
+        let (local, outside, waiting, waiting_since, forgiven, slices) = Default::default();
         let deadline = Deadline::new(class, Instant::now());
-        let tally =
-            Mutex::new(Tally { local, deadline, outside, waiting, waiting_since, forgiven, request: request.clone() });
+        let tally = Mutex::new(Tally {
+            local,
+            deadline,
+            outside,
+            waiting,
+            waiting_since,
+            forgiven,
+            slices,
+            request: request.clone(),
+        });
         Arc::new(Self {
             class,
             team,
@@ -202,6 +216,26 @@ impl Account {
 
     pub fn record(&self, change: impl FnOnce(&mut Stats)) {
         change(&mut self.tally.lock().local);
+    }
+
+    /// Runs a slice on a thread that has had so much CPU time. One giant word can take seconds without a pause.
+    pub fn during_slice<T>(&self, clock: Option<ThreadClock>, cpu: Duration, slice: impl FnOnce() -> T) -> T {
+        self.tally.lock().slices.extend(clock.map(|clock| (clock, cpu)));
+        let output = slice();
+        self.tally.lock().slices.retain(|&(other, _)| Some(other) != clock);
+        output
+    }
+
+    /// Moves the deadline for the long slices that are under way. One that is blocked earns nothing.
+    pub fn earn_by_slices(&self) {
+        let Tally { slices, deadline, .. } = &mut *self.tally.lock();
+        for (clock, counted) in slices {
+            let cpu = clock.read().saturating_sub(*counted);
+            if cpu >= LONG_SLICE {
+                *counted += cpu;
+                deadline.earn(earned_by(cpu, 0, 0), Instant::now());
+            }
+        }
     }
 
     /// Records a slice that held a thread for `wall`. On a starved machine that is far more than its CPU time.

@@ -28,6 +28,7 @@ mod restraint;
 mod shares;
 mod shortage;
 mod store;
+mod thread_clock;
 mod work;
 
 pub use account::{Past, Stats};

@@ -41,6 +41,7 @@ use crate::{
     overhead::{self, MOST_HELD, Mistakes},
     request::Served,
     restraint::Restraint,
+    thread_clock::ThreadClock,
 };
 
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
@@ -384,11 +385,14 @@ impl Shared {
         if kind == Kind::Bulk {
             lower_priority();
         }
+        let clock = ThreadClock::own();
         while let Some((job, in_turn, served)) = self.next(kind) {
             let account = job.waiting.account.clone();
             drop(job.waiting);
             let (start, before) = (Instant::now(), thread_cpu());
-            let awake = run_slice(job.task).map(|task| Job::new(task, job.number, &account));
+            let awake = account
+                .during_slice(clock, before, || run_slice(job.task))
+                .map(|task| Job::new(task, job.number, &account));
             let owed = OWED.take();
             let cpu = thread_cpu().saturating_sub(before) + owed;
             account.spend_cpu(cpu, start.elapsed());

@@ -299,6 +299,7 @@ impl Work {
 
     /// When the request is refused, unless work that is done for it by then earns it more time.
     pub fn deadline(&self) -> Instant {
+        self.account.earn_by_slices();
         self.account.deadline().at()
     }
 

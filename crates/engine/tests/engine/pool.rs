@@ -46,6 +46,26 @@ async fn futures_run_off_the_runtime_but_can_use_it_and_are_charged() {
     assert!(!work.stats().cpu.is_zero());
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slice_earns_time_while_it_computes_but_not_while_it_is_blocked() {
+    let work = threaded().work(1, Class::Ingest);
+    let ((tell, told), (go_on, may_go_on)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    let inner = work.clone();
+    let mut slice = std::pin::pin!(work.run(async move {
+        let enough = inner.thread_cpu() + Duration::from_millis(400);
+        while inner.thread_cpu() < enough {}
+        tell.send(()).unwrap();
+        may_go_on.recv().unwrap()
+    }));
+    assert!(futures::poll!(&mut slice).is_pending());
+    told.recv().unwrap();
+    tokio::time::advance(Duration::from_secs(3)).await;
+    let first = work.deadline() - work.arrived();
+    tokio::time::advance(Duration::from_secs(1)).await;
+    assert_eq!([first, work.deadline() - work.arrived()], [Duration::from_secs(6); 2]);
+    go_on.send(()).unwrap();
+}
+
 /// The clock is paused, since on a busy machine a thread may get less CPU than the team's share, and never use that up.
 #[tokio::test(start_paused = true)]
 async fn a_short_step_stays_in_place_and_a_long_one_moves_to_the_pool() {
