@@ -1,9 +1,15 @@
-"""Clients that stall cost other teams no connections."""
+"""Clients that stall cost other teams no connections, and a node little memory."""
 
 import contextlib
+import resource
+import shutil
 import socket
+import ssl
+import subprocess
 
-from rig import expect, missed, now, takes, wait
+import pytest
+
+from rig import expect, missed, now, side_by_side, takes, wait
 from rig.client import raw_post
 
 
@@ -34,3 +40,31 @@ def test_one_teams_stalled_uploads_get_no_slow_request_of_another_closed(rig):
     if not is_full or now() - began > 9:
         missed("the uploads came too slowly")
     expect(reply == b"HTTP/1.1 200", f"the other team's search got {reply or 'its connection closed'}")
+
+
+@takes(40)
+def test_idle_tls_connections_keep_within_the_memory_for_connections(rig):
+    """A node of 1 GiB leaves 102 MiB for its code, its stacks and its connections, of which these may have 61."""
+    if resource.getrlimit(resource.RLIMIT_NOFILE)[0] < 20_000 or not shutil.which("openssl"):
+        pytest.skip("needs 20,000 open files, and openssl")
+    site = rig.site(seeds=1)
+    certificate, key = site.dir / "certificate", site.dir / "key"
+    kind = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-subj", "/CN=node", "-nodes"]
+    subprocess.run(["openssl", "req", "-x509", *kind, "-keyout", key, "-out", certificate], check=True)
+    site.start(0, flags=["--tls-cert", certificate, "--tls-key", key])
+    context = ssl.create_default_context(cafile=certificate)
+
+    def is_ready():
+        with contextlib.suppress(ConnectionError):
+            plain = socket.create_connection(("127.0.0.1", site.port(0)), timeout=60)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            link = rig.enter_context(context.wrap_socket(plain, server_hostname="node"))
+            link.sendall(b"GET /readyz HTTP/1.1\r\nHost: node\r\n\r\n")
+            return link.recv(1000).startswith(b"HTTP/1.1 200")
+
+    assert wait(is_ready, 60)
+    before = site.peak_mib(0)
+    served = sum(side_by_side(4, lambda _: sum(bool(is_ready()) for _ in range(3_400))))
+    grown = site.peak_mib(0) - before
+    assert served > 13_000, served
+    expect(grown <= 90, f"{served} connections took {grown} MiB")

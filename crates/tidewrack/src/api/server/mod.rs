@@ -45,8 +45,9 @@ pub const QUANTUM: usize = 64 << 10;
 pub const SMALL_BODY: usize = 2 * QUANTUM;
 /// How long a client may take over a request's head, or one quantum of a body.
 pub const PATIENCE: Duration = Duration::from_secs(10);
-/// About what a parked connection takes.
+/// About what a parked connection takes, and one that keeps TLS's keys and buffer too.
 const PARKED_BYTES: usize = 2048;
+const PARKED_TLS_BYTES: usize = 12 << 10;
 /// Files that parked connections leave for busy ones, the store, peers and the disk.
 const OTHER_FILES: usize = 6144;
 
@@ -90,7 +91,8 @@ impl Server {
         let lobby = Lobby::new(memory / QUANTUM, metrics.lobby.clone());
         // A node that is out of files can neither accept a connection nor write its log.
         let files = rlimit::Resource::NOFILE.get_soft().map_or(usize::MAX, |files| files as usize);
-        let most_parked = (files - OTHER_FILES.min(files / 2)).min(memory / PARKED_BYTES);
+        let each = if tls.is_some() { PARKED_TLS_BYTES } else { PARKED_BYTES };
+        let most_parked = (files - OTHER_FILES.min(files / 2)).min(memory / each);
         let parked = Lobby::new(most_parked, metrics.parked.clone());
         // The door lets about a thousand requests wait.
         let window = (memory / 1024).clamp(QUANTUM, WIDE as usize) as u32;
