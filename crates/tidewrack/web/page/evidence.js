@@ -6,13 +6,19 @@ import { filtersOf, rfc3339 } from "./route.js";
 
 /** @import { Hit } from "./api.js" */
 /** @import { Condition } from "./query.js" */
-/** @typedef {{hits: Hit[], query: string, isCut: boolean}} Found spans, oldest first, and the query that they match */
+/**
+ * @typedef {object} Found
+ * @property {Hit[]} hits oldest first
+ * @property {string} typed the query that they match
+ * @property {string} query its echo, which spells out each reading of a phrase, and so may pass the limits of a query
+ * @property {boolean} isCut
+ */
 
 const PAGE = 10000;
 
 /**
  * The first `most` matches in a trace.
- * @param {object} request
+ * @param {{q: string, [member: string]: unknown}} request
  * @param {number} most
  * @param {AbortSignal} signal
  * @returns {Promise<Found>}
@@ -24,7 +30,7 @@ async function oldest(request, most, signal) {
     const page = await search({ ...request, order: "oldest", limit: Math.min(most, PAGE), cursor }, signal);
     hits.push(...page.hits);
     cursor = page.next_cursor;
-    if (!cursor || hits.length >= most) return { hits, query: page.query, isCut: Boolean(cursor) };
+    if (!cursor || hits.length >= most) return { hits, typed: request.q, query: page.query, isCut: Boolean(cursor) };
   }
 }
 
@@ -36,7 +42,7 @@ async function oldest(request, most, signal) {
  * @param {AbortSignal} signal
  * @returns {Promise<Found[]>}
  */
-export async function witnesses([first, then], request, most, signal) {
+export async function witnesses([first = "", then], request, most, signal) {
   const earlier = await oldest({ ...request, q: first }, most, signal);
   if (!earlier.hits[0]) return [];
   if (then === undefined) return [earlier];
@@ -61,14 +67,13 @@ export async function matchingSpans(route, most, signal) {
   const request = { trace_id: route.trace, snippets: false };
   const own = await oldest({ ...request, ...filters, q }, most, signal);
   // TRACE(a) is true of every span here, so what is marked for it is the spans that have a.
-  const { conditions, isOwn } = partsOf(own.query);
+  const { conditions, isOwn } = partsOf(q);
   const found = [];
   for (const condition of own.hits.length ? conditions : [])
     found.push(...(await witnesses(condition, request, most, signal)));
-  // The echo spells out each reading of a phrase, so it may pass the limits that the typed query keeps.
-  if (isOwn || isFiltered || !found.length) found.push({ ...own, query: own.query && q });
-  const sets = found.map(({ hits, query }) => ({
-    query,
+  if (isOwn || isFiltered || !found.length) found.push(own);
+  const sets = found.map(({ hits, query, typed }) => ({
+    query: query && typed,
     keys: new Set(hits.map((hit) => `${hit.span_id} ${hit.start_time_unix_nano}`)),
   }));
   return {

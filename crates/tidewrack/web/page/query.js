@@ -1,10 +1,13 @@
 /** Takes a query apart, as far as showing its matches needs. What matches has been decided by the node. */
 
 const QUOTED = '"(?:\\\\.|[^"\\\\])*"';
-/** A bracket; or perhaps a field and a sign, and then a pattern, a phrase or a word. */
+const SPACE = "\\p{White_Space}\\x1c-\\x1f";
+const OPERAND = `[“”„][^“”]*[“”]|[^${SPACE}"()]+|${QUOTED}`;
+/** As in the node's `lex.rs`: a bracket; or perhaps a field and a sign, and then a pattern, a phrase or a word. */
 const LEXEME = new RegExp(
-  `[()]|(?:@(${QUOTED}|[^:\\s]+):[<>=]*)?(?:REGEX\\(\\s*(${QUOTED})\\s*\\)|(${QUOTED}|[^\\s()]+))`,
-  "gs",
+  `[()]|TRACE\\(|(?:@(${QUOTED}|[^:${SPACE}"()]+):(?:[<>]=?|=)?)?` +
+    `(?:REGEX\\([${SPACE}]*(${QUOTED})[${SPACE}]*\\)|(${OPERAND}))`,
+  "gsu",
 );
 
 /**
@@ -18,7 +21,7 @@ const LEXEME = new RegExp(
  */
 
 /**
- * @param {string} query
+ * @param {string} query one that the node has accepted or echoed
  * @returns {Parts}
  */
 export function partsOf(query) {
@@ -26,24 +29,26 @@ export function partsOf(query) {
   const parts = { phrases: [], isPlain: true, conditions: [], isOwn: false };
   /** @type {{isNegated: boolean, from?: number}[]} The open brackets. That of a TRACE has the start of its query. */
   const open = [];
-  let [before, afterNot] = ["", false];
+  let afterNot = false;
   for (const { 0: lexeme, 1: field, 2: pattern, 3: text = "", index } of query.matchAll(LEXEME)) {
     /** @type {boolean} */
     const isNegated = afterNot || open.at(-1)?.isNegated === true;
     const trace = open.find((bracket) => bracket.from !== undefined);
     if (lexeme === "(") {
-      open.push({ isNegated, ...(before === "TRACE" && { from: index + 1 }) });
-      if (before === "TRACE" && !isNegated) parts.conditions.push([]);
+      open.push({ isNegated });
+    } else if (lexeme === "TRACE(") {
+      open.push({ isNegated, from: index + lexeme.length });
+      if (!isNegated) parts.conditions.push([]);
     } else if (trace && trace === open.at(-1) && (lexeme === ")" || lexeme === "THEN")) {
       if (!trace.isNegated) parts.conditions.at(-1)?.push(query.slice(trace.from, index).trim());
       trace.from = index + lexeme.length;
-    } else if (!trace && !/^(AND|OR|NOT|TRACE|\))$/.test(lexeme)) {
+    } else if (!trace && !/^(AND|OR|NOT|\))$/.test(lexeme)) {
       parts.isOwn = true;
       if (!isNegated && (field || pattern)) parts.isPlain = false;
       else if (!isNegated) parts.phrases.push(text);
     }
     if (lexeme === ")") open.pop();
-    [before, afterNot] = [lexeme, lexeme === "NOT" || (lexeme === "TRACE" && isNegated)];
+    afterNot = lexeme === "NOT";
   }
   return parts;
 }

@@ -50,7 +50,7 @@ export function searchResults(route, signal) {
         hits.append(card);
       }
       // The hits are right without it, so its failure is not worth the reader's attention.
-      showConditions(cards, partsOf(first.query).conditions, route, signal).catch(() => {});
+      showConditions(cards, partsOf(request.q).conditions, route, signal).catch(() => {});
       if (!page.next_cursor) return;
       const next = async () => {
         more.replaceChildren("Loading…");
@@ -210,7 +210,7 @@ async function showConditions(cards, conditions, route, signal) {
   for (const [{ trace_id }, card] of conditions.length ? cards : []) {
     if (seen.size === seen.add(trace_id).size) continue;
     /** @param {import("./evidence.js").Found} found */
-    const line = async ({ hits: [hit], query }) => {
+    const line = async ({ hits: [hit], query, typed }) => {
       if (!hit) return "";
       const link = make(
         "a",
@@ -223,7 +223,7 @@ async function showConditions(cards, conditions, route, signal) {
         link,
         span("faint when", instant(hit.start_time_unix_nano)),
       );
-      return div("elsewhere", head, ...(await evidenceFor(query, signal)(hit)));
+      return div("elsewhere", head, ...(await evidenceFor(query, signal, typed)(hit)));
     };
     const asked = conditions
       .slice(0, MAX_CONDITIONS)
@@ -240,7 +240,7 @@ async function showConditions(cards, conditions, route, signal) {
  * @param {string} typed what the node echoed as `q`, which may be too long to send back
  * @returns {(hit: Hit) => Promise<Node[]>}
  */
-function evidenceFor(q, signal, typed = q) {
+function evidenceFor(q, signal, typed) {
   const { phrases, isPlain } = partsOf(q);
   const marksIn = highlighter(phrases);
   /** @type {(field: string, text: string, marks: import("./marks.js").Mark[]) => Node} */

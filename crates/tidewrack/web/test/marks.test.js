@@ -368,9 +368,28 @@ const marksThePassage = (trace, q) => async (page, open) => {
   assert.match((await marks(page)).join(), /^w0x0 w0x1/);
 };
 pageTest("a long pasted passage is marked", marksThePassage(70, JSON.stringify(PASTED)));
-pageTest("bug 190, expected to fail: a long passage inside TRACE is marked", (page, open) =>
-  assert.rejects(marksThePassage(71, `TRACE(${JSON.stringify(PASTED)})`)(page, open), /more than 1024 tokens/),
-);
+pageTest("a long passage inside TRACE is marked", marksThePassage(71, `TRACE(${JSON.stringify(PASTED)})`));
+
+pageTest("a hit shows where its trace has a long passage", async (page, open) => {
+  await demo.send([span(72, 1, 0, "log", { text: PASTED }), span(72, 2, 1, "whinchat")]);
+  await open(`#q=${encodeURIComponent(`whinchat TRACE(@text:${JSON.stringify(PASTED)})`)}`);
+  assert.match((await texts(page, ".elsewhere mark")).join(), /^w0x0 w0x1/);
+});
+
+for (const [i, q] of [
+  "TRACE(“twite) THEN (linnet”)",
+  'TRACE(@"a (b":„twite” OR twite"THEN linnet")',
+  "NOT TRACE(absent)TRACE(@text:=“twite) THEN (linnet”\u0085OR\u001fabsent)",
+  'TRACE(REGEX( "twite\\) THEN \\(linnet" )) (TRACE (absent) OR TRACE(twite absent) OR TRACE(NOT NOT twite))',
+].entries()) {
+  pageTest(`the conditions of ${JSON.stringify(q)} are those that the node reads`, async (page, open) => {
+    await demo.send([span(73 + i, 1, 0, "log", { text: "twite) THEN (linnet" }), span(73 + i, 2, 1, "other")]);
+    await open(firstSpan(73 + i, q));
+    await page.locator(".detail .attribute, .error:visible").first().waitFor();
+    assert.deepEqual(await page.locator(".error:visible").allTextContents(), []);
+    assert.match((await marks(page)).join(), /^twite\) THEN \(linnet$/);
+  });
+}
 
 pageTest("the node lists the matches of a giant value in about the time of one", async () => {
   // Some of the longer words lie across the ends of the stretches that the node tries.
