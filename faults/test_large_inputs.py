@@ -86,7 +86,7 @@ def test_a_giant_run_of_combining_marks_keeps_a_node_within_its_memory(rig):
     )
 
 
-@takes(60)
+@takes(30, cores=4)
 def test_a_request_of_spans_that_take_seconds_without_a_pause_is_saved(rig):
     """Each is one word of 67 MB that is not in NFC."""
     site, value = rig.cluster(latency="0", fail=0), "e" + "\u0344" * 33_500_000

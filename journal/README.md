@@ -293,7 +293,12 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [187](bug-187-import-on-a-slow-uplink.md) | `import` gave up on a slow uplink |
 | [188](bug-188-mcp-search-budget.md) | MCP's `search` passed its budget, and cut the match out of snippets |
 | [189](bug-189-or-of-equalities.md) | An `OR` of equalities cost branches times matches |
-| [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches. Open: a long passage inside `TRACE` |
+| [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches |
+| [210](bug-210-tool-under-nine-levels.md) | At nine levels of escapes, `@tool` depended on the prose beside the call |
+| [211](bug-211-downloads-take-the-counts-disk.md) | A slow download got other teams' counts refused |
+| [212](bug-212-deleted-text-in-a-downloads-file.md) | A deleted trace's text stayed in a slow download's file |
+| [213](bug-213-long-slices-earn-no-time.md) | A request of giant words got 503s on a quiet cluster |
+| [214](bug-214-idle-tls-connections.md) | Idle TLS connections took five times their allowance |
 | [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
 | [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
 | [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |

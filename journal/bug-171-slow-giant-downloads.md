@@ -19,7 +19,7 @@ Fetching the span again for each stretch of the reply would need no disk, but wo
 
 ## Cost
 
-A slow client's giant span is written to disk once, within the room for searches' files. About 17 slow downloads of the largest span leave no room for another, where two did.
+A slow client's giant span is written to disk once, in [room of its own](bug-211-downloads-take-the-counts-disk.md) and [encrypted](bug-212-deleted-text-in-a-downloads-file.md). About 17 slow downloads of the largest span leave no room for another, where two did.
 
 ## Test
 

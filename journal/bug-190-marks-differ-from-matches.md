@@ -9,9 +9,8 @@
 | `x64` in `C:\app\x64` had no mark | The page read `\x64` as one letter, and the match starts inside it | A match may start or end inside an escape |
 | A dash or an emoji that Python had escaped had no mark in the raw view | Only JavaScript's spelling was tried | The gap between the words is decoded |
 | A long pasted passage "can't be marked" | The page sent back the echoed query, which spells out both readings and so passed 1,024 tokens | It sends the query as it was typed |
-
-**Still open.** Such a passage inside `TRACE(...)`. The page takes the conditions out of the echo, since it has no parser for typed queries. The search is right, but the trace shows an error instead of marks.
+| Nor could one inside `TRACE(...)` | The page took the conditions out of the echo | `query.js` splits the typed query by the node's rules for spaces, quotes and brackets |
 
 **Cost.** A match in text that is not in NFC normalises its run again. A value with few matches may have up to 400,000 places looked at, as one with many already had.
 
-**Tests.** "a match … is marked, and nothing else" and the two of a long passage in `web/test/marks.test.js`. The one with `TRACE` expects its failure.
+**Tests.** "a match … is marked, and nothing else" those of a long passage, and "the conditions of … are those that the node reads" in `web/test/marks.test.js`.
