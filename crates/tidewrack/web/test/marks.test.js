@@ -378,7 +378,7 @@ pageTest("a hit shows where its trace has a long passage", async (page, open) =>
 
 for (const [i, q] of [
   "TRACE(“twite) THEN (linnet”)",
-  'TRACE(@"a (b":„twite” OR twite"THEN linnet")',
+  'TRACE(@"a (b":„twite” OR absent"THEN )" OR "twite THEN linnet")',
   "NOT TRACE(absent)TRACE(@text:=“twite) THEN (linnet”\u0085OR\u001fabsent)",
   'TRACE(REGEX( "twite\\) THEN \\(linnet" )) (TRACE (absent) OR TRACE(twite absent) OR TRACE(NOT NOT twite))',
 ].entries()) {
