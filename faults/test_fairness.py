@@ -340,6 +340,8 @@ def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
         return None if is_just or taken > 0.1 or not rate else False, figure
 
     judge_rounds(play)
+    if rate < 1900:
+        missed(f"the machine bears only {rate} writes a second, which can pass even with the bug")
 
 
 @takes(20)

@@ -69,7 +69,8 @@ the least margin (3 rounds against 4), and with the bug of `69096d4` put back it
 
 ## The steady writer
 
-The test of bug 169 could pass at 950 writes a second, and failed only after four runs with refusals. Now it skips below 1,200, and two such runs fail it. A run with refusals is set aside, and never counted as a pass,
+The test of bug 169 could pass at 950 writes a second, and failed only after four runs with refusals. Now two such runs fail it, at 1,200 a second or more. It passes only at 1,900 or more, and otherwise skips,
+since a build that rested floods by its probes alone passed at 1,500. This form has not been seen to fail. A run with refusals is set aside, and never counted as a pass,
 if three searches in a row took twice the usual before the first refusal, if other programs took a tenth of the cores, or if the machine no longer bears the rate.
 
 ## Starved nodes
