@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{TryFutureExt, future::try_join_all};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Upkeep;
 use crate::{
@@ -14,16 +14,16 @@ use crate::{
 
 const ROUND: Duration = Duration::from_secs(2);
 
-/// By team and retention, how far the time that its cutoff stands for is ahead of the earlier of two clocks that disagree.
-type Offsets = BTreeMap<(TeamId, Duration), u64>;
+/// For each team and retention, the time that its cutoff stood for at an instant.
+type Paces = BTreeMap<(TeamId, Duration), (u64, Instant)>;
 
 pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
-    let mut offsets = Offsets::new();
+    let mut paces = Paces::new();
     loop {
         let views = upkeep.ledger.led_views(group);
         let outcome = async {
             let Some(now) = upkeep.steady_now_for(&views).await else { return Ok(()) };
-            let paced = upkeep.keep_pace(&views, now, &mut offsets).await;
+            let paced = upkeep.keep_pace(&views, now, &mut paces).await;
             paced.and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
         };
         if let Err(fault) = outcome.await {
@@ -53,19 +53,20 @@ impl Upkeep {
         self.members.steady_now().await
     }
 
-    /// Two clocks that disagree on the date still agree on how much time passes. So a cutoff that is ahead of the earlier one
-    /// moves on with it, but never past the later. The views must be from before the readings.
-    async fn keep_pace(&self, views: &[View], now: Now, offsets: &mut Offsets) -> Outcome<()> {
-        let before = std::mem::take(offsets);
+    /// While two clocks disagree, a cutoff that is ahead of the earlier one moves on, but never past the later. Either may jump,
+    /// so the time that passes is taken from the monotonic clock. The views must be from before the readings.
+    async fn keep_pace(&self, views: &[View], now: Now, paces: &mut Paces) -> Outcome<()> {
+        let (before, instant) = (std::mem::take(paces), Instant::now());
         let mut due = Vec::new();
         for view in views.iter().filter(|_| now.latest - now.earliest > LAG) {
             let Some(retention) = view.settings.retention.filter(|_| view.settings.retain_from > 0) else { continue };
             let reached = view.settings.retain_from.saturating_add(retention.as_nanos() as u64);
-            let offset = before.get(&(view.team, retention)).copied().unwrap_or(0);
-            let offset = offset.max(reached.saturating_sub(now.earliest));
-            offsets.insert((view.team, retention), offset);
-            let time = now.earliest.saturating_add(offset).min(now.latest);
-            due.extend((offset > 0 && time > reached).then(|| self.views.expiry.expire(view.team, time)));
+            let paced = before
+                .get(&(view.team, retention))
+                .map_or(reached, |&(time, then)| reached.max(time.saturating_add((instant - then).as_nanos() as u64)));
+            paces.insert((view.team, retention), (paced, instant));
+            let time = paced.min(now.latest);
+            due.extend((paced > now.earliest && time > reached).then(|| self.views.expiry.expire(view.team, time)));
         }
         try_join_all(due).await.map(drop)
     }
