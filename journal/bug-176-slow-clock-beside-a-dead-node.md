@@ -12,7 +12,7 @@ A cutoff rises only to a time that most clocks have reached. Of two clocks that 
 
 ## Fix
 
-The two still agree on how much time passes. While they disagree, the leader moves each cutoff on from where it was, by as much as the earlier clock has advanced, and never past the later one (`upkeep/expiry.rs`).
+The two still agree on how much time passes. While they disagree, the leader moves each cutoff on from where it was, by as much as its monotonic clock has advanced ([bug 235](bug-235-paced-cutoff-jumps.md)), and never past the later one (`upkeep/expiry.rs`).
 A cutoff that was not ahead of the true time can't get ahead of it that way, whichever clock is wrong.
 
 Letting the bucket's clock break the tie was dropped: a store on the machine with the wrong clock would have destroyed spans.
