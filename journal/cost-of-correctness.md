@@ -136,3 +136,22 @@ Each search gave the same total and the same hits in the same order all 36 times
 
 - Encryption took 1% to 15% more CPU for ingest than the run beside it, and about 6% by the median of the six pairs.
 - The cores waited for the host's for 0.4, 10.6 and 1.1 s *before*, and 12.7, 10.2 and 4.9 s *after*. In the one pair with equal waits, ingest took 3% more CPU and the burst 11%.
+
+## Release 0.2.0
+
+`9941ae1` (*before*) against `7256153` (*after*), on such a machine and in the same way. The commands were `tidewrack-harness burst --real TRACES`, `burst --size 1GB` and `ingest --size 4GB`.
+
+| | before | after |
+|---|---|---|
+| real: p99 of the top 20, ms | 150, 145, 143 | 152, 142, 146 |
+| p99 with a count | 142, 166, 135 | 137, 149, 183 |
+| CPU-seconds | 13.8, 14.9, 13.3 | 14.7, 17.0, 15.8 |
+| 1 GB: p99 of the top 20, ms | 171, 180, 176 | 177, 173, 178 |
+| p99 with a count | 200, 199, 197 | 196, 197, 196 |
+| CPU-seconds | 18.1, 19.4, 19.8 | 20.8, 19.0, 27.0 |
+| acknowledgments: p99, ms | 22, 23, 21 | 22, 21, 40 |
+| ingest: MB per CPU-second | 61.2, 59.1, 62.5 | 61.5, 55.6, 56.4 |
+| ingest: MB/s | 1,044, 923, 1,077 | 952, 1,002, 786 |
+| wrong, of 3,660 | 0, 0, 0 | 0, 0, 0 |
+
+By the medians, the bursts take 14% and 7% more CPU, and ingest 9%. The cores waited for the host's for 1.8, 13.6 and 1.1 s *before*, and 18.1, 3.3 and 57.4 s *after*.
