@@ -299,10 +299,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [212](bug-212-deleted-text-in-a-downloads-file.md) | A deleted trace's text stayed in a slow download's file |
 | [213](bug-213-long-slices-earn-no-time.md) | A request of giant words got 503s on a quiet cluster |
 | [214](bug-214-idle-tls-connections.md) | Idle TLS connections took five times their allowance |
+| [246](bug-246-longer-retention-beside-a-fast-clock.md) | A longer retention beside a dead node and a fast clock expired spans early |
+| [247](bug-247-bucket-clock-behind-after-a-stop.md) | After a stop, a bucket whose clock was behind let expired spans be kept, read and acknowledged |
 | [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
 | [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
 | [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |
-| [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |
 | [192](bug-192-segment-put-back-revives-expired-spans.md) | Putting a segment back revived expired spans |
 | [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one. Open: a request of several parts |

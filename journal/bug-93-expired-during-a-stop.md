@@ -24,7 +24,7 @@ Believing the nodes' clocks alone would have been shorter, and would have traded
 
 ## What stays
 
-While the bucket is down or its clock is behind, a cutoff catches up only at twice real time, and a longer retention keeps what it has not reached. If most nodes start with a date far ahead and the bucket has it too, as under `up` on one machine, nothing can tell that from a stop.
+While the bucket is down or its clock is behind, a cutoff catches up only at twice real time, and [requests that depend on it are refused](bug-247-bucket-clock-behind-after-a-stop.md). If most nodes start with a date far ahead and the bucket has it too, as under `up` on one machine, nothing can tell that from a stop.
 
 No fix can keep both guarantees there. Take two runs that start from the same disks and bucket. In one the cluster was stopped for 40 days. In the other it was stopped for a minute, and every clock, the bucket's too, is 40 days
 ahead. Monotonic clocks don't outlast a reboot, so every input is the same, and so is every answer. The first run must hide the spans that are now past the retention, and the second must show them.

@@ -20,6 +20,6 @@ impl ThreadClock {
         let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
         // SAFETY: the pointer is valid for the call, which fails if there is no such clock.
         unsafe { libc::clock_gettime(self.0, &raw mut time) };
-        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+        Duration::new(time.tv_sec.try_into().unwrap_or(0), time.tv_nsec as u32)
     }
 }

@@ -47,6 +47,12 @@ impl Settings {
         cutoff_among(&self.former_cutoffs, self.retain_from, saved)
     }
 
+    /// The time that the cutoff stands for, if there is one.
+    pub fn time_reached(&self) -> Option<u64> {
+        let retention = self.retention.filter(|_| self.retain_from > 0)?;
+        Some(self.retain_from.saturating_add(retention.as_nanos() as u64))
+    }
+
     /// Whether a copy in an extent or segment with these bounds may have expired.
     pub fn hides_some(&self, bounds: Bounds) -> bool {
         bounds.starts.0 < self.cutoff_for(bounds.saved.1)

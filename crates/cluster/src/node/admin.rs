@@ -124,14 +124,16 @@ impl Node {
         let began = Instant::now();
         let team = self.0.find_team(team).await?;
         // A longer one must not keep what expired during a stop.
-        let before = self.0.views.latest(team).await.map_err(no_such_team)?.view.settings.retention;
-        if before.is_some_and(|before| retention.is_none_or(|after| after > before)) {
+        let mut current = self.0.views.latest(team).await.map_err(no_such_team)?;
+        if current.view.settings.retention.is_some_and(|before| retention.is_none_or(|after| after > before)) {
             let caught_up = timeout_at(began + CATCHING_UP, self.0.views.caught_up(team)).await;
-            caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
+            current = caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
         }
         let now = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;
-            self.0.members.agreed_now().await?
+            // Of two clocks the later may be the wrong one, so the new cutoff stands for the time that the old one had reached.
+            let Now { earliest, latest } = self.0.members.agreed_now().await?;
+            Now { earliest, latest: current.view.settings.time_reached().unwrap_or(0).clamp(earliest, latest) }
         } else {
             Now { earliest: 0, latest: u64::MAX }
         };

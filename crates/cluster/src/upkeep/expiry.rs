@@ -59,8 +59,9 @@ impl Upkeep {
         let (before, instant) = (std::mem::take(paces), Instant::now());
         let mut due = Vec::new();
         for view in views.iter().filter(|_| now.latest - now.earliest > LAG) {
-            let Some(retention) = view.settings.retention.filter(|_| view.settings.retain_from > 0) else { continue };
-            let reached = view.settings.retain_from.saturating_add(retention.as_nanos() as u64);
+            let Some((retention, reached)) = view.settings.retention.zip(view.settings.time_reached()) else {
+                continue;
+            };
             let paced = before
                 .get(&(view.team, retention))
                 .map_or(reached, |&(time, then)| reached.max(time.saturating_add((instant - then).as_nanos() as u64)));

@@ -27,11 +27,17 @@ use crate::{
 pub const LAG: u64 = 4_000_000_000;
 /// No request relies on a cutoff that is behind by more. An election does not take as long.
 const STALE: u64 = 10_000_000_000;
+/// S3 serves clients whose clocks are up to so many nanoseconds from its own.
+const BUCKET_SKEW: u64 = 900_000_000_000;
 /// How long a request waits for a cutoff, and between its tries.
 const PATIENCE: Duration = Duration::from_millis(3_000);
 const RETRY: Duration = Duration::from_millis(100);
 /// How long a reading of the bucket's clock is counted on from.
 const FRESH: Duration = Duration::from_secs(30);
+
+fn lag(view: &View, time: u64) -> u64 {
+    cutoff(view.settings.retention, time).saturating_sub(view.settings.retain_from)
+}
 
 pub struct Expiry {
     cx: Arc<Context>,
@@ -75,7 +81,6 @@ impl Expiry {
 
     /// Expires what the teams' cutoffs should have passed by a time that most nodes' steady clocks have reached.
     pub async fn catch_up_to(&self, views: &[View], steady: u64) -> Outcome<()> {
-        let lag = |view: &View, time| cutoff(view.settings.retention, time).saturating_sub(view.settings.retain_from);
         let lagging = Vec::from_iter(views.iter().filter(|view| lag(view, steady) > LAG));
         if lagging.is_empty() {
             return Ok(());
@@ -83,6 +88,14 @@ impl Expiry {
         let time = steady.min(self.bucket_clock().await?);
         let due = lagging.into_iter().filter(|view| lag(view, time) > 0);
         try_join_all(due.map(|view| self.expire(view.team, time))).await.map(drop)
+    }
+
+    /// Fails while the cutoff is behind most nodes' steady clocks, unless the bucket's is so far from those that they are wrong.
+    async fn check_lag(&self, view: &View, steady: u64) -> Outcome<()> {
+        if lag(view, steady) > STALE && steady.saturating_sub(self.bucket_clock().await?) <= BUCKET_SKEW {
+            return Err(Fault::unavailable("the bucket's clock is behind the nodes'"));
+        }
+        Ok(())
     }
 
     pub async fn expire(&self, team: TeamId, time: u64) -> Outcome<()> {
@@ -103,7 +116,9 @@ impl Views {
             let now = self.expiry.members.steady_now().await;
             let now = now.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
             self.expiry.catch_up_to(std::slice::from_ref(&view), now.earliest).await?;
-            self.latest(team).await
+            let current = self.latest(team).await?;
+            self.expiry.check_lag(&current.view, now.earliest).await?;
+            Ok(current)
         };
         let mut cause = Fault::unavailable("the bucket or the nodes did not tell the time soon enough");
         let tries = async {
