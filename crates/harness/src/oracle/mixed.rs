@@ -36,7 +36,7 @@ pub fn spots(record: &Record, with_mixed: bool, mut each: impl FnMut(Spot, Optio
             if is_input || is_output {
                 give(if is_input { "input" } else { "output" }, false, text, number, 0);
             }
-            let is_listed = |alias| alias != field && selects(alias, Spot::plain(field), false);
+            let is_listed = |alias| selects(alias, Spot::plain(field), false);
             let is_name = is_tool && field == "traceloop.entity.name";
             let is_whole = is_name
                 || is_tool && (is_input || is_output || is_listed("input") || is_listed("output"))

@@ -144,9 +144,7 @@ impl Keys {
             Keys::Name => field == "name",
             Keys::Kinds => KIND_KEYS.contains(&field),
             Keys::Answers => ANSWER_KEYS.contains(&field) || RESULT_KEYS.contains(&field),
-            Keys::ToolSpans => {
-                Keys::ToolSpanNames.contains(field) || is_listed("input", field) || is_listed("output", field)
-            }
+            Keys::ToolSpans => Keys::ToolSpanNames.contains(field) || is_input_or_output(field),
             Keys::ToolSpanNames => field == ENTITY_NAME || Keys::Answers.contains(field) || is_covered(EVENT_KEYS),
         }
     }
@@ -215,8 +213,13 @@ impl Fields {
     }
 }
 
+/// Whether `@input` or `@output` selects all of a field.
+pub(super) fn is_input_or_output(field: &str) -> bool {
+    ["input", "output"].iter().any(|&alias| field == alias || is_listed(alias, field))
+}
+
 /// Whether one of the keys of an alias covers a field.
-pub(super) fn is_listed(alias: &str, field: &str) -> bool {
+fn is_listed(alias: &str, field: &str) -> bool {
     ALIASES.iter().any(|(name, keys)| *name == alias && keys.iter().any(|key| covers(key, field)))
 }
 

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::sync::OnceLock;
 
 use super::calls::{Calls, Member, Role};
-use super::fields::{Fields, Keys, is_listed};
+use super::fields::{Fields, Keys, is_input_or_output};
 use super::{Phrase, Query};
 use crate::otlp::{Origin, Part, STATUS_MESSAGE, Span, Value, Values};
 
@@ -96,8 +96,7 @@ impl Setting<'_> {
         let (field, is_tool) = (self.field, self.kind == Kind::Tool);
         let is_payload = || {
             self.event == "gen_ai.tool.message" && self.is_message()
-                || is_tool
-                    && (is_listed("input", field) || is_listed("output", field) || self.is_input() || self.is_output())
+                || is_tool && (is_input_or_output(field) || self.is_input() || self.is_output())
         };
         if is_tool && field == ENTITY_NAME || !only_names && is_payload() {
             return Some(Share::All);

@@ -125,6 +125,13 @@ fn tool_takes_the_calls_of_an_answer_and_never_its_prose() {
 }
 
 #[test]
+fn the_fields_input_and_output_of_a_tools_span_belong_to_the_call() {
+    let of_kind = |id, kind, field| having(id, &[text("openinference.span.kind", kind), text(field, "parcel 7")]);
+    let spans = [of_kind(1, "TOOL", "input"), of_kind(2, "TOOL", "output"), of_kind(3, "CHAIN", "input")];
+    check(&spans, &[("@tool:parcel", &[1, 2]), ("NOT @tool:parcel", &[3]), (r#"@tool:="parcel 7""#, &[])]);
+}
+
+#[test]
 fn an_event_is_input_or_output_by_its_name() {
     let used = json!([{"text": "let me look"}, {"toolUse": {"toolUseId": "t1", "name": "track", "input": {"id": 7}}}]);
     let spans = [
