@@ -2,11 +2,14 @@
 
 import threading
 import time
+from contextlib import closing
+
+import pytest
 
 from rig import expect, missed, now, side_by_side, takes, wait
 from rig.files import flip_bit
 from rig.otlp import batch
-from rig.proxies import Link
+from rig.proxies import Link, StoreProxy
 
 
 def test_backups_to_different_urls_stay_apart(rig):
@@ -106,6 +109,28 @@ def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(
     site.admin("DELETE", "/teams/young")
     gone = wait(lambda: not young & keys("data/"), 60)
     expect(got != 10 and gone, f"the revoked key gets: {got}; the lost team's objects are gone: {gone}")
+
+
+@takes(50)
+@pytest.mark.parametrize("kind", ["key", "team"])
+def test_a_restore_undoes_no_removal_that_a_node_without_the_bucket_confirmed(rig, kind):
+    """Bug 238. All disks are lost right after the reply."""
+    site = rig.site(flags=["--ledger-groups", 1], latency="0", fail=0)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.start(0, 1)
+    site.serve(2, bucket=proxy.url("/live"))
+    site.team("acme")
+    leaked = site.admin("POST", "/teams/acme/keys", {"scope": "read"})
+    site.flush()
+    proxy.rule = lambda *_: (503, b"")
+    assert wait(lambda: site.at(2).metric("tidewrack_bucket_reachable") == 0, 60)
+    site.at(2).admin("DELETE", f"/teams/acme/keys/{leaked['id']}" if kind == "key" else "/teams/acme")
+    site.kill(0, 1, 2)
+    site.wipe(0, 1, 2)
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(0, 1, 2)
+    got = site.ask("POST", "/v1/search", leaked["api_key"], {})
+    expect(got.status == 401, f"the key gets {got}")
 
 
 def test_a_backup_that_succeeds_can_be_restored_though_an_earlier_copy_decayed(rig):

@@ -162,6 +162,11 @@ impl Bucket {
         refuse_if(self.loss())
     }
 
+    /// Succeeds if every endpoint would take a write now. It changes nothing.
+    pub async fn try_writing(&self) -> Result<(), StoreError> {
+        try_join_all(self.store.each_endpoint().map(async |endpoint| endpoint.may_write().await)).await.map(drop)
+    }
+
     /// Does work that waits for the bucket as long as it takes, but fails within 5 s once an endpoint does not answer.
     pub async fn while_reachable<T>(&self, work: impl Future<Output = Outcome<T>>) -> Outcome<T> {
         let lost = async {

@@ -112,10 +112,18 @@ impl Node {
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     pub async fn delete_team(&self, name: &str) -> Result<()> {
         self.0.lease.may_acknowledge().await?;
-        let team = self.0.find_team(name).await?;
-        let deleted = self.0.ledger.groups.propose(self.0.ledger.group_of(team), Command::DeleteTeam(team)).await;
-        deleted.map_err(Fault::from)?.map_err(Fault::from)?;
-        self.0.checkpoint_revocation(self.0.ledger.group_of(team)).await;
+        let (group, found) = (self.0.group_of_name(name), self.0.find_team(name).await);
+        match found {
+            Ok(team) => {
+                let deleted = self.0.ledger.groups.propose(group, Command::DeleteTeam(team)).await;
+                deleted.map_err(Fault::from)?.map_err(Fault::from)?;
+            }
+            // An earlier try may have got no further than that, and its client takes this answer for a success.
+            Err(Fault::Final(Error::NotFound(_))) => {}
+            Err(fault) => return Err(fault.into()),
+        }
+        self.0.checkpoint_revocation(group).await?;
+        found?;
         Ok(self.0.lease.may_acknowledge().await?)
     }
 
@@ -184,14 +192,14 @@ impl Node {
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
         let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
-        let (team, (hash, _)) = (view.team, find_key(&view, id).ok_or_else(no_such_key)?);
-        self.0
-            .ledger
-            .propose(team, TeamCommand::Keys { add: None, revoke: Some(hash), first: false })
-            .await
-            .map_err(no_such_team)?;
-        self.0.checkpoint_revocation(self.0.ledger.group_of(team)).await;
-        Ok(())
+        let found = find_key(&view, id);
+        if let Some((hash, _)) = found {
+            let revoke = TeamCommand::Keys { add: None, revoke: Some(hash), first: false };
+            self.0.ledger.propose(view.team, revoke).await.map_err(no_such_team)?;
+        }
+        // Also if it is gone: an earlier try may have got no further, and its client takes that for a success.
+        self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await?;
+        found.map(drop).ok_or_else(no_such_key)
     }
 
     /// Revokes a key and makes one of the same scope, in one step.
@@ -204,7 +212,7 @@ impl Node {
         let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
         let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request);
         if let Some((_, scope)) = find_key(&view, &new.id) {
-            self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await;
+            self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await?;
             return Ok(NewKey { scope, ..new });
         }
         let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
@@ -330,7 +338,7 @@ impl Parts {
         let add = Some((hash(&key.api_key), key.scope));
         self.amend_team(team, Subject::Keys, TeamCommand::Keys { add, revoke, first }).await?;
         if revoke.is_some() {
-            self.checkpoint_revocation(self.ledger.group_of(team)).await;
+            self.checkpoint_revocation(self.ledger.group_of(team)).await?;
         }
         Ok(key)
     }

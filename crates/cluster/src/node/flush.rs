@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::try_join_all,
+    stream::{self, FuturesUnordered},
+};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Parts, join::left_of};
@@ -54,8 +58,7 @@ impl Parts {
             let mut accepted = Instant::now();
             loop {
                 sleep(BETWEEN_WRITES).await;
-                let writes = self.cx.engine.store().each_endpoint().map(async |endpoint| endpoint.may_write().await);
-                match timeout_at(accepted + WRITE_PATIENCE, try_join_all(writes)).await {
+                match timeout_at(accepted + WRITE_PATIENCE, self.bucket.try_writing()).await {
                     Ok(Ok(_)) => accepted = Instant::now(),
                     // Other nodes do the work of one that is alone in this.
                     _ if self.members.health.has_bucket().is_err() => accepted = Instant::now(),
@@ -147,19 +150,45 @@ impl Parts {
         }
     }
 
-    /// Keeps a loss from bringing back keys that the group has just revoked. They must be revocable in an outage of the
-    /// bucket too, so a failure is only logged: the group stores its checkpoint once it can.
-    pub(super) async fn checkpoint_revocation(&self, group: u32) {
+    /// Keeps a loss from bringing back keys that the group has revoked. They must be revocable in an outage of the bucket
+    /// too, so it also succeeds then: the group stores its checkpoint once it can.
+    pub(super) async fn checkpoint_revocation(&self, group: u32) -> Outcome<()> {
+        let mut cause = Fault::unavailable("the checkpoint is taking long");
         let stored = async {
-            match self.bucket.answers() && self.bucket.loss().is_none() {
-                true => timeout(REVOCATION_PATIENCE, self.bucket.while_reachable(self.wait_for_checkpoint(group)))
-                    .await
-                    .ok(),
-                false => None,
+            while let Err(fault) = self.wait_for_checkpoint(group).await {
+                cause = fault;
+                sleep(BETWEEN_WRITES).await;
             }
         };
-        if !matches!(stored.await, Some(Ok(_))) {
-            tracing::warn!(group, "the bucket has not heard of a revocation yet, so a restore would undo it");
+        tokio::select! {
+            biased;
+            () = stored.boxed() => {}
+            () = self.outage(group).boxed() => {
+                tracing::warn!(group, "the bucket has not heard of a revocation yet, so a restore would undo it")
+            }
+            () = sleep(REVOCATION_PATIENCE) => {
+                let state = "what was revoked or deleted is out of use, but a restore could still bring it back";
+                return Err(Fault::unavailable(format!("{state}; repeat the request: {cause}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns, within 5 s, once the bucket takes no writes from this node or from any of the group's voters.
+    async fn outage(&self, group: u32) {
+        let writes = async |node| {
+            sleep(BETWEEN_WRITES).await;
+            while self.cx.call(&node, &Checkpointed::Possible).await.is_err() {
+                sleep(BETWEEN_WRITES).await;
+            }
+        };
+        loop {
+            let voters = self.members.placement().roster.voters.get(group as usize).cloned().unwrap_or_default();
+            let nodes = BTreeSet::from_iter(voters.into_iter().chain([self.cx.me.clone()]));
+            let mut tries = FuturesUnordered::from_iter(nodes.into_iter().map(writes));
+            if timeout(WRITE_PATIENCE, tries.next()).await.is_err() {
+                return;
+            }
         }
     }
 
@@ -176,7 +205,7 @@ impl Parts {
         for _ in 0..20 {
             let placement = self.members.placement();
             for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
-                match self.cx.call(&voter, &Checkpointed { group, durable }).await {
+                match self.cx.call(&voter, &Checkpointed::Through { group, durable }).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
                     outcome => return outcome,
                 }

@@ -28,11 +28,13 @@ pub struct Stored {
     seen: Instant,
 }
 
-/// Asks a group's leader to answer once it has seen a whole checkpoint with at least this number in the bucket.
+/// What a voter is asked about checkpoints.
 #[derive(Serialize, Deserialize)]
-pub struct Checkpointed {
-    pub group: u32,
-    pub durable: u64,
+pub enum Checkpointed {
+    /// As the group's leader, it answers once it has seen a whole checkpoint with at least this number in the bucket.
+    Through { group: u32, durable: u64 },
+    /// It answers, with no segments, if the bucket would take one from it now.
+    Possible,
 }
 
 /// A segment that a checkpoint lists.
@@ -49,23 +51,36 @@ impl Call for Checkpointed {
     type Reply = Vec<Needed>;
 
     async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let needed = match self {
+            Self::Through { group, durable } => {
+                upkeep.members.health.needing_bucket(upkeep.checkpoint_through(group, durable)).await?
+            }
+            Self::Possible => {
+                upkeep.bucket.is_kept()?;
+                upkeep.bucket.try_writing().await.map(|()| Vec::new())?
+            }
+        };
+        Ok((needed, Vec::new()))
+    }
+}
+
+impl Upkeep {
+    async fn checkpoint_through(&self, group: u32, durable: u64) -> Outcome<Vec<Needed>> {
         let arrived = Instant::now();
-        let mut stored = upkeep.checkpoints.get(self.group as usize).ok_or_else(Fault::garbled)?.lock().await;
-        let ledger = upkeep.ledger.groups.leading(self.group).filter(|ledger| ledger.durable >= self.durable);
+        let mut stored = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.lock().await;
+        let ledger = self.ledger.groups.leading(group).filter(|ledger| ledger.durable >= durable);
         let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
         // Flushes that waited together share one look at the bucket.
         if !stored.is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
-            upkeep.secure(self.group, &ledger, &mut stored).await?;
+            self.secure(group, &ledger, &mut stored).await?;
         }
         let segments = ledger.views().flat_map(|(view, _)| view.segments.values());
         let needed = segments.map(|sealed| Needed { object: sealed.segment.object, was_damaged: sealed.damaged });
         let leaves = ledger.views().flat_map(|(view, _)| view.leaves.iter());
         let needed = needed.chain(leaves.map(|leaf| Needed { object: leaf.object, was_damaged: leaf.damaged }));
-        Ok((needed.collect(), Vec::new()))
+        Ok(needed.collect())
     }
-}
 
-impl Upkeep {
     /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
     pub(super) async fn report_checkpoint(&self, group: u32) {
         let stored = self.checkpoints[group as usize].try_lock().ok().and_then(|stored| Some((*stored)?.durable));

@@ -1,7 +1,7 @@
 //! After a loss, a team goes on with what is left of it, and nothing is left of a team or a key that is gone.
 
 use object_store::ObjectStoreExt;
-use tidewrack_cluster::{Node, Scope};
+use tidewrack_cluster::{Error, Node, Scope};
 
 use super::*;
 use crate::bucket::Access;
@@ -19,7 +19,7 @@ impl World {
     }
 
     /// The checker of histories knows nothing of losses.
-    fn forget_reads(&self) {
+    pub(crate) fn forget_reads(&self) {
         self.clients.history(TEAM).reads.clear();
     }
 }
@@ -90,30 +90,97 @@ fn a_mark_whose_own_copy_was_lost_is_not_counted() {
     });
 }
 
+impl World {
+    /// Puts the team's key out of use in one of three ways.
+    async fn revoke_via(&self, via: &Machine, way: &'static str) -> tidewrack_cluster::Result<()> {
+        let revoke = async move |node: Node| {
+            let team = node.status().await?.teams.remove(0).name;
+            let id = node.keys(&team).await?.remove(0).id;
+            match way {
+                "revoke" => node.revoke_key(&team, &id).await,
+                "rotate" => node.rotate_key(&team, &id).await.map(drop),
+                _ => node.delete_team(&team).await,
+            }
+        };
+        via.ask(revoke).await.unwrap()
+    }
+
+    async fn assert_a_restore_shuts_the_key_out(&self) {
+        let (key, new) = (self.clients.key(TEAM), self.restore("new", self.bucket.copy(), false).await);
+        assert!(new.is_shut_out(&key, &new.any()).await);
+    }
+}
+
 #[test]
 fn a_loss_brings_back_no_key_that_was_revoked_just_before() {
     for (way, is_restored) in ["revoke", "rotate", "delete"].into_iter().flat_map(|way| [(way, false), (way, true)]) {
         play(1, calm(), async |world| {
             world.seal_each([1]).await;
             let (machines, key) = (world.machines(), world.clients.key(TEAM));
-            let revoke = async move |node: Node| {
-                let team = node.status().await?.teams.remove(0).name;
-                let id = node.keys(&team).await?.remove(0).id;
-                match way {
-                    "revoke" => node.revoke_key(&team, &id).await,
-                    "rotate" => node.rotate_key(&team, &id).await.map(drop),
-                    _ => node.delete_team(&team).await,
-                }
-            };
-            machines[0].ask(revoke).await.unwrap().unwrap();
+            world.revoke_via(&machines[0], way).await.unwrap();
             if is_restored {
-                let new = world.restore("new", world.bucket.copy(), false).await;
-                assert!(new.is_shut_out(&key, &new.any()).await, "{way}");
+                world.assert_a_restore_shuts_the_key_out().await;
             } else {
                 world.lose_the_disks(&machines).await;
                 world.accept_loss().await;
                 assert!(world.is_shut_out(&key, &machines[0]).await, "{way}");
             }
+        });
+    }
+}
+
+#[test]
+fn a_restore_undoes_no_revocation_though_one_node_was_without_the_bucket() {
+    // That node may have led the group until a moment ago, and may be the one that is asked.
+    let cases = [("revoke", 0), ("rotate", 13_000), ("delete", 13_000)];
+    for ((way, since), is_asked) in cases.into_iter().flat_map(|case| [(case, true), (case, false)]) {
+        for (cut, access) in (0..3).flat_map(|cut| [(cut, Access::Unreachable), (cut, Access::ReadOnly)]) {
+            play(3, calm(), async |world| {
+                world.seal_each([1]).await;
+                let machines = world.machines();
+                world.bucket.set_access(&machines[cut].addr, access);
+                wait(since).await;
+                world.revoke_via(&machines[if is_asked { cut } else { (cut + 1) % 3 }], way).await.unwrap();
+                world.assert_a_restore_shuts_the_key_out().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_restore_undoes_no_revocation_from_just_after_an_outage() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.bucket.outage(seconds(13)).await;
+        world.revoke_via(&world.any(), "revoke").await.unwrap();
+        world.assert_a_restore_shuts_the_key_out().await;
+    });
+}
+
+#[test]
+fn a_removal_that_the_bucket_lacks_is_not_confirmed_when_it_is_repeated_either() {
+    for is_team in [false, true] {
+        play(1, calm(), async |world| {
+            world.seal_each([1]).await;
+            let team = world.team_statuses().await.remove(TEAM).name;
+            let (node, name) = (world.any(), team.clone());
+            let id = node.ask(async move |node| node.keys(&name).await).await.unwrap().unwrap().remove(0).id;
+            let remove = async || {
+                let (team, id) = (team.clone(), id.clone());
+                node.ask(async move |node| match is_team {
+                    true => node.delete_team(&team).await,
+                    false => node.revoke_key(&team, &id).await,
+                })
+                .await
+            };
+            world.hold_checkpoints();
+            for _ in 0..2 {
+                assert!(matches!(remove().await, Some(Err(Error::Unavailable(_)))));
+                assert!(world.is_shut_out(&world.clients.key(TEAM), &node).await);
+            }
+            world.bucket.release();
+            assert!(matches!(remove().await, Some(Err(Error::NotFound(_)))));
+            world.assert_a_restore_shuts_the_key_out().await;
         });
     }
 }
