@@ -1,4 +1,4 @@
-"""Clients that stall cost other teams no connections, and a node little memory."""
+"""Clients that are slow are served. Those that stall cost other teams no connections, and a node little memory."""
 
 import contextlib
 import resource
@@ -6,11 +6,40 @@ import shutil
 import socket
 import ssl
 import subprocess
+import time
 
 import pytest
 
 from rig import expect, missed, now, side_by_side, takes, wait
 from rig.client import raw_post
+from rig.otlp import json_request, json_span
+
+LOGS = {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"traceId": f"{7:032x}", "body": {"stringValue": "hi"}}]}]}]}
+
+
+@takes(20)
+def test_the_time_that_an_upload_takes_does_not_count_against_its_deadline(rig):
+    """Each goes to four new teams, since a busy machine may miss the deadline for some. Counted, it would fail them all."""
+    site = rig.cluster()
+    kinds = {
+        "spans": ("/v1/traces", json_request(json_span(1, 1))),
+        "no spans": ("/v1/traces", json_request()),
+        "log records": ("/v1/logs", LOGS),
+    }
+    uploads = [(kind, site.team(f"t{at}")) for at, kind in enumerate(4 * list(kinds))]
+
+    def is_taken(at):
+        kind, key = uploads[at]
+        path, body = kinds[kind]
+        sent = raw_post(path, key, body)
+        with socket.create_connection(("127.0.0.1", site.port(at // 3 % 3)), timeout=60) as link:
+            link.sendall(sent[:-1])
+            time.sleep(6 + at // 3)
+            link.sendall(sent[-1:])
+            return link.recv(12) == b"HTTP/1.1 200"
+
+    taken = {kind for (kind, _), ok in zip(uploads, side_by_side(len(uploads), is_taken), strict=True) if ok}
+    expect(taken == set(kinds), f"only slow uploads of {sorted(taken)} got a 200")
 
 
 @takes(20)

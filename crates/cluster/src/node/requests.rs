@@ -69,6 +69,7 @@ impl Node {
     ///
     /// Returns how many were left out for being past the team's retention.
     pub async fn ingest(&self, caller: &Caller, work: &Work, spans: Vec<Span>) -> Result<u64, Error> {
+        Writing::received(work);
         self.while_kept(work, self.0.writing.ingest(caller, work, spans)).await
     }
 
@@ -80,12 +81,14 @@ impl Node {
         spans: Vec<Span>,
         records: Vec<Record>,
     ) -> Result<u64, Error> {
+        Writing::received(work);
         self.ingest(caller, work, self.0.reading.without_former(caller, work, spans, records).await?).await
     }
 
     /// The same for a request that is still compressed, which only its writer then decodes. `None` means that nothing
     /// was saved, and that the caller has to decode it and use [`Node::ingest`].
     pub async fn pass_on(&self, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>, Error> {
+        Writing::received(work);
         self.while_kept(work, self.0.writing.pass_on(caller, work, packed)).await
     }
 

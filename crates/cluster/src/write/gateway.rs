@@ -24,7 +24,6 @@ use super::{
     limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE},
     pressure::Pressure,
     split::{self, PartPlan, Slot},
-    uploads,
     wire::Content,
     writer::{Write, Written},
 };
@@ -165,8 +164,6 @@ impl Writing {
         work: &Work,
         settled: impl Future<Output = (Content, Vec<u64>)>,
     ) -> Result<u64> {
-        // Its waits so far count toward the five seconds. The time that a slow client took to send it does not.
-        work.limit_age(uploads::PATIENCE + work.stats().queued);
         let (began, (content, repeats)) = (Instant::now(), settled.await);
         let (saved, gate) = (work.within(self.save(caller, work, &content)).await, self.gate(caller.team));
         if !matches!(saved, Ok(Ok(_))) {

@@ -13,7 +13,7 @@ use super::Writing;
 use crate::{Caller, base::headcount::Headcount, ledger::TeamId};
 
 /// An upload that has not passed the door by then is refused, which leaves it time to be saved within five seconds.
-pub const PATIENCE: Duration = Duration::from_millis(2_500);
+const PATIENCE: Duration = Duration::from_millis(2_500);
 /// So that its waits for memory end in time too, all but this much of the time that it was kept counts toward their limit.
 const UNCOUNTED: Duration = Duration::from_millis(1_400);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -37,6 +37,12 @@ impl Kept {
 }
 
 impl Writing {
+    /// Renews the deadline of a request whose body has arrived. Its waits so far count toward the five seconds. The time
+    /// that a slow client took to send it does not.
+    pub fn received(work: &Work) {
+        work.limit_age(PATIENCE + work.stats().queued);
+    }
+
     /// See [`Node::read_in_vain`](crate::Node::read_in_vain).
     pub fn read_in_vain(&self, caller: &Caller, bytes: usize) {
         if bytes >= WASTE.0 {
