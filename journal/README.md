@@ -302,6 +302,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [246](bug-246-longer-retention-beside-a-fast-clock.md) | A longer retention beside a dead node and a fast clock expired spans early |
 | [247](bug-247-bucket-clock-behind-after-a-stop.md) | After a stop, a bucket whose clock was behind let expired spans be kept, read and acknowledged |
 | [249](bug-249-tool-misses-input-and-output.md) | `@tool` missed the fields `input` and `output` of a tool's span |
+| [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |
 | [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
 | [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
 | [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |

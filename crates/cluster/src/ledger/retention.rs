@@ -13,6 +13,8 @@ use super::{Bounds, Done, Settings, Tick, account::Account};
 
 /// Clocks that are further apart than these nanoseconds disagree.
 pub const SKEW: u64 = 60_000_000_000;
+/// No request relies on a cutoff that is behind by more. An election does not take as long.
+pub const STALE: u64 = 10_000_000_000;
 
 /// The time in Unix nanoseconds, as far as a majority of clocks vouches for it.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

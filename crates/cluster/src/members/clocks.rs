@@ -16,7 +16,7 @@ use crate::{
         peer::{Call, Service},
     },
     ledger::{
-        retention::{Now, SKEW},
+        retention::{Now, SKEW, STALE},
         root::{Member, Standing},
     },
 };
@@ -75,16 +75,17 @@ impl Members {
         Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)
     }
 
-    /// Like [`Self::now`], if that leaves no doubt about the time. It can expire all spans at once, so any member is a witness.
-    pub async fn agreed_now(&self) -> Outcome<Now> {
+    /// The time for a new retention, if there is no doubt about it. It can expire all spans at once, so any member is a witness.
+    /// Between two clocks that differ, the time that the team's present cutoff has `reached` decides.
+    pub async fn agreed_time(&self, reached: Option<u64>) -> Outcome<u64> {
         let now = self
             .read_clocks(ReadClock::Wall, |_| true)
             .await
             .ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
-        if now.latest - now.earliest > SKEW {
+        if now.latest - now.earliest > if reached.is_some() { SKEW } else { STALE } {
             let apart = (now.latest - now.earliest) / 1_000_000_000;
             return Err(Fault::unavailable(format!("the clocks of the nodes that answer are {apart} s apart")));
         }
-        Ok(now)
+        Ok(reached.unwrap_or(0).clamp(now.earliest, now.latest))
     }
 }

@@ -18,15 +18,17 @@ use crate::{
         fault::{Fault, Outcome},
     },
     bucket::Bucket,
-    ledger::{Answer, Query, TeamCommand, TeamId, View, retention::cutoff, revision::Subject},
+    ledger::{
+        Answer, Query, TeamCommand, TeamId, View,
+        retention::{STALE, cutoff},
+        revision::Subject,
+    },
     ledger_client::LedgerClient,
     members::Members,
 };
 
 /// Ticks make up for fewer nanoseconds than these by themselves.
 pub const LAG: u64 = 4_000_000_000;
-/// No request relies on a cutoff that is behind by more. An election does not take as long.
-const STALE: u64 = 10_000_000_000;
 /// S3 serves clients whose clocks are up to so many nanoseconds from its own.
 const BUCKET_SKEW: u64 = 900_000_000_000;
 /// How long a request waits for a cutoff, and between its tries.

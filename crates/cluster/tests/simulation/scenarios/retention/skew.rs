@@ -48,3 +48,26 @@ fn a_bucket_whose_clock_is_minutes_behind_lets_nothing_that_expired_during_a_sto
         });
     }
 }
+
+#[test]
+fn beside_a_dead_node_and_a_slow_clock_a_retention_is_shortened_on_time_and_a_first_one_is_refused() {
+    for first in [Some(40), None] {
+        play_every_cast(calm(), async |world, [wrong, down, right]| {
+            world.retain_days(&right, first).await;
+            wrong.clock_error_ms.store(-50_000, Ordering::Relaxed);
+            world.sim.crash(&wrong.addr);
+            world.start_all().await;
+            world.switch_off(&down);
+            wait(10_000).await;
+            let mut past = aged(1, 30);
+            past.key.start += (world.sim.now() - seconds(10)).as_nanos() as u64;
+            assert_eq!(world.offer(&[past]).await, 0);
+
+            match world.set_retention(TEAM, &right, Some(DAY * 30)).await.unwrap() {
+                Ok(()) => assert_eq!(world.retained().await, [], "{first:?}"),
+                Err(refusal) => assert!(first.is_none() && refusal.to_string().contains("s apart"), "{refusal}"),
+            }
+            world.clients.history(TEAM).reads.clear();
+        });
+    }
+}
