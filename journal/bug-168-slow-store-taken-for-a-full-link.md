@@ -27,6 +27,9 @@ Most cold searches run out of time on such a store anyway. One that turns so slo
 For stores that take at least a second, the fix of [bug 220](bug-220-full-link-on-thirty-nodes.md) made that likelier: up to 3 refusals of 20, from none. `a_store_that_turns_very_slow_…` is expected to fail.
 A node whose first reads meet other nodes' queue joins in the cut later.
 
+A model developer found one more case in simulation. If reads begin to take 0-700 ms more while the nodes are busy, 5 searches of 120 get a 429. At 0-400 ms more and a hundred searches a second, one draw of three
+had 351 of 1,200. The likely cause is that the node's latest lone reads are from before the change. No fix was tried, and `a_store_whose_times_begin_to_scatter_…` is expected to fail.
+
 ## Test
 
 `test_a_store_that_is_only_slow_gets_no_searches_refused` in `faults/test_fairness.py`. `a_store_whose_times_scatter_…` in `engine/tests/engine/throttling.rs` has 35 pairs of a store and a load, of which 32 had refusals.

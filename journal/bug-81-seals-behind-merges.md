@@ -47,6 +47,23 @@ their tails stay at the budget, and each door refuses some 300 times a second. W
 
 The test of the freeze now sends 100 MB/s, since at 75 it passed without the fixes. Both tests stay marked.
 
+## An attempt on the backlog
+
+While a node's door refused writes, it began no merge for up to 90 s, and its new seals had the same share of the CPU as ingest. The tests' fleets ran with and without that, in turn, three times each.
+Three clusters shared an otherwise idle machine of 32 cores, without link-time optimization.
+
+| Fleet | Figure | Without | With |
+|---|---|---|---|
+| Freeze, 100 MB/s | The p99 at 25-35 s after it | 37, 30, 35 s | 33, 0.1, 37 s |
+| | The p99 at 45-55 s | 53, 0.1, 0.2 s | 49, 0.1, 50 s |
+| Freeze, 130 MB/s | Saved from 5 s after it, MB/s | 107, 121, 113 | 119, 141, 107 |
+| One team, 125 MB/s | The worst p99 after the first 10 s | 47, 1.3, 1.2 s | 1.2, 0.8, 5.0 s |
+
+That is no clear gain, so it was dropped. It does show that merges are not what keeps the backlog. Without them, the nodes went on refusing writes while they used only 0.7 to 0.85 cores.
+In the two runs at 100 MB/s that did not recover, the rests that a flood must take grew to 6 and 12 s in 10 s, over all nodes. Those rests and the budget for tails are the leads that remain.
+
+At 100 MB/s the freeze's fleet takes 0.5 cores a node in its first 10 s, and 0.8 once it seals and merges. So it has less to spare than its start suggests.
+
 ## Cost
 
 Merges get a seventeenth of upkeep's CPU while a seal runs. A team whose writer is passed over opens one more extent, which has none of its traces' earlier text. A borrowing seal takes its memory from the cache.

@@ -309,7 +309,7 @@ impl Flights {
         account.record(|stats| stats.store_requests += 1);
         let (start, company) = (Instant::now(), self.slots.usage().used);
         let reply = timeout(patience, self.store.get(run.id, run.stored())).await;
-        let stored = reply.map_err(|_| self.trouble(start))??;
+        let stored = reply.inspect_err(|_| turn.timed_out(start)).map_err(|_| self.trouble(start))??;
         turn.landed(start, company);
         self.hedging.lock().observe(stored.len(), start.elapsed());
         self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);

@@ -207,11 +207,15 @@ async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
     burst(5, 1, 2, Keeping::Slowly(0.1)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_crowd_that_fills_the_link_takes_little_longer_than_its_reads_need() {
+/// Tokio wakes those who share a read in random order, so only a seeded run can be repeated. This seed showed bug 220.
+#[test]
+fn a_crowd_that_fills_the_link_takes_little_longer_than_its_reads_need() {
     let (nodes, width) = size();
     for part in [2, 4, 9] {
-        burst(nodes, width, part, Keeping::Queuing).await;
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        #[cfg(tokio_unstable)]
+        runtime.rng_seed(tokio::runtime::RngSeed::from_bytes(&[4]));
+        runtime.enable_time().start_paused(true).build().unwrap().block_on(burst(nodes, width, part, Keeping::Queuing));
     }
 }
 
@@ -289,6 +293,13 @@ async fn a_very_slow_store_whose_reads_overtake_each_other_gets_no_search_refuse
 #[should_panic(expected = "it is taken for a full link")]
 async fn a_store_that_turns_very_slow_during_a_wide_search_gets_no_search_refused() {
     assert_eq!(refused_by_a_very_slow_store((1_500, 1_700), 56, 500, 0).await, 0, "it is taken for a full link");
+}
+
+/// Known issue 168.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is taken for a full link")]
+async fn a_store_whose_times_begin_to_scatter_on_a_busy_node_gets_no_search_refused() {
+    assert_eq!(refused_by_a_very_slow_store((0, 700), 24, 100, 0).await, 0, "it is taken for a full link");
 }
 
 #[tokio::test(start_paused = true)]

@@ -29,6 +29,10 @@ const GROWTH: f64 = 0.1;
 const MOST_ROUNDS: f64 = 30.0;
 /// The store is slow, and the way to it not full, if the pace is less than this share of the usual.
 const FALLEN: f64 = 0.65;
+/// It was a queue if reads now take less than one part in so many of what they did at worst.
+const CURED: u32 = 4;
+/// A read is overtaken once one that was sent so much later has landed.
+const OVERTAKEN: Duration = Duration::from_millis(50);
 /// A node with less than this in flight is not the cause.
 const ONSET: f64 = 16.0;
 const LEAST: f64 = 3.0;
@@ -66,12 +70,14 @@ pub(super) struct Congestion {
     latency: Duration,
     /// The slots in use and the pace when the limit began.
     onset: (f64, f64),
+    /// The longest that a read has taken since then without being overtaken.
+    worst: Duration,
     /// The slots that a read takes.
     each: f64,
     /// The answers since the last were judged, and how long each took.
     batch: Vec<(Answer, Duration)>,
     judged: Instant,
-    /// When they were last in time, or the limit began.
+    /// When they were last in time, or the limit began, or a queue was too long to show what cuts do.
     timely: Instant,
     /// When any one was. A queue starts short, so its first answers are.
     quick: Option<Instant>,
@@ -99,6 +105,7 @@ impl Congestion {
             usual_pace,
             latency: usual,
             onset,
+            worst: Duration::ZERO,
             batch,
             judged: now,
             timely: now,
@@ -160,6 +167,7 @@ impl Congestion {
         if took <= self.usual + LATE.1 {
             self.quick = Some(now);
         }
+        self.note_wait(answer.sent, now);
         self.newest = self.newest.max(answer.sent);
         if answer.sent > self.cut {
             self.batch.push((answer, took));
@@ -169,6 +177,39 @@ impl Congestion {
             self.batch.clear();
             self.judged = now;
         }
+    }
+
+    /// Notes that a read was given up, with so many in flight. A queue that was taken for a slow store can outgrow the
+    /// patience of reads without making any answer late.
+    pub fn timed_out(&mut self, sent: Instant, in_flight: usize, now: Instant) {
+        if !self.note_wait(sent, now) {
+            return;
+        }
+        self.timely = now;
+        let held = in_flight as f64 * self.each;
+        if self.is_in_doubt(now) && held > ONSET {
+            self.begin((held, self.usual_pace), self.former.0, now);
+            (self.slots, self.cut, self.resized) = (Some(LEAST), now, now);
+        }
+    }
+
+    /// Notes how long a read has waited, unless it was overtaken. Says whether it may have been in a queue.
+    fn note_wait(&mut self, sent: Instant, now: Instant) -> bool {
+        let is_in_line = self.newest <= sent + OVERTAKEN;
+        if is_in_line {
+            self.worst = self.worst.max(now - sent);
+        }
+        is_in_line
+    }
+
+    /// Whether the store has only just been taken for slow.
+    fn is_in_doubt(&self, now: Instant) -> bool {
+        self.slots.is_none() && now - self.former.1 < IN_VAIN && self.former.0 < self.usual
+    }
+
+    /// Notes what a limit starts from.
+    fn begin(&mut self, onset: (f64, f64), usual: Duration, now: Instant) {
+        (self.onset, self.usual, self.timely, self.worst) = (onset, usual, now, Duration::ZERO);
     }
 
     fn judge(&mut self, held: f64, waiting: f64, now: Instant) {
@@ -197,8 +238,8 @@ impl Congestion {
         }
         // No read passes a queue quickly, unless that is just draining.
         let is_scattered = self.batch.iter().any(|(_, took)| *took < allowed.min(latency / 3));
-        self.doubts =
-            if self.slots.is_some() && is_scattered && pace < FALLEN * self.onset.1 { self.doubts + 1 } else { 0 };
+        let is_in_vain = is_scattered && pace < FALLEN * self.onset.1 && latency * CURED > self.worst;
+        self.doubts = if self.slots.is_some() && is_in_vain { self.doubts + 1 } else { 0 };
         let is_only_slow = match self.slots {
             None => {
                 pace < (if is_scattered { 1.0 } else { FALLEN }) * self.usual_pace
@@ -207,8 +248,7 @@ impl Congestion {
             Some(_) => self.doubts >= 2 || now - self.timely > IN_VAIN,
         };
         let is_overtaken = now - self.newest < latency * 2 / 3;
-        let is_in_doubt = self.slots.is_none() && now - self.former.1 < IN_VAIN;
-        let usual = if is_in_doubt { self.usual.min(self.former.0) } else { self.usual };
+        let usual = if self.is_in_doubt(now) { self.former.0 } else { self.usual };
         let fitting = (pace * allowed_by(usual, STILL_LATE).as_secs_f64() * CUT).max(LEAST);
         if is_only_slow {
             if self.slots.is_none() {
@@ -221,7 +261,7 @@ impl Congestion {
             || held > fitting.max(ONSET) && (latency > HARMLESS && !is_overtaken || self.is_quicker_alone(latency))
         {
             if self.slots.is_none() {
-                (self.onset, self.timely, self.usual) = ((held, pace), now, usual);
+                self.begin((held, pace), usual, now);
             }
             (self.slots, self.cut, self.resized) = (Some(fitting), now, now);
         }

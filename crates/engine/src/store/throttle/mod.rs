@@ -212,6 +212,11 @@ impl Throttle {
 }
 
 impl Turn {
+    /// Notes that the read, which was `sent` then, got no answer in time.
+    pub fn timed_out(&self, sent: Instant) {
+        self.throttle.change(|state, now| state.congestion.timed_out(sent, state.in_flight, now));
+    }
+
     /// Notes that the read, which was `sent` with so many slots in use, has been answered.
     pub fn landed(&self, sent: Instant, company: usize) {
         // A read that timed out keeps its slots while it waits for another turn, with nothing in flight.
