@@ -255,3 +255,13 @@ def test_a_lone_page_near_the_memory_for_results_is_answered_or_refused_for_good
     seen = {limit: site.search(key, limit=limit).status for limit in range(25, 71, 5)}
     print(seen)
     expect(set(seen.values()) == {200, 400} and seen[45] == 200, f"by their limits, pages got {seen}")
+
+
+@takes(20)
+def test_a_hit_after_a_long_run_outside_nfc_is_answered(rig):
+    """In NFC each of these vowel signs gives half of itself to the one before."""
+    site = rig.single(latency="0", fail=0)
+    key = site.team("a")
+    site.put(key, [span(1, 1, {"text": "\U00016d67" + "\U00016d68" * 50_000 + "。接続"})])
+    reply = site.ask("POST", "/v1/search", key, {"q": "接続"}, seconds=30)
+    expect(reply.ok and reply.json["hits"][0]["snippets"][0]["text"].endswith("接続"), f"the search got {reply}")

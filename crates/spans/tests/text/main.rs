@@ -221,6 +221,23 @@ fn a_snippet_centres_on_the_first_match_and_keeps_a_long_one_whole() {
     }
 }
 
+/// Work that grew with the square of the length would take hours on these. In the first three, each character gives half of
+/// itself to the one before.
+#[test]
+fn a_match_after_a_long_run_outside_nfc_is_found_in_linear_time() {
+    for (first, unit) in [
+        ("\u{16D67}", "\u{16D68}"),
+        ("\u{113C2}", "\u{113C5}"),
+        ("\u{1611E}", "\u{16121}"),
+        ("", "\u{1100}\u{1161}\u{11A8}"),
+        ("e", "\u{301}\u{323}"),
+    ] {
+        let before = format!("{first}{}。", unit.repeat(300_000));
+        let found = first_match(&format!("{before}接続。"), &Phrase::new(None, vec!["接".into(), "続".into()]));
+        assert_eq!(found, Some(before.len()..before.len() + "接続".len()), "{unit:?}");
+    }
+}
+
 #[test]
 fn the_token_hash_never_changes() {
     assert_eq!(token_hash(b""), 0x2D06_8005_38D3_94C2);
