@@ -41,6 +41,10 @@ class Words {
   /** @type {number[]} */
   #ends = [];
   #text;
+  /** How much of the text has been read for its signs, counting repeats. */
+  #read = 0;
+  /** @type {{signs: string, before: number[]} | undefined} the signs between all runs, and how many precede each run */
+  #gaps;
 
   /** @param {string} text */
   constructor(text) {
@@ -102,6 +106,30 @@ class Words {
     const last = place - (this.line[place - 1] === " " ? 2 : 1);
     const isLastOfRun = this.line[last + 1] === " " || countUpTo(this.#own, last + 1) > countUpTo(this.#own, last);
     return isLastOfRun ? (this.#ends[countUpTo(this.#own, last) - 1] ?? 0) : this.startOf(last) + 1;
+  }
+
+  /**
+   * The signs of a range of the text. Ranges may overlap many times over, so once they have come to the length of the
+   * text, only their edges are read.
+   * @param {Mark} mark
+   */
+  signsOf([start, stop]) {
+    const [first, last] = [countUpTo(this.#starts, start - 1), countUpTo(this.#ends, stop) - 1];
+    this.#read += stop - start;
+    if (last <= first || this.#read <= this.#text.length) return signsOf(this.#text.slice(start, stop));
+    this.#gaps ??= this.#readGaps();
+    const between = this.#gaps.signs.slice(this.#gaps.before[first], this.#gaps.before[last]);
+    const [head, tail] = [this.#text.slice(start, this.#ends[first]), this.#text.slice(this.#starts[last], stop)];
+    return signsOf(head) + between + signsOf(tail);
+  }
+
+  #readGaps() {
+    let signs = "";
+    const before = this.#starts.map((start, run) => {
+      if (run) signs += signsOf(this.#text.slice(this.#ends[run - 1], start));
+      return signs.length;
+    });
+    return { signs, before };
   }
 }
 
@@ -202,9 +230,9 @@ function finderByWords({ before, text, after, in_call }) {
   const [lead, trail] = [given.slice(before.length, own.startOf(from)), text.slice(own.endOf(to) - before.length)];
 
   const signs = signsOf(text);
-  /** @param {string} marked */
-  const hasItsSigns = (marked) =>
-    marked === text || (marked.length <= STRETCH * text.length && signsOf(marked) === signs);
+  /** @type {(shown: string, words: Words, mark: Mark) => boolean} */
+  const hasItsSigns = (shown, words, mark) =>
+    shown.slice(...mark) === text || (mark[1] - mark[0] <= STRETCH * text.length && words.signsOf(mark) === signs);
 
   /** @type {(shown: string, words: Words, place: number) => Found[]} */
   const markAt = (shown, words, place) => {
@@ -237,7 +265,10 @@ function finderByWords({ before, text, after, in_call }) {
       ]);
       const found = [...places].flatMap((place) => markAt(shown, words, place));
       // The same words may stand elsewhere with other signs between them.
-      const alike = found.length > 1 ? found.filter(({ mark }) => hasItsSigns(shown.slice(...mark))) : [];
+      const alike = [];
+      for (const one of found.length > 1 ? found : []) {
+        if (hasItsSigns(shown, words, one.mark) && alike.push(one) === MAX_PLACES) break;
+      }
       // A view may have changed the signs. But if the places ran out, the match may just lie beyond them.
       return (alike.length || (found.length > 1 && whole.length >= most) ? alike : found).slice(0, MAX_PLACES);
     },

@@ -418,6 +418,22 @@ pageTest("the node lists the matches of a giant value in about the time of one",
   assert.ok(all < 5 * one + 300, `200 matches took ${all} ms, and one ${one} ms`);
 });
 
+/**
+ * Until a trace's first span shows a mark. It is the thread's own time, which does not grow when the machine is busy.
+ * @type {(page: Page, trace: number, q: string) => Promise<number>}
+ */
+async function secondsToOpen(page, trace, q) {
+  const devTools = await page.context().newCDPSession(page);
+  await visit(page, { q: "nothing" });
+  await page.locator(".results").waitFor();
+  await devTools.send("Performance.enable", { timeDomain: "threadTicks" });
+  await page.goto(demo.url + firstSpan(trace, q));
+  await page.locator(".detail mark").first().waitFor({ timeout: 120_000 });
+  const { metrics } = await devTools.send("Performance.getMetrics");
+  await devTools.detach();
+  return metrics.find(({ name }) => name === "TaskDuration")?.value ?? Number.NaN;
+}
+
 const WORDS = many(10, (i) => `src${i}`);
 const path = (/** @type {number} */ i) => `${WORDS[i % 10]}/module${i}/index.ts`;
 const message = (/** @type {number} */ i) => ({ role: "user", content: many(50, (j) => path(50 * i + j)) });
@@ -432,19 +448,27 @@ for (const [i, [shape, values]] of Object.entries({
   pageTest(`2,000 matches take little longer to mark than one, in ${shape}`, async (page, open) => {
     await demo.send([{ ...span(40 + i, 1, 0, "ls"), attributes: entries(values()) }]);
     await open("");
-    const devTools = await page.context().newCDPSession(page);
-    /** @param {string} q The thread's own time does not grow when the machine is busy. */
-    const secondsToOpen = async (q) => {
-      await visit(page, { q: "nothing" });
-      await page.locator(".results").waitFor();
-      await devTools.send("Performance.enable", { timeDomain: "threadTicks" });
-      await page.goto(demo.url + firstSpan(40 + i, q));
-      await page.locator(".detail mark").first().waitFor({ timeout: 120_000 });
-      const { metrics } = await devTools.send("Performance.getMetrics");
-      await devTools.send("Performance.disable");
-      return metrics.find(({ name }) => name === "TaskDuration")?.value ?? Number.NaN;
-    };
-    const [one, all] = [await secondsToOpen("module7"), await secondsToOpen(WORDS.join(" "))];
+    const one = await secondsToOpen(page, 40 + i, "module7");
+    const all = await secondsToOpen(page, 40 + i, WORDS.join(" "));
     assert.ok(all < 2 * one + 1, `the span took ${all} s to open, and with one match ${one} s`);
   });
+}
+
+for (const [i, [kind, text, query, marked]] of /** @type {[string, string, (ones: number) => string, RegExp][]} */ ([
+  ["all match", JSON.stringify({ r: many(300_000, () => 1) }), (ones) => `"${"1 ".repeat(ones)}"`, /^1{190,}$/],
+  ["differ by a sign", rewards(300_000), (ones) => `REGEX("(1,){${ones}}-1")`, /^1{190}-1/],
+]).entries()) {
+  pageTest(
+    `a long match takes little longer to mark than a short one, among repeats that ${kind}`,
+    async (page, open) => {
+      await demo.send([span(50 + i, 1, 0, "log", { text })]);
+      await open("");
+      const [short, long] = [
+        await secondsToOpen(page, 50 + i, query(2)),
+        await secondsToOpen(page, 50 + i, query(190)),
+      ];
+      assert.ok(long < 2 * short + 1, `the span took ${long} s to open, and with a short match ${short} s`);
+      assert.match((await marks(page)).join("").replaceAll(/\s-\s|[\s,]/g, ""), marked);
+    },
+  );
 }
