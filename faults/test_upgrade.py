@@ -1,7 +1,9 @@
 """The data of an earlier release is served whole, from the first moment."""
 
 import shutil
+import tarfile
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
@@ -13,6 +15,7 @@ from rig.proxies import HOLD, StoreProxy
 
 SAMPLES = Path(__file__).with_name("samples")
 SAMPLE = SAMPLES / "bucket-v1"
+GIANT = SAMPLES / "giant-v1.tar.xz"
 START = 1_750_000_000 * SECOND
 STANDING = {1: "first", 2: "finished", 3: "first", 4: "tied", 7: "second", 8: "finished", 10: "third"}
 """The spans that are left in the samples `changed-vN`, by their ids, with the word of the copy that stands."""
@@ -48,6 +51,51 @@ def test_text_is_searched_before_the_segments_of_the_first_release_are_rewritten
     assert site.count(key) == 80
     got = site.count(key, "word1", seconds=10)
     expect(got == 1, f"a lone search for a word gets: {got}")
+
+
+def giant_text():
+    """63 MB and 21 million tokens, in lines that all differ."""
+    return "".join(f"{'一' * 300}{chr(0x4E00 + n % 20_000)}{chr(0x4E00 + n // 20_000)}。\n" for n in range(69_000))
+
+
+def giant_site(rig):
+    """A data folder is bound to its node's address, so the ports are fixed."""
+    rig.lane = replace(rig.lane, port=22500)
+    return rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1, "--seal-after", "10min"])
+
+
+def write_giant_sample(rig, binary):
+    """How the sample was made, with a build of 0.1.0: the folders of a node that was killed before its first seal."""
+    site = giant_site(rig)
+    site.serve(0, binary=binary)
+    (site.dir / "api-key").write_text(key := site.team("acme"))
+    site.put(key, [span(1, 1, {"text": "secret"}, start=START)])
+    site.put(key, [span(2, 2, {"text": giant_text()}, start=START)])
+    site.kill(0)
+    with tarfile.open(GIANT, "w:xz") as archive:
+        for name in ("api-key", "n0", "store0/live"):
+            archive.add(site.dir / name, name)
+
+
+@takes(60)
+def test_a_giant_span_of_the_first_release_is_converted_at_one_gib(network, rig):
+    site = giant_site(rig)
+    site.kill("store0")
+    shutil.unpack_archive(GIANT, site.dir)
+    site.start_store()
+    site.serve(0)
+    key = (site.dir / "api-key").read_text()
+    site.delete(key, 1)
+    site.once("POST", "/v1/admin/flush", ADMIN, timeout=1)
+
+    def left():
+        team = site.status("acme")
+        return [team[name] for name in ("unsealed_bytes", "upgrade_pending_bytes", "deletions_pending")]
+
+    expect(wait(lambda: not any(left()), 2 * PATIENCE), f"unsealed, not converted and not erased: {left()}")
+    expect([site.count(key, q) for q in ("", "secret", "丂丁")] == [1, 0, 1], "the counts are wrong")
+    expect(giant_text().encode() in site.trace(key, 2).data, "the span is not whole")
+    expect(site.peak_mib(0) <= 1024, f"the peak was {site.peak_mib(0)} MiB")
 
 
 def copies(word, *numbers, seconds=0):

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Class, Engine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError, Upload,
+    Charge, Class, Engine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError, Upload,
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
@@ -155,11 +155,16 @@ impl Work {
         if self.class() == Class::Ingest { self.leaving_time(permit).await? } else { permit.await }
     }
 
+    /// Charges for memory that is taken whether or not its share has room.
+    pub fn charge(&self, bytes: usize) -> Charge {
+        self.engine.charge(self.class().into(), bytes)
+    }
+
     /// Charges for results that outlive the reservation they were made in, until the request ends or is
     /// [delivered](Self::delivered). They replace or take in its earlier ones, so only the largest count.
     pub fn keep_results(&self, bytes: usize) {
         let mut results = self.account.results.lock();
-        let charge = results.get_or_insert_with(|| self.engine.charge(self.class().into(), 0));
+        let charge = results.get_or_insert_with(|| self.charge(0));
         charge.set(bytes.max(charge.bytes()));
     }
 

@@ -56,6 +56,19 @@ impl<'a, I: Io> Claim<'a, I> {
     pub fn cover(&mut self, total: usize) -> Result<()> {
         self.grow(total.saturating_sub(self.bytes))
     }
+
+    /// The same by [`Io::insist`].
+    pub fn insist_on(&mut self, total: usize) -> Result<()> {
+        if total > self.bytes {
+            self.io.insist(total - self.bytes)?;
+            self.bytes = total;
+        }
+        Ok(())
+    }
+
+    pub fn clear(&mut self) {
+        *self = Claim::empty(self.io);
+    }
 }
 
 impl<I: Io> Drop for Claim<'_, I> {

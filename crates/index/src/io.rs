@@ -69,6 +69,11 @@ pub trait Io: Send + Sync {
     /// Claims memory ahead of allocating or reading it. It never waits: past the reservation it is [`Error::Outgrown`].
     fn claim(&self, bytes: usize) -> Result<()>;
 
+    /// Claims memory for what can't be done in less. That fails only if a larger reservation can be had.
+    fn insist(&self, bytes: usize) -> Result<()> {
+        self.claim(bytes)
+    }
+
     /// Gives claimed memory back early. What is left goes back when the operation ends.
     fn release(&self, bytes: usize);
 }

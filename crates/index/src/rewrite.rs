@@ -191,17 +191,18 @@ impl<I: Io> Builder<'_, I> {
         Ok(self.weigh()? > seal_memory(&Tail::new()) + self.room / 2)
     }
 
-    /// Claims what the tail takes and what sealing it will.
+    /// Claims what the tail takes and what sealing it will. It outgrows the room only by its last span, which can't be split.
     fn weigh(&mut self) -> Result<usize> {
         let memory = self.tail.memory() + seal_memory(&self.tail) + 2 * size_of_val(&self.keep.marks[..]);
         self.unweighed = 0;
-        self.claim.cover(memory).map(|()| memory)
+        self.claim.insist_on(memory).map(|()| memory)
     }
 
     async fn seal(&mut self, out: &mut impl Output) -> Result<()> {
         self.weigh()?;
         self.written.segments.extend(seal(&self.tail, &self.saved, &self.keep, out).await?.segments);
         (self.tail, self.saved, self.keep.marks) = Default::default();
+        self.claim.clear();
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidewrack_engine::{self as engine, Class, Permit, StoreError, Upload, Uploaded, Work};
+use tidewrack_engine::{self as engine, Charge, Class, Permit, StoreError, Upload, Uploaded, Work};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
@@ -40,6 +40,8 @@ pub struct Reader {
     memory: Mutex<(Permit, usize)>,
     /// The most that it may grow to where it runs.
     most: usize,
+    /// What is claimed beyond the reservation, if that is the largest that can be had.
+    excess: Option<Charge>,
 }
 
 impl Io for Reader {
@@ -67,9 +69,18 @@ impl Io for Reader {
         Ok(())
     }
 
+    fn insist(&self, bytes: usize) -> index::Result<()> {
+        let Some(excess) = &self.excess else { return self.claim(bytes) };
+        let (permit, claimed) = &mut *self.memory.lock();
+        *claimed += bytes;
+        excess.set(claimed.saturating_sub(permit.bytes()));
+        Ok(())
+    }
+
     fn release(&self, bytes: usize) {
-        let claimed = &mut self.memory.lock().1;
+        let (permit, claimed) = &mut *self.memory.lock();
         *claimed = claimed.saturating_sub(bytes);
+        self.excess.iter().for_each(|excess| excess.set(claimed.saturating_sub(permit.bytes())));
     }
 }
 
@@ -101,7 +112,8 @@ where
         let is_search = work.class() == Class::Search;
         let heavy = heavy || is_search && memory > LIGHT_MEMORY;
         let most = if is_search && !heavy { LIGHT_MEMORY } else { usize::MAX };
-        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)), most };
+        let excess = (!got_all).then(|| work.charge(0));
+        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)), most, excess };
         match step_unless(heavy, work, operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {
