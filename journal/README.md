@@ -1,7 +1,7 @@
 # Journal
 
 One file for each decision: the problem, the options with their numbers, what failed, and why the choice fell as it did. An entry's figures are of the build
-that it was written for. [Performance](../docs/performance.md) and [Scale](../docs/scale.md) have today's.
+that it was written for. [Performance](../docs/performance.md) and [Scale](../docs/scale.md) have the latest.
 
 ## The index
 

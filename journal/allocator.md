@@ -33,7 +33,7 @@ The delay has since become 10 s, so that a seal finds the pages of the one befor
 
 ## Many cores
 
-All of that was measured with two cores. With 32 and 1GiB, the contract's tests of memory passed the limit in about half of
+All of that was measured with two cores. With 32 and 1GiB, the API's tests of memory passed the limit in about half of
 their runs, by up to 240 MiB. A sample of the heap showed 127-596 MiB in use at those moments.
 
 | | peaks of the tests, MiB |
@@ -48,7 +48,7 @@ on a node with many cores and little memory, which purges from half its limit on
 
 ## A purge takes time
 
-On six cores the contract's test of 256 MiB requests passed the limit in 6 of 17 runs of the whole suite, by up to 21 MiB, and
+On six cores the API's test of 256 MiB requests passed the limit in 6 of 17 runs of the whole suite, by up to 21 MiB, and
 never with two other tests alone. I guessed that the watcher was being kept from a core, but a log of its looks showed one every 5 ms, and
 a purge that began at 898-911 MiB. That purge took 86-316 ms, and the peak fell inside it: a new request filled its buffer
 faster than the old pages went.

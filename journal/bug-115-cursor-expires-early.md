@@ -19,7 +19,7 @@ Bug 6's journal expected the fix to keep expired rows for 11 minutes. Under a sh
 
 ## What stays
 
-While the bucket takes no write, a page is still answered, and its cursor holds up to 2,048 ids as before. Beyond that it can get the early 410.
+While the bucket takes no write, a page is still answered, and its cursor holds up to 2,048 ids as before. Beyond that a team with a retention [gets a 503](bug-166-broad-trace-cursors.md), and one that sets a retention later can get the early 410.
 
 ## Cost
 

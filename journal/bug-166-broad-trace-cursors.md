@@ -23,7 +23,7 @@ it would have had to store every verdict of the team's whole history.
 ## Cost
 
 An expired span can stay in storage for 12 minutes if its team has just searched with `TRACE(...)`. That is longer than the stated quarter only for a retention under 48 minutes. There the two promises conflict, unless
-every first page judges all traces: an exact page in the tenth minute needs either the spans or the verdicts. The cursor's is the one in the contract. Deletions are erased as before.
+every first page judges all traces: an exact page in the tenth minute needs either the spans or the verdicts. The cursor's is one of the six numbered promises, so it went first. Deletions are erased as before.
 
 A first page with `TRACE(...)` takes one more read-index round, and a record in the ledger at most every 30 s for each team. It no longer searches the oldest segments or writes to the bucket. That was not timed.
 

@@ -1,6 +1,6 @@
 # Bug 191: Spans that were left out were never copied again
 
-**Found by** a model tester (fixloss), on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** After an `accept-loss` beside a missing segment, each of three holders got an empty disk in turn, and all nodes were ready in between. Or two were drained, and the third lost its disk. Putting the segment back then gave every read of the team a lasting 503. Another `accept-loss` ended that, and the acknowledged spans were gone.
 

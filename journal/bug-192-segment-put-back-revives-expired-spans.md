@@ -1,6 +1,6 @@
 # Bug 192: Putting a segment back revived expired spans
 
-**Found by** a model tester (fixloss), on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** While spans were left out for a missing segment, another span of the strays expired, and the retention was lifted. Once the segment was back, so was that span.
 

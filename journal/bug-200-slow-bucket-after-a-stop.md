@@ -5,7 +5,7 @@ Found by a model tester. The write was found while rebuilding its script.
 ## How it showed
 
 A cluster was stopped for longer than a retention, and started with a bucket that took 1.1 s a request. A retention that was lifted or lengthened at once kept the expired spans for good.
-For 2.2 s reads served them, and a span of that age got a full success and was then dropped. The contract has it counted as rejected.
+For 2.2 s reads served them, and a span of that age got a full success and was then dropped. It should have been counted as rejected.
 
 ## Cause
 

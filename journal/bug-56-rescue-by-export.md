@@ -16,8 +16,7 @@ a task of three hours that had just been acknowledged.
 `export --unsealed` streams `GET /v1/unsealed`: one snapshot without its segments (`cluster/src/read/snapshot.rs`). It is an array of requests of a few
 megabytes each, so that a cut shows and `import` needs little memory. A time bound on traces would have mended only the first half.
 
-Spans that were sealed after the last checkpoint are in no tail and in no restored cluster. The old nodes don't record which those are, so the manual
-still names `--since` for them.
+Spans that were sealed after the last checkpoint are in no tail and in no restored cluster. [Bug 160](bug-160-last-seals-before-a-restore.md) added them to the export.
 
 ## Cost
 

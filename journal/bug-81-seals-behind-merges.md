@@ -1,6 +1,6 @@
 # Bug 81: A seal waited for its team's merge, and one stalled writer slowed all
 
-The docs admitted the collapse, and a model tester repeated it on one machine. Three causes are fixed. A backlog now drains in a run where it did not, but the scripts of a fleet have not passed.
+The docs admitted the collapse, and a model tester repeated it on one machine. Three causes are fixed. A large team can still fall behind once its merges begin, and a backlog can still outlast its cause.
 
 ## How it showed
 

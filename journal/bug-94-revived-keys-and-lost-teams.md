@@ -12,6 +12,6 @@ given out again, so its objects are garbage, and the sweep that follows a loss d
 **What is left.** A key must be revocable while the bucket is down. The request then succeeds without the checkpoint, and the node logs that. Only the lost disks knew of such a revocation, as an
 older backup can't know of a later one. Both commands' reports name these cases.
 
-**Cost.** Those three requests take about four more round trips to the bucket, and up to 5 s in the first 10 s of an outage. The teams of a group that is given up lose their objects too.
+**Cost.** Those three requests take about four more round trips to the bucket, and [4.7 s in an outage](bug-238-revocation-not-in-the-bucket.md). The teams of a group that is given up lose their objects too.
 
 **Tests.** The simulation's `losses/repairs.rs`, and `a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket` in `faults/test_backups.py`.

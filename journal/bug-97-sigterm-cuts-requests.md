@@ -6,7 +6,7 @@
 
 **Cause.** The server waited 10 s for its connections, whatever their progress.
 
-**Fix** (`api/server/`). It waits for all of them. Requests already have deadlines, and a client that stalls for 10 s is dropped. That left these, by reading:
+**Fix** (`api/server/`). It waits for all of them. Requests already have deadlines, and a client that stalls is dropped. That left these, by reading:
 - A refused body that keeps coming, and new calls of an HTTP/2 client that ignores GOAWAY, could have held the stop up. Both are ended after 10 s.
 - A closing connection got 250 ms even if its last bytes had not fitted the socket. It gets the usual 10 s.
 - A window update that meets a closed socket resets it, and loses the end of the reply. After a long HTTP/2 reply the node waits for the client to close, or to be silent for 10 s, and at most for 60 s.

@@ -101,7 +101,7 @@ Our first guess was an inversion of priorities. Express threads run above the po
 behind, and the seals of 40 small teams are all behind. Keeping upkeep off those threads did nothing. The shares are fair
 only within one pool, and most of a cold burst's CPU is outside it, in sockets.
 
-So seals now stand aside altogether while a node searches many sources a second (`upkeep/burst.rs`).
+So seals were made to stand aside altogether while a node searched many sources a second. [One rising priority](upkeep-priority.md) has since replaced that.
 
 | top-20 p99, ms, of three bursts on 7 shared cores | as it was | with the change |
 |---|---|---|

@@ -1,13 +1,13 @@
 # Changes to existing tests
 
-A model that wrote none of them read the changes to existing tests since `9941ae1`, up to `c517b6f`. It asked of each whether it is as strict as before, or follows from a documented
+Models that wrote none of them read the changes to existing tests since `9941ae1`: one up to `c517b6f`, and another [those since](#since-c517b6f). They asked of each whether it is as strict as before, or follows from a documented
 change. Those that only add cases, or follow a new signature, are not listed.
 
 ```sh
 git diff 9941ae1 c517b6f --diff-filter=MD -- '*tests*' crates/harness
 ```
 
-Of the tests inside source files it read only the removed assertions.
+Of the tests inside source files they read only the removed assertions.
 
 ## Made strict again
 
@@ -76,3 +76,35 @@ if three searches in a row took twice the usual before the first refusal, if oth
 ## Starved nodes
 
 `starved_nodes_save_as_much_of_a_flood_…` passed if the nodes saved nothing from 24 connections. It now skips if they save under 50.
+
+## Since `c517b6f`
+
+This review read the changes and ran nothing.
+
+```sh
+git diff c517b6f HEAD --diff-filter=MD -- '*tests*' crates/harness faults .ci
+```
+
+Three tests ask less than they did. The first two were expected to fail until then, so they could not have failed a run.
+
+| Test | What it no longer asks | Verdict |
+|---|---|---|
+| The steady writer | 3,000 writes a second for 12 s without one refusal. It takes 1,900 or more for two rounds of 6 s, and [may skip](#the-steady-writer) | Weaker, and not seen to fail with its bug. The old form failed on a busy machine with no searcher at all. The unit tests of `restraint` cover the rule |
+| `the_start_of_a_flood_does_not_slow_…` | That the very first flood stays within 2x. The middle one of three counts, in two rounds | Weaker: one first second in three may break promise 6 unseen. The first meets colder nodes than the others, which follow after 4 s |
+| The simulation's clients | An answer within 5.05 s while the store throttles | It [follows from promises 4 and 5](#the-simulations-five-seconds). The further time is the product's own reckoning, but only for a search that is answered, and at most 8 s |
+
+The rest are as strict as before, or stricter.
+
+| Test | Change | Why it stands |
+|---|---|---|
+| The other tests of promise 6, in `rig/load.py` | They skip after three noisy rounds, and floods of searches are judged over their first 10 s, not from 6 to 11.5 s | A refused search now counts, and the baseline is a mean in place of the worse one. A bad round takes four good ones, not two. The rounds that are newly set aside used to pass |
+| Starved nodes | It is no longer expected to fail, and counts verdicts of sickness too | The load is the same |
+| The backlog of a freeze | 100 MB/s in place of 75 | At 75 it passed with its bug. It is still expected to fail |
+| A full link on thirty nodes | Its runtime is seeded. For a time CI let it miss its limits | CI requires it again, with the same limits and the seed that missed them. Other orders of waking are no longer tried |
+| `contract/memory.rs`, `restores/copies.rs`, `gathered.rs`, `room.rs` | More cases and assertions | The old ones are among them, or implied by them |
+| `losses/folders.rs` | The file `probe` may change in a power cut | It holds no data |
+| `notes.rs` | Writers are ordered by receipts | That is the fix of [bug 149](bug-149-timed-out-version-after-a-loss.md), and the order is asserted exactly |
+| `restraint` | A burst of 600 is two teams', and a flood rests only if it slows others | [Overload](../docs/overload.md#how-a-node-shares-itself) states both, and new tests assert the other cases |
+| The oracle's escapes | A call's string has one level fewer left | The [query language](../docs/query-language.md#mixed-fields) counts levels from the whole value. A test with fixed answers has eight levels and nine |
+| The oracle's `@tool` | It takes a tool span's `input` and `output` | An alias stands for the field of its own name. The oracle had copied the product's mistake |
+| The history check | Rejected spans and hidden old ones are allowed | Only for the new team with a retention, and within bounds. For the others both still fail the run |

@@ -1,11 +1,12 @@
 # What the correctness fixes cost in speed
 
-`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit. [A later commit](#later-fixes-and-encryption) was timed for bursts and ingest only.
+`9941ae1` (*before*) was timed against `ac43755` (*after*), which has the fixes of format 4 up to that commit. [A later commit](#later-fixes-and-encryption) and
+[the first that says 0.2.0](#release-020) were timed for bursts and ingest only.
 
-- **Bursts and ingest** showed no cost that three runs can tell from noise. With the later fixes both take 13-14% more CPU, and a burst's p99 is the same.
+- **Bursts take 7-14% more CPU in 0.2.0, and ingest 9%,** by the medians of three runs whose ranges overlap. A burst's p99 is the same. `ac43755` showed no such cost.
 - **Patterns without a literal are slower.** By the medians, `\w{20}` takes 17% longer and `\d{16}` 56%.
 - **Paging by trace, oldest first, is slower.** It takes 17-39% longer by the medians, and reports 1.6-3.6 ms more CPU a page.
-- **No answer was wrong.** The harness checked 10,980 searches of each commit, and none failed or was refused.
+- **No answer was wrong.** The harness checked 10,980 searches of `9941ae1` and of `ac43755`, and none failed or was refused.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # A refusal within five seconds
 
-The contract gives a request that lacks a majority or its data a 503 within 5 s, whatever its size. But a count over a large
+Promise 4 gives a request that lacks a majority or its data a 503 within 5 s, whatever its size. But a count over a large
 team, or an upload of 256 MiB, may have more than 5 s of real work.
 
 ## One deadline that work moves

@@ -115,7 +115,7 @@ A search reads every directory that lists a segment of its times. They stopped m
 was linear from half a TB on. Now they are in levels that end at 8, 32 and 128 GiB. A level keeps three, and the fourth has them merged. The
 higher a level, the older it is, so neighbours in time stay together without a rule for it.
 
-The table is from a simulation of the policy (`upkeep/policy/tests.rs`), with filters of 200 MB and merges that take time. It gives the mean
+The table is from a simulation of the policy (`ledger/policy/tests.rs`), with filters of 200 MB and merges that take time. It gives the mean
 number of directories, and how often each byte was merged. Up to ten directories of segments that will be merged again come on top.
 
 | levels end at, GiB | 1 TB | 10 TB | 54 TB | the largest, GiB |

@@ -163,7 +163,7 @@ from the sixth kill on one team's writes were refused as overloaded, for the 48 
 flush succeeded. Each start leaves unsealed extents, each of those is one more source for every search, and each start renews the
 4 s. With `--cores 16`, which makes a burst eight times as hard to reach, no write waited over 8.1 s. That is one run of each.
 
-A team with more than eight closed extents is now sealed even during a burst (`upkeep/burst.rs`). With the same seed, the longest wait
+A team with more than eight closed extents was then sealed even during a burst, by a rule that [has since been replaced](upkeep-priority.md). With the same seed, the longest wait
 for a write went from 41.5 s to 8.0 s, which confirms that cause. Giving a node no credit at its start would also do, but the burst
 after a restart is what the rule is for.
 

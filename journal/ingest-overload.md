@@ -36,7 +36,7 @@ would turn away the requests of all the others.
 **A full cluster tries no second writer.** A refused part spills to the next writer only while the usual wait is under 100 ms.
 That writer has none of the traces' earlier text, and would index and replicate all of it again.
 
-**Merges stand aside** (`upkeep/deferral.rs`). A merge stops at its next write while ingest is strained. It may be kept waiting
+**Merges stand aside,** which [one rising priority](upkeep-priority.md) has since replaced. A merge stops at its next write while ingest is strained. It may be kept waiting
 for 120 s, and earns that back at a third of the rate, so in a lasting overload merges run three quarters of the time and the debt
 stays bounded. Seals don't wait for writes, since only they free tails. Passed over: a smaller fair share for all upkeep, which would slow the
 seals too.

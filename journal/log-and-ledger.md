@@ -29,7 +29,7 @@ rebuild a tail from its journal anyway, the writer can too, and a retired tail m
 outage. It also decided against standby tails on the other holders, which would have tripled the CPU of tokenizing: an
 extent is capped instead, so that a rebuild is short. `scaling.md` says why that cap went from 16 MB of distinct text to 40.
 
-**An exact resend loses.** By the contract the copy saved last stands when end times are equal. Taken literally, importing
+**An exact resend loses.** By [the API](../docs/api.md#spans) the copy saved last stands when end times are equal. Taken literally, importing
 a file twice puts a mark on every sealed copy, and each mark stays in the ledger until its segment is rewritten. Each
 identity therefore carries a 128-bit digest, and an identical copy is marked as never having stood. Nobody can tell the
 difference, and the mark retires at the next seal. It costs 16 bytes a span in the segment and in the record.

@@ -31,8 +31,8 @@ were three times their share, from a rule in the write path that had nothing to 
 
 ## Options for the ledger
 
-- **Refuse what is larger than the share.** Simple, but at 1 GiB that is 690,000 spans, and the contract's only limit on a
-  request is its size.
+- **Refuse what is larger than the share.** Simple, but at 1 GiB that is 690,000 spans, and the only limit on a
+  request was to be its size.
 - **A fixed share for each group.** This was the first design. It let every group overdraw at once, and it held a team
   that was alone to its group's part. One budget for the node saves tiny spans four times as fast.
 - **One budget, with one overdraft at a time** (chosen). Groups hear of each other only with a tick, so several may stage a

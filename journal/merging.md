@@ -66,7 +66,7 @@ send all large merges to one node. A merge is offered only to nodes that have ro
 
 A segment of over half the cap is never merged again, and a tier merged as soon as it had its count. So some sizes of seal left every segment
 just over half full. Now the tiers follow the cap: the lower ones make at most a quarter of it, and the top one waits until the next input
-would not fit. The figures are from a simulation of the policy alone (`upkeep/policy/tests.rs`), with a cap of 11 GB of input.
+would not fit. The figures are from a simulation of the policy alone (`ledger/policy/tests.rs`), with a cap of 11 GB of input.
 
 | MB of text in a seal | 2 | 4 | 7 | 10 | 14 | 20 | 30 | 45 |
 |---|---|---|---|---|---|---|---|---|

@@ -32,7 +32,7 @@ quiet machine, three times or more.
 | the idle class (`experiments/idle`) | 1.1-1.2x | 3,000-3,300 | 1.0-1.4x | 1.6-2.0x |
 | the flood rests while the runtime is late (`engine/src/restraint.rs`) | 1.1-1.5x | 2,300-3,400 | 1.2-1.7x | 2.3-3.6x |
 | the same, on a later build | | | 1.2-1.6x | 1.8-2.3x |
-| and large bodies move on the pool (`api/server/hauling.rs`) | | | 1.15-1.26x | 1.5-1.8x |
+| and large bodies move on the pool | | | 1.15-1.26x | 1.5-1.8x |
 
 I had expected the idle class to be free, since it leaves no core unused. It costs the flood as much as resting does, and also when
 the team is alone. My reading is that a backed-up runtime batches: more searches share each read barrier and each wake-up. So the
