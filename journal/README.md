@@ -316,8 +316,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [230](bug-230-slow-upload-of-logs.md) | Log records that took over 4.7 s to upload got a 503 |
 | [231](bug-231-flush-hints-a-useless-retry.md) | `flush` hints at a retry for a missing segment |
 | [235](bug-235-paced-cutoff-jumps.md) | A clock that went from behind to ahead expired spans |
-| [236](bug-236-late-command-behind-a-balancer.md) | Behind a load balancer, an abandoned `team delete` or `team retention` is carried out later |
-| [237](bug-237-import-order-behind-a-balancer.md) | Behind a load balancer, `import`'s earlier copies replace its later ones |
+| [236](bug-236-late-command-behind-a-balancer.md) | Behind a load balancer, an abandoned `team delete` or `team retention` was carried out later |
+| [237](bug-237-import-order-behind-a-balancer.md) | Behind a load balancer, `import`'s earlier copies replaced its later ones |
 | [238](bug-238-revocation-not-in-the-bucket.md) | A restore undid a revocation that a node took without the bucket |
 | [239](bug-239-giant-span-of-the-first-release.md) | A giant span of 0.1.0 could not be converted at 1 GiB |
 | [240](bug-240-snippet-outside-nfc-is-quadratic.md) | The snippet of a long run outside NFC took quadratic time |

@@ -1,4 +1,4 @@
-"""What can stand between two programs on loopback: a TCP link, and an HTTP proxy before the store."""
+"""What can stand between two programs on loopback: a TCP link, and HTTP proxies before the store or a node."""
 
 import contextlib
 import http.client
@@ -105,7 +105,8 @@ class Tripwire(Listener):
 
 
 class LostDeletion(Listener):
-    """Passes small requests and replies on, but cuts the connection in place of the reply to the first DELETE."""
+    """Passes small requests and replies on, but cuts the connection in place of the reply to the first DELETE that
+    did more than ask for a revision."""
 
     has_cut = False
 
@@ -114,7 +115,7 @@ class LostDeletion(Listener):
             while request := client.recv(65536):
                 server.sendall(request)
                 reply = server.recv(65536)
-                if request.startswith(b"DELETE") and not self.has_cut:
+                if request.startswith(b"DELETE") and not reply.startswith(b"HTTP/1.1 412") and not self.has_cut:
                     self.has_cut = True
                     return
                 client.sendall(reply)
@@ -138,6 +139,9 @@ class StoreProxy(Listener):
         held, self.held = self.held, []
         return [self._send(*request)[0] for request in held]
 
+    def _pass_on(self, request: Request) -> Response:
+        return self._send(*request)
+
     def _send(self, method: str, target: str, headers: dict[str, str], body: bytes) -> Response:
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.target)) as store:
             store.request(method, target, body or None, headers)
@@ -155,7 +159,7 @@ class StoreProxy(Listener):
                     self.held.append(request)
                     stream.read()
                     return
-                client.sendall(_wire(method, (outcome[0], [], outcome[1]) if outcome else self._send(*request)))
+                client.sendall(_wire(method, (outcome[0], [], outcome[1]) if outcome else self._pass_on(request)))
 
 
 def _wire(method: str, response: Response) -> bytes:
@@ -165,3 +169,14 @@ def _wire(method: str, response: Response) -> bytes:
         headers.append(("content-length", str(len(body))))
     head = f"HTTP/1.1 {status} -\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers) + "\r\n"
     return head.encode() + (b"" if method == "HEAD" else body)
+
+
+class Balancer(StoreProxy):
+    """Stands before a node, as if before several of which some are paused. Each distinct request that is no GET times out
+    once, and is passed on when it comes again. `release` delivers the first tries, on connections that stay open."""
+
+    def _pass_on(self, request: Request) -> Response:
+        if request[0] == "GET" or request in self.held:
+            return super()._pass_on(request)
+        self.held.append(request)
+        return 504, [("retry-after", "0")], b""

@@ -1,6 +1,7 @@
 //! The requests, replies and errors of [`Node`](crate::Node)'s public methods.
 
 mod config;
+mod seen;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,6 +9,7 @@ use std::{
 };
 
 pub use config::{Config, Host, Roles};
+pub use seen::Seen;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
 use tidewrack_index::{Filter, Hit, Order, Snippet, Sum, Values};
@@ -43,6 +45,9 @@ pub enum Error {
     /// Needed data is missing or corrupt in the bucket, until an operator puts it back.
     #[error("{0}")]
     Damaged(String),
+    /// The request has not [seen](Seen) this revision of what it would change.
+    #[error("what the request changes is at another revision than the one that it names; nothing was changed")]
+    Stale(u64),
 }
 
 /// Why a cluster refuses reads once a restore has replaced it, unless the caller is [rescuing](Caller::rescuing) its spans.
@@ -103,6 +108,9 @@ pub struct Caller {
     pub(crate) past: Past,
     /// It wants what this cluster has, even if a restore has put another in its place.
     pub rescuing: bool,
+    /// A sequence number of the team. Its spans are [refused](Error::Stale) if one would replace a later copy with the same end.
+    #[serde(skip)]
+    pub seen: Option<u64>,
 }
 
 /// One search.

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::{
-    Error,
+    Error, Seen,
     base::fault::{Fault, Outcome},
     ledger::root::{Member, Profile, RootCommand, Roster, Standing},
 };
@@ -51,8 +51,9 @@ pub async fn finish_drains(members: Arc<Members>) {
 
 impl Members {
     /// Returns once the node with this peer address or URL can be switched off for good.
-    pub async fn drain(&self, name: &str) -> Outcome<()> {
+    pub async fn drain(&self, name: &str, seen: Seen) -> Outcome<()> {
         let (mut roster, node, boot) = self.find_run(name).await?;
+        seen.check(&(roster.version, boot))?;
         let (mut awaited, mut since) = (String::new(), Instant::now());
         loop {
             let member = roster.members.get(&node).filter(|member| member.profile.boot == boot);

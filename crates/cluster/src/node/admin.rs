@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::Parts;
 use crate::{
-    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest, TeamStatus,
+    Caller, ClusterStatus, Error, KeyStatus, NewKey, Node, NodeStatus, Result, Scope, SearchRequest, Seen, TeamStatus,
     base::fault::{Fault, Outcome},
     ledger::{
         Answer, Command, Done, Query, Refusal, TeamCommand, TeamId, View,
@@ -89,7 +89,7 @@ impl Node {
         }
         parts.has_formed()?;
         let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
-        let team = match parts.amend(parts.group_of_name(name), Subject::Names, command).await {
+        let team = match parts.amend(parts.group_of_name(name), Subject::Names, self.1, command).await {
             Ok(Done::Id(team)) => Ok(team as TeamId),
             // The ledger takes a first key again only if the team has that very one.
             Err(Fault::Ledger(Refusal::Taken)) if request.is_some() => parts.find_team(name).await,
@@ -113,8 +113,13 @@ impl Node {
     pub async fn delete_team(&self, name: &str) -> Result<()> {
         self.0.lease.may_acknowledge().await?;
         let (group, found) = (self.0.group_of_name(name), self.0.find_team(name).await);
+        // After a refusal, a client whose first reply was lost would go on to delete the name's next team.
+        let is_another = |team| self.1.0 != Some(0) && self.1.check(&team).is_err();
+        let gone = || Error::NotFound("that team is gone, and another has its name".into());
+        let found = found.and_then(|team| if is_another(team) { Err(gone().into()) } else { Ok(team) });
         match found {
             Ok(team) => {
+                self.1.check(&team)?;
                 let deleted = self.0.ledger.groups.propose(group, Command::DeleteTeam(team)).await;
                 deleted.map_err(Fault::from)?.map_err(Fault::from)?;
             }
@@ -145,7 +150,7 @@ impl Node {
             Now { earliest: 0, latest: u64::MAX }
         };
         let set = TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };
-        self.0.amend_team(team, Subject::Retention, set).await?;
+        self.0.amend_team(team, Subject::Retention, self.1, set).await?;
         Ok(())
     }
 
@@ -184,6 +189,7 @@ impl Node {
     /// The same, and the same key again for a `request` that is repeated.
     pub async fn create_key_once(&self, team: &str, scope: Scope, request: Option<&[u8]>) -> Result<NewKey> {
         let team = self.0.find_team(team).await?;
+        self.1.check(&team)?;
         let key = self.0.new_key(team, scope, &format!("{scope:?}"), request);
         let key = self.0.add_key(team, key, None, false).await?;
         self.0.unless_revoked(team, key, request).await
@@ -263,7 +269,7 @@ impl Node {
 
     /// Moves a node's work to others. Once this returns, the node can be switched off for good.
     pub async fn drain(&self, node: &str) -> Result<()> {
-        Ok(self.0.members.drain(node).await?)
+        Ok(self.0.members.drain(node, self.1).await?)
     }
 }
 
@@ -287,13 +293,15 @@ impl Parts {
         }
     }
 
-    /// Proposes a command for its subject as that is now, and again if a rival gets in between.
-    async fn amend(&self, group: u32, subject: Subject, command: Command) -> Outcome<Done> {
+    /// Proposes a command for its subject as that is now, and again if a rival gets in between, unless the request
+    /// has `named` a revision.
+    async fn amend(&self, group: u32, subject: Subject, named: Seen, command: Command) -> Outcome<Done> {
         let mut first_try = None;
         loop {
             let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {
                 return Err(Fault::garbled());
             };
+            named.check(&(subject, seen))?;
             if first_try.get_or_insert_with(Instant::now).elapsed() > RIVALRY {
                 return Err(Fault::unavailable("other requests are changing the same thing"));
             }
@@ -305,8 +313,16 @@ impl Parts {
         }
     }
 
-    async fn amend_team(&self, team: TeamId, subject: fn(TeamId) -> Subject, command: TeamCommand) -> Outcome<Done> {
-        self.amend(self.ledger.group_of(team), subject(team), Command::Team(team, command)).await.map_err(no_such_team)
+    async fn amend_team(
+        &self,
+        team: TeamId,
+        subject: fn(TeamId) -> Subject,
+        named: Seen,
+        command: TeamCommand,
+    ) -> Outcome<Done> {
+        self.amend(self.ledger.group_of(team), subject(team), named, Command::Team(team, command))
+            .await
+            .map_err(no_such_team)
     }
 
     /// A key that is not yet added. No secret is stored, so that of a request which may be repeated is derived, alike on any node.
@@ -336,7 +352,7 @@ impl Parts {
 
     async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
         let add = Some((hash(&key.api_key), key.scope));
-        self.amend_team(team, Subject::Keys, TeamCommand::Keys { add, revoke, first }).await?;
+        self.amend_team(team, Subject::Keys, Seen::default(), TeamCommand::Keys { add, revoke, first }).await?;
         if revoke.is_some() {
             self.checkpoint_revocation(self.ledger.group_of(team)).await?;
         }

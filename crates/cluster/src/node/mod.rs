@@ -40,7 +40,7 @@ const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(8);
 
 /// One member of a cluster. Any node answers any request, and stops working on it when its future is dropped.
 #[derive(Clone)]
-pub struct Node(Arc<Parts>);
+pub struct Node(Arc<Parts>, crate::Seen);
 
 /// The parts that a node's own requests go to. Only this folder sees them all.
 struct Parts {
@@ -117,7 +117,13 @@ impl Node {
         parts.reading.start();
         parts.upkeep.start();
         parts.ledger.start();
-        Ok(Self(parts))
+        Ok(Self(parts, Default::default()))
+    }
+
+    /// The same node, for an operator's request that names a revision. A rotation, a revocation and a trace's deletion need
+    /// none, since what they remove never comes back.
+    pub fn having_seen(&self, seen: crate::Seen) -> Self {
+        Self(self.0.clone(), seen)
     }
 
     /// The budgets that requests pass through.

@@ -73,7 +73,12 @@ impl Node {
         self.while_kept(work, self.0.writing.ingest(caller, work, spans)).await
     }
 
-    /// The same for the spans of log records, which come in the same order as their `records`.
+    /// A sequence number that the team has reached, for a sender's next [`Caller::seen`].
+    pub fn last_sequence(&self, caller: &Caller) -> u64 {
+        self.0.writing.last_sequence(caller.team)
+    }
+
+    /// Like [`Node::ingest`], for the spans of log records, which come in the same order as their `records`.
     pub async fn ingest_logs(
         &self,
         caller: &Caller,

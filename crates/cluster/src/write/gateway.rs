@@ -195,6 +195,11 @@ impl Writing {
         self.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
     }
 
+    /// See [`Node::last_sequence`](crate::Node::last_sequence).
+    pub fn last_sequence(&self, team: TeamId) -> u64 {
+        self.gate(team).advice.lock().sequence
+    }
+
     /// How long the team's requests are taking to be saved.
     pub(super) fn time_to_save(&self, team: TeamId) -> Duration {
         self.gate(team).saving.usual()
@@ -336,7 +341,7 @@ impl Attempt {
 
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize, writers: &[Addr]) -> Outcome<Applied> {
         let began = Instant::now();
-        let mut seen = self.request.seen;
+        let mut seen = self.caller.seen.unwrap_or(self.request.seen);
         let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
@@ -344,6 +349,11 @@ impl Attempt {
                 Done::Saved { advice, applied } => {
                     *self.gate.advice.lock() = advice;
                     break applied;
+                }
+                // An open connection doesn't show that this client is still waiting. Sending it again does.
+                Done::Overtaken(Advice { sequence, .. }) if self.caller.seen.is_some() => {
+                    self.is_in_line = true;
+                    return Err(Error::Stale(sequence).into());
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.
                 Done::Overtaken(Advice { sequence, .. }) => (seen, self.is_in_line) = (sequence, true),

@@ -27,6 +27,8 @@ pub async fn logged_with<T>(
     let action = ScopeGuard::into_inner(action);
     match &outcome {
         Ok(done) => tracing::info!(target: "audit", outcome = "done", "{action}{}", made(done)),
+        // This is how each command learns the revision.
+        Err(Error::Stale(_)) => {}
         Err(error) => {
             let outcome =
                 if matches!(error, Error::Unavailable(_) | Error::Overloaded(_)) { "unknown" } else { "refused" };

@@ -11,7 +11,7 @@ use tidewrack_cluster::Error as NodeError;
 use tidewrack_engine::Overloaded;
 use tidewrack_spans::otlp::Invalid;
 
-use super::types::{ErrorBody, ErrorReply};
+use super::types::{ErrorBody, ErrorReply, REVISION_HEADER};
 
 /// Long enough for a new leader to be elected.
 const UNAVAILABLE_WAIT: Duration = Duration::from_secs(1);
@@ -25,11 +25,13 @@ pub struct Error {
     pub message: String,
     /// Set when the same request may succeed later.
     pub retry_after: Option<Duration>,
+    /// The revision that the request should have named.
+    pub revision: Option<u64>,
 }
 
 impl Error {
     pub fn new(status: StatusCode, message: impl ToString) -> Error {
-        Error { status, message: message.to_string(), retry_after: None }
+        Error { status, message: message.to_string(), retry_after: None, revision: None }
     }
 
     pub fn invalid(message: impl ToString) -> Error {
@@ -64,6 +66,7 @@ impl Error {
             StatusCode::METHOD_NOT_ALLOWED => "method_not_allowed",
             StatusCode::CONFLICT => "conflict",
             StatusCode::GONE => "cursor_expired",
+            StatusCode::PRECONDITION_FAILED => "stale",
             StatusCode::PAYLOAD_TOO_LARGE => "too_large",
             StatusCode::TOO_MANY_REQUESTS => "overloaded",
             StatusCode::SERVICE_UNAVAILABLE => "unavailable",
@@ -78,6 +81,9 @@ impl Error {
         let mut response = (self.status, body).into_response();
         if let Some(seconds) = self.retry_seconds() {
             response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        }
+        if let Some(revision) = self.revision {
+            response.headers_mut().insert(REVISION_HEADER, revision.into());
         }
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
@@ -101,6 +107,9 @@ impl From<NodeError> for Error {
             NodeError::Conflict(_) => StatusCode::CONFLICT,
             NodeError::CursorExpired => StatusCode::GONE,
             NodeError::Damaged(_) => StatusCode::SERVICE_UNAVAILABLE,
+            NodeError::Stale(revision) => {
+                return Error { revision: Some(revision), ..Error::new(StatusCode::PRECONDITION_FAILED, error) };
+            }
             NodeError::Overloaded(wait) => return Error::overloaded(wait),
             NodeError::Unavailable(message) => return Error::unavailable(message),
         };

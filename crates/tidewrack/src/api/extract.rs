@@ -11,14 +11,14 @@ use futures::TryStreamExt;
 use http_body::Body as _;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tidewrack_cluster::{Caller, Node, Scope};
+use tidewrack_cluster::{Caller, Node, Scope, Seen};
 use tidewrack_engine::{Class, Work};
 
 use super::{
     Api,
     error::{Error, Result},
     server::SMALL_BODY,
-    types::RESCUE_HEADER,
+    types::{RESCUE_HEADER, REVISION_HEADER},
 };
 
 /// The bearer token in a value of `Authorization`.
@@ -30,6 +30,13 @@ pub fn token(authorization: &str) -> Option<&str> {
 fn bearer(headers: &HeaderMap) -> Result<&str> {
     let value = headers.get(header::AUTHORIZATION).and_then(|value| token(value.to_str().ok()?));
     value.ok_or_else(|| Error::new(StatusCode::UNAUTHORIZED, "send the header `Authorization: Bearer <key>`"))
+}
+
+/// The revision that a request names.
+pub fn revision(headers: &HeaderMap) -> Result<Option<u64>> {
+    let Some(value) = headers.get(REVISION_HEADER) else { return Ok(None) };
+    let number = value.to_str().ok().and_then(|text| text.parse().ok());
+    number.map(Some).ok_or_else(|| Error::invalid("Tidewrack-Revision is 0, or the number that a reply gave in it"))
 }
 
 /// The team of a value of `Authorization`, if the node knows already that its key allows such work.
@@ -138,7 +145,7 @@ impl FromRequestParts<Api> for Admin {
         if !api.is_admin(bearer(&parts.headers)?) {
             return Err(Error::new(StatusCode::UNAUTHORIZED, "that is not the admin token"));
         }
-        Ok(Admin(api.node.clone()))
+        Ok(Admin(api.node.having_seen(Seen(revision(&parts.headers)?))))
     }
 }
 

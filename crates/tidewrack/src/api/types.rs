@@ -14,6 +14,8 @@ use utoipa::{
 
 /// With this header a cluster that a restore has replaced still answers reads.
 pub const RESCUE_HEADER: &str = "tidewrack-rescue";
+/// In a request, the revision that its client has seen of what it changes. In a reply, the one to name next.
+pub const REVISION_HEADER: &str = "tidewrack-revision";
 
 fn one_of(words: &[&str], description: &str) -> Object {
     let schema = ObjectBuilder::new().schema_type(Type::String).enum_values(Some(words.iter().copied()));

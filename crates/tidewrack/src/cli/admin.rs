@@ -177,11 +177,16 @@ pub async fn run(command: Command) -> Result<()> {
             print("Merging has started; `tidewrack status` shows what is pending.")
         }
         Command::Drain { node, admin } => {
-            admin.connect()?.patient().post::<Done>(&["admin", "drain"], &Drain { node: node.clone() }).await?;
+            admin
+                .connect()?
+                .patient()
+                .guarded()
+                .post::<Done>(&["admin", "drain"], &Drain { node: node.clone() })
+                .await?;
             print(&format!("{} is drained, and can be switched off.", line(&node)))
         }
         Command::AcceptLoss { yes, give_up_groups, admin } => {
-            let client = admin.connect()?.patient();
+            let client = admin.connect()?.patient().guarded();
             let reply: LossReport =
                 client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes, give_up_groups }).await?;
             terminal::report(&reply.report)?;
@@ -222,7 +227,8 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             if !yes && keep.seconds.is_some() {
                 confirm_retention(client, &name, &keep).await?;
             }
-            client.send(Method::PUT, &["admin", "teams", &name, "retention"], |request| request.json(&keep)).await?;
+            let path = ["admin", "teams", &name, "retention"];
+            client.guarded().send(Method::PUT, &path, |request| request.json(&keep)).await?;
             common.show(&keep, |keep| print(&format!("Retention of {}: {}.", line(&name), kept_for(keep.seconds))))
         }
     }

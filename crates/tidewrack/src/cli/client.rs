@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -24,7 +24,7 @@ use super::{
     terminal::note,
     up::files,
 };
-use crate::api::types::{CreatedTeam, ErrorReply, Key, NewKey, NewTeam, RESCUE_HEADER};
+use crate::api::types::{CreatedTeam, ErrorReply, Key, NewKey, NewTeam, RESCUE_HEADER, REVISION_HEADER};
 
 const API_KEY: &str = "TIDEWRACK_API_KEY";
 const DEFAULT_URL: &str = "http://127.0.0.1:4318";
@@ -32,6 +32,8 @@ const DEFAULT_URL: &str = "http://127.0.0.1:4318";
 const SILENCE: Duration = tidewrack_engine::LONGEST_READ.saturating_add(Duration::from_secs(15));
 /// How often a reply may break off, beside once for each node.
 const BREAKS: usize = 2;
+/// How often a request may have to learn a newer revision before that counts as a failure.
+const REVISIONS: usize = 8;
 /// An upload adds the time that it takes at so many bytes a second, up to what a node allows it.
 const SLOW_UPLOAD: (u64, Duration) = (100_000, Duration::from_secs(120));
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(250);
@@ -121,7 +123,7 @@ impl Target {
         let rescuing = self.may_rescue.then(AtomicBool::default);
         let (reached, link) = Default::default();
         let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached, rescuing, link });
-        Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE })
+        Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE, seen: None })
     }
 
     /// A client with the key of `team` that is kept in the folder. If there is none that works, it makes one.
@@ -287,9 +289,23 @@ pub struct Client {
     token: String,
     retry_for: Duration,
     silence: Duration,
+    /// The revision that its requests name, if they do.
+    seen: Option<Arc<AtomicU64>>,
 }
 
 impl Client {
+    /// For requests that change one thing. Each try names the revision of it that was seen last, so that one which is given up
+    /// can't undo a later change, however late it arrives.
+    pub fn guarded(&self) -> Client {
+        Client { seen: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// Notes the revision in a reply, and returns whether there was one.
+    fn learn_from(&self, response: &Response) -> bool {
+        let revision = response.headers().get(REVISION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        self.seen.as_ref().zip(revision).map(|(seen, revision)| seen.store(revision, Relaxed)).is_some()
+    }
+
     /// For requests that answer only when long work is done.
     pub fn patient(self) -> Client {
         Client { silence: Duration::MAX, ..self }
@@ -312,6 +328,7 @@ impl Client {
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
         let Shared { nodes, reached, rescuing, link } = &*self.shared;
         let (mut next_node, mut tries, mut unanswered, mut breaks) = (nodes.in_turn(), Tries::default(), 0, 0);
+        let mut revisions = 0;
         loop {
             let mut turn = tries.turn(link).await;
             let node = next_node();
@@ -320,12 +337,16 @@ impl Client {
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
                 request.headers_mut().insert(RESCUE_HEADER, 1.into());
             }
+            if let Some(seen) = &self.seen {
+                request.headers_mut().insert(REVISION_HEADER, seen.load(Relaxed).into());
+            }
             let bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
             let upload = Duration::from_secs(bytes as u64 / SLOW_UPLOAD.0).min(SLOW_UPLOAD.1);
             let (error, wait) =
                 match node.wait_for(self.silence.saturating_add(upload), self.http.execute(request)).await {
                     Ok(response) => {
                         reached.store(true, Relaxed);
+                        let has_learnt = self.learn_from(&response);
                         let reply = Reply { response, node: node.clone(), silence: self.silence };
                         if reply.response.status().is_success() {
                             match read(reply).await {
@@ -340,6 +361,15 @@ impl Client {
                                 }
                                 outcome => return outcome,
                             }
+                        } else if has_learnt && reply.response.status() == StatusCode::PRECONDITION_FAILED {
+                            let refusal = Refusal::read(reply).await;
+                            // The command's other requests may be what keeps overtaking it.
+                            turn.broke_off();
+                            revisions += 1;
+                            if revisions <= REVISIONS {
+                                continue;
+                            }
+                            (refusal.into(), Some(Duration::ZERO))
                         } else {
                             let refusal = Refusal::read(reply).await;
                             if let Some(rescuing) = rescuing.as_ref().filter(|_| refusal.message == SUPERSEDED)
@@ -389,7 +419,7 @@ impl Client {
     /// Deletes something. If that takes several tries, a 404 may be the work of an earlier one, and counts as success if the
     /// thing `existed`. A mistyped name must not.
     pub async fn remove(&self, path: &[&str], existed: bool) -> Result<()> {
-        match self.send(Method::DELETE, path, |request| request).await {
+        match self.guarded().send(Method::DELETE, path, |request| request).await {
             Err(error) if existed && status_of(&error) == Some(StatusCode::NOT_FOUND) => Ok(()),
             outcome => outcome.map(drop),
         }
@@ -397,7 +427,9 @@ impl Client {
 
     /// Posts a request that makes a key. However often it is sent under one id, it makes the same.
     pub async fn post_once<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, id: &str) -> Result<T> {
-        self.ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json).await
+        self.guarded()
+            .ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json)
+            .await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {

@@ -24,7 +24,7 @@ use self::{
 };
 use super::Parts;
 use crate::{
-    Error, Node, Result,
+    Error, Node, Result, Seen,
     base::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
@@ -59,7 +59,9 @@ impl Node {
         scopeguard::defer!(_ = awaited.lock().remove(&ticket));
         let asker = (cx.me.clone(), ticket);
         let told = named.lock().clone();
-        let call = AcceptLoss { confirmed, given_up: groups, named: told, asker, known: BTreeSet::new(), hops: 2 };
+        let seen = if confirmed { self.1 } else { Seen::default() };
+        let call =
+            AcceptLoss { confirmed, seen, given_up: groups, named: told, asker, known: BTreeSet::new(), hops: 2 };
         let (silent, report) = call.serve(self.0.clone(), Bytes::new()).boxed().await?.0;
         *named.lock() = (!confirmed || report.is_err()).then_some(silent);
         report
@@ -97,6 +99,8 @@ impl Call for StillAsked {
 #[derive(Serialize, Deserialize)]
 pub(super) struct AcceptLoss {
     confirmed: bool,
+    /// Stands for the last epoch that was claimed.
+    seen: Seen,
     given_up: BTreeSet<u32>,
     /// The nodes that the operator has been told of. If there was a report, no others are removed.
     named: Option<BTreeSet<Addr>>,
@@ -117,6 +121,9 @@ impl Call for AcceptLoss {
     async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let turn = parts.rescuing.turn.lock().await;
         parts.bucket.check_alone().await?;
+        if self.seen.0.is_some() {
+            self.seen.check(&epochs::last(parts.cx.engine.store()).await?)?;
+        }
         let mut roll = Roll::of_known(&parts, &self.known).await?;
         // Two at once could each found a group anew, so all go to one node.
         let is_ours = |roll: &Roll| self.hops == 0 || *roll.first() == parts.cx.me;
@@ -136,7 +143,7 @@ impl Call for AcceptLoss {
             Err(Error::Invalid(report::more_are_silent(&plan, &unnamed)))
         } else if parts.cx.call(&self.asker.0, &StillAsked(self.asker.1)).await? {
             parts.rescuing.untold.lock().push(report::begun(&plan));
-            let lost = parts.carry_out(&plan, &mut roll).await?;
+            let lost = parts.carry_out(&plan, &mut roll, self.seen).await?;
             let short = parts.await_voters(&roll.answering).await;
             let mut earlier = std::mem::take(&mut *parts.rescuing.untold.lock());
             earlier.pop();
@@ -151,8 +158,10 @@ impl Call for AcceptLoss {
 
 impl Parts {
     /// Returns how many batches were given up.
-    async fn carry_out(&self, plan: &Plan, roll: &mut Roll<'_>) -> Outcome<u32> {
+    async fn carry_out(&self, plan: &Plan, roll: &mut Roll<'_>, seen: Seen) -> Outcome<u32> {
         let epoch = epochs::claim(self.cx.engine.store(), &self.cx.random).await?;
+        // Again, since this node may have been paused while another went on without it.
+        seen.check(&(epoch - 1))?;
         if roll.ask(plan.silent.clone()).await {
             return Err(Fault::unavailable("a node has come back meanwhile, so nothing was changed"));
         }

@@ -24,8 +24,9 @@ use super::{
 use crate::api::{
     Api,
     error::{Error, Result},
-    extract::Team,
+    extract::{Team, revision},
     reply::{JSON, PROTOBUF},
+    types::REVISION_HEADER,
 };
 
 /// Saves spans (OTLP/HTTP). Success means that they are durable and searchable.
@@ -71,16 +72,20 @@ fn is_json(headers: &HeaderMap) -> Option<bool> {
 }
 
 /// `rejected` is the JSON name of the count in a partial success.
-fn respond(headers: &HeaderMap, rejected: &str, outcome: Result<ExportResponse>) -> Response {
-    match outcome {
-        Err(error) => refusal(headers, error),
-        Ok(response) if is_json(headers) == Some(false) => as_protobuf(&response).into_response(),
-        Ok(ExportResponse { partial_success: None }) => Json(json!({})).into_response(),
-        Ok(ExportResponse { partial_success: Some(partial) }) => {
+fn respond(headers: &HeaderMap, rejected: &str, outcome: Result<(ExportResponse, Option<u64>)>) -> Response {
+    let (response, revision) = match outcome {
+        Ok(saved) => saved,
+        Err(error) => return refusal(headers, error),
+    };
+    let body = match response {
+        response if is_json(headers) == Some(false) => as_protobuf(&response).into_response(),
+        ExportResponse { partial_success: None } => Json(json!({})).into_response(),
+        ExportResponse { partial_success: Some(partial) } => {
             let partial = json!({rejected: partial.rejected.to_string(), "errorMessage": partial.error_message});
             Json(json!({"partialSuccess": partial})).into_response()
         }
-    }
+    };
+    (revision.map(|revision| [(REVISION_HEADER, revision)]), body).into_response()
 }
 
 pub fn refusal(headers: &HeaderMap, error: Error) -> Response {
@@ -96,14 +101,16 @@ fn as_protobuf(message: &impl Message) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, PROTOBUF)], message.encode_to_vec())
 }
 
+/// Also returns the next revision, for a request that names one.
 async fn accept(
     signal: Signal,
     api: &Api,
     version: Version,
     headers: &HeaderMap,
     body: Body,
-) -> Result<ExportResponse> {
-    let team = Team::authenticate(api, headers, Scope::Write).await?;
+) -> Result<(ExportResponse, Option<u64>)> {
+    let mut team = Team::authenticate(api, headers, Scope::Write).await?;
+    team.caller.seen = revision(headers)?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
     let compression = Compression::named(headers.get(header::CONTENT_ENCODING).map_or(&[], HeaderValue::as_bytes))
@@ -124,5 +131,5 @@ async fn accept(
     if saved.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
         team.node().read_in_vain(&team.caller, bytes);
     }
-    saved
+    Ok((saved?, team.caller.seen.map(|seen| seen.max(team.node().last_sequence(&team.caller)))))
 }

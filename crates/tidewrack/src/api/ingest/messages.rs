@@ -69,6 +69,7 @@ impl Status {
     pub fn of(error: &Error) -> Status {
         let code = match error.status {
             StatusCode::PAYLOAD_TOO_LARGE => 8, // RESOURCE_EXHAUSTED, which is final without a RetryInfo
+            StatusCode::PRECONDITION_FAILED => 9, // FAILED_PRECONDITION
             StatusCode::UNSUPPORTED_MEDIA_TYPE => 12, // UNIMPLEMENTED
             StatusCode::SERVICE_UNAVAILABLE => 14, // UNAVAILABLE
             StatusCode::UNAUTHORIZED => 16,     // UNAUTHENTICATED

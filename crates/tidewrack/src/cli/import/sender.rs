@@ -1,7 +1,8 @@
 //! Sends spans in batches, several at a time.
 //!
 //! Of two copies of a span with the same end time, the one saved last stands. So a batch waits for every earlier one
-//! that holds a copy of any of its spans, and the result is as if the file had been sent one span at a time.
+//! that holds a copy of any of its spans, and the result is as if the file had been sent one span at a time. A try that was
+//! given up may arrive later still, so each is [guarded](Client::guarded).
 
 use std::collections::{HashSet, VecDeque};
 
@@ -22,6 +23,9 @@ use crate::{
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
+/// The refusals that fewer spans may be spared.
+const FOR_HALVES: [StatusCode; 3] =
+    [StatusCode::BAD_REQUEST, StatusCode::PRECONDITION_FAILED, StatusCode::PAYLOAD_TOO_LARGE];
 
 /// How many spans a batch had, and those that the node rejected.
 type Sent = Result<(u64, Losses)>;
@@ -50,7 +54,7 @@ pub struct Sender {
 impl Sender {
     pub fn new(client: Client, concurrency: usize) -> Sender {
         Sender {
-            client,
+            client: client.guarded(),
             concurrency,
             batches: Default::default(),
             in_flight: VecDeque::new(),
@@ -130,7 +134,7 @@ impl Sender {
     }
 }
 
-/// Spans that pass a limit together are sent in halves, in order, until one that is refused is alone.
+/// Spans that pass a limit together, or that other senders keep overtaking, are sent in halves, in order, until one that is refused is alone.
 async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
     let (mut parts, mut refused) = (vec![spans], Losses::default());
     while let Some(mut spans) = parts.pop() {
@@ -142,7 +146,7 @@ async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> S
             Err(error) => error,
         };
         match &spans[..] {
-            _ if !matches!(status_of(&error), Some(StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE)) => {
+            _ if !status_of(&error).is_some_and(|status| FOR_HALVES.contains(&status)) => {
                 return Err(error);
             }
             [Span { key, .. }] => refused.reject(1, format_args!("span {} of trace {}: {error}", key.span, key.trace)),
