@@ -13,11 +13,12 @@ use std::{
 use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use tidewrack_spans::otlp::MAX_REQUEST_BYTES;
 
 use super::{
     QUANTUM, SMALL_BODY, Server,
-    lobby::{Busy, Debt},
+    lobby::{Busy, Client, Debt, Duty},
     toll::Toll,
 };
 
@@ -72,7 +73,7 @@ impl Upload {
             if let Some((_, busy)) =
                 self.open.as_ref().filter(|_| others > 0 && self.received > rested_at + DRAIN_STEP.0)
             {
-                let _for_hypers_buffer = busy.0.debt();
+                let _for_hypers_buffer = busy.0.debt(Duty::Send);
                 tokio::time::sleep((DRAIN_STEP.1 * others).min(LONGEST_REST)).await;
                 rested_at = self.received;
             }
@@ -96,7 +97,7 @@ impl Body for Upload {
         let Poll::Ready(frame) = Pin::new(&mut *body).poll_frame(cx) else {
             // One for hyper's buffer, and more for what a handler may have gathered without a permit.
             let gathered = if this.received <= SMALL_BODY { (this.received + QUANTUM / 2) / QUANTUM } else { 0 };
-            this.debts.resize_with(1 + gathered, || busy.0.debt());
+            this.debts.resize_with(1 + gathered, || busy.0.debt(Duty::Send));
             return Poll::Pending;
         };
         match &frame {
@@ -150,7 +151,8 @@ pub struct Download {
     rest: Bytes,
     sent: usize,
     /// Open while hyper is not asking for more, which it doesn't when the client isn't reading.
-    debt: Option<Debt>,
+    debt: Option<Owed>,
+    arrears: Arc<Arrears>,
     toll: Option<Toll>,
     busy: Busy,
 }
@@ -158,7 +160,31 @@ pub struct Download {
 /// Bytes that hyper holds until they are written.
 struct Unsent {
     bytes: Bytes,
-    _debt: Debt,
+    _debt: Owed,
+}
+
+/// The debts of one reply. They queue, so each counts only from when the one ahead of it was paid.
+struct Arrears {
+    client: Arc<Client>,
+    debts: Mutex<Vec<Debt>>,
+}
+
+/// One of those, which is paid when this drops.
+struct Owed(Arc<Arrears>);
+
+impl Arrears {
+    fn add(self: &Arc<Self>) -> Owed {
+        self.debts.lock().push(self.client.debt(Duty::Take));
+        Owed(self.clone())
+    }
+}
+
+impl Drop for Owed {
+    fn drop(&mut self) {
+        let mut debts = self.0.debts.lock();
+        debts.pop();
+        debts.fill_with(|| self.0.client.debt(Duty::Take));
+    }
 }
 
 impl AsRef<[u8]> for Unsent {
@@ -169,7 +195,8 @@ impl AsRef<[u8]> for Unsent {
 
 impl Download {
     pub fn new(body: axum::body::Body, busy: Busy, toll: Option<Toll>) -> Download {
-        Download { body, rest: Bytes::new(), sent: 0, debt: Some(busy.0.debt()), toll, busy }
+        let arrears = Arc::new(Arrears { client: busy.0.clone(), debts: Mutex::default() });
+        Download { body, rest: Bytes::new(), sent: 0, debt: Some(arrears.add()), arrears, toll, busy }
     }
 }
 
@@ -193,13 +220,13 @@ impl Body for Download {
         // Taking the last part whole leaves no handle on the frame, so its permit is free before the next is made.
         let bytes =
             if this.rest.len() > QUANTUM { this.rest.split_to(QUANTUM) } else { std::mem::take(&mut this.rest) };
-        this.debt = Some(this.busy.0.debt());
+        this.debt = Some(this.arrears.add());
         this.sent += bytes.len();
         if this.sent > QUANTUM {
             this.busy.0.sent_long_reply();
         }
         this.toll.iter_mut().for_each(|toll| toll.add(bytes.len()));
-        Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.busy.0.debt() })))))
+        Poll::Ready(Some(Ok(Frame::data(Bytes::from_owner(Unsent { bytes, _debt: this.arrears.add() })))))
     }
 
     fn is_end_stream(&self) -> bool {

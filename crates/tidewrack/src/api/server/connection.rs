@@ -39,8 +39,9 @@ use super::{
 const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
 /// How often a waiting connection's debts are looked at.
 const TICK: Duration = Duration::from_secs(1);
-/// How long a client may leave its socket full. Its TCP tells of reading only in steps, which by default are two quanta.
-const FULL_SOCKET: Duration = PATIENCE.saturating_mul(3);
+/// How long a client may leave its socket full, or a quantum of a reply untaken. TCP and HTTP/2 tell of reading only in
+/// steps, which by default are up to two quanta.
+const READING_STEP: Duration = PATIENCE.saturating_mul(3);
 /// How long an idle connection that was told to go away may still start a request.
 const FAREWELL: Duration = Duration::from_millis(250);
 /// How long a stopping node waits for an HTTP/2 client to take the end of a reply from the socket.
@@ -190,14 +191,15 @@ async fn drive<C: Future + Unpin>(
             if outflow.take_progress() {
                 taken_at = now;
             }
-            let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_debt };
-            let waiting_since = waiting_since.map(|since| since.max(taken_at));
+            let waiting_since = if idle && !ask_nicely { Some(idle_since) } else { activity.oldest_to_send };
             let patience = match is_flushed {
-                false => FULL_SOCKET,
+                false => READING_STEP,
                 true if idle && closing => FAREWELL,
                 true => PATIENCE,
             };
-            if waiting_since.is_none_or(|since| now < since + patience) {
+            let is_in_time =
+                |since: Option<Instant>, limit| since.is_none_or(|since| now < since.max(taken_at) + limit);
+            if is_in_time(waiting_since, patience) && is_in_time(activity.oldest_to_take, READING_STEP) {
                 seat.update(activity.debts + usize::from(idle && !closing), !ticked);
                 return Poll::Pending;
             }

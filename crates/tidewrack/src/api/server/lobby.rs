@@ -24,8 +24,8 @@ pub struct Client {
 #[derive(Default)]
 struct State {
     activity: Activity,
-    /// When each open debt began, oldest first.
-    debts: VecDeque<Instant>,
+    /// For each [`Duty`], when each open debt began, oldest first.
+    debts: [VecDeque<Instant>; 2],
     team: Team,
 }
 
@@ -44,19 +44,34 @@ pub struct Activity {
     /// A reply was so long that its client may need a while for what the socket still holds of it.
     pub has_long_reply: bool,
     pub debts: usize,
-    pub oldest_debt: Option<Instant>,
+    /// When the oldest open debt of each [`Duty`] began.
+    pub oldest_to_send: Option<Instant>,
+    pub oldest_to_take: Option<Instant>,
+}
+
+/// What a client has to do with a quantum.
+#[derive(Clone, Copy)]
+pub enum Duty {
+    Send,
+    Take,
 }
 
 /// Held by a handler or a body while it lasts.
 pub struct Busy(pub Arc<Client>);
 
 /// Held while the client has a quantum to send or to take.
-pub struct Debt(Arc<Client>, Instant);
+pub struct Debt(Arc<Client>, Duty, Instant);
 
 impl Client {
     pub fn activity(&self) -> Activity {
         let state = self.state.lock();
-        Activity { debts: state.debts.len(), oldest_debt: state.debts.front().copied(), ..state.activity }
+        let [oldest_to_send, oldest_to_take] = state.debts.each_ref().map(|debts| debts.front().copied());
+        Activity {
+            debts: state.debts.iter().map(VecDeque::len).sum(),
+            oldest_to_send,
+            oldest_to_take,
+            ..state.activity
+        }
     }
 
     pub fn busy(self: &Arc<Self>) -> Busy {
@@ -66,11 +81,11 @@ impl Client {
         Busy(self.clone())
     }
 
-    pub fn debt(self: &Arc<Self>) -> Debt {
+    pub fn debt(self: &Arc<Self>, duty: Duty) -> Debt {
         let mut state = self.state.lock();
         let now = Instant::now();
-        state.debts.push_back(now);
-        Debt(self.clone(), now)
+        state.debts[duty as usize].push_back(now);
+        Debt(self.clone(), duty, now)
     }
 
     pub fn set_team(&self, team: Team) {
@@ -104,8 +119,8 @@ impl Drop for Busy {
 
 impl Drop for Debt {
     fn drop(&mut self) {
-        let debts = &mut self.0.state.lock().debts;
-        if let Ok(index) = debts.binary_search(&self.1) {
+        let debts = &mut self.0.state.lock().debts[self.1 as usize];
+        if let Ok(index) = debts.binary_search(&self.2) {
             debts.remove(index);
         }
     }
@@ -234,9 +249,9 @@ mod tests {
     #[test]
     fn the_oldest_open_debt_is_known() {
         let client = Arc::new(Client::default());
-        let (first, second) = (client.debt(), client.debt());
-        assert_eq!(client.activity().oldest_debt, Some(first.1));
+        let (first, second) = (client.debt(Duty::Send), client.debt(Duty::Send));
+        assert_eq!(client.activity().oldest_to_send, Some(first.2));
         drop(first);
-        assert_eq!((client.activity().debts, client.activity().oldest_debt), (1, Some(second.1)));
+        assert_eq!((client.activity().debts, client.activity().oldest_to_send), (1, Some(second.2)));
     }
 }

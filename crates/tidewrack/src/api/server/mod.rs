@@ -2,8 +2,8 @@
 //!
 //! * An idle HTTP/1 connection is *parked*: hyper and its buffers are dropped, and only the socket waits.
 //! * Whenever the server waits for a client to send or take the next [`QUANTUM`] of a body, it records a *debt*. A
-//!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held. A full socket is
-//!   given longer, from when it last took anything.
+//!   connection with a debt older than [`PATIENCE`] is closed, which frees whatever its requests held. A reader is
+//!   given longer, from when its full socket last took anything or it took the quantum before.
 //! * Connections that hold buffers while waiting for their client stand in the *lobby*, which has a fixed size. When
 //!   it is full, the one that has been silent longest is closed, among the teams that have at least an equal share
 //!   of it. So a newcomer never waits. Parked connections have a second, far larger lobby.
@@ -43,7 +43,7 @@ use windows::{Spare, WIDE};
 pub const QUANTUM: usize = 64 << 10;
 /// The longest body that needs no permit. It has room for the longest query with every character escaped.
 pub const SMALL_BODY: usize = 2 * QUANTUM;
-/// How long a client may take over a request's head, or one quantum of a body.
+/// How long a client may take over a request's head, or one quantum of its body.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 /// About what a parked connection takes, and one that keeps TLS's keys and buffer too.
 const PARKED_BYTES: usize = 2048;

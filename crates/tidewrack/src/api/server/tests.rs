@@ -9,7 +9,7 @@ use axum::{body::Body, http::Request, routing::post};
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use h2::{
-    Reason, SendStream,
+    Reason, RecvStream, SendStream,
     client::{Builder, ResponseFuture, SendRequest},
 };
 use tokio::{
@@ -20,15 +20,21 @@ use tokio::{
 
 use super::*;
 
+const LONG: usize = 64 * QUANTUM;
+
 /// It has narrow windows of a quantum, and 2 MiB to spare.
 async fn connect() -> SendRequest<Bytes> {
     let read = async |body: Body| body.into_data_stream().try_for_each(async |_| Ok(())).await.unwrap();
-    let router =
-        Router::new().route("/read", post(read)).route("/wait", post(async |_body: Body| pending::<()>().await));
+    let router = Router::new()
+        .route("/read", post(read))
+        .route("/wait", post(async |_body: Body| pending::<()>().await))
+        .route("/long", post(async || vec![0_u8; LONG]));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     tokio::spawn(Server::new(router, None, None, 8 << 20, Metrics::default()).run(vec![listener], pending()));
-    let (client, connection) = Builder::new().max_send_buffer_size(8 << 20).handshake(stream).await.unwrap();
+    let mut builder = Builder::new();
+    builder.max_send_buffer_size(8 << 20).initial_connection_window_size(1 << 20);
+    let (client, connection) = builder.handshake(stream).await.unwrap();
     tokio::spawn(connection);
     client
 }
@@ -101,4 +107,32 @@ async fn a_reader_that_is_slow_but_steady_gets_its_whole_reply() {
     stream.read_to_end(&mut reply).await.unwrap();
     assert!(reply.len() > QUANTA * QUANTUM, "it was cut after {} bytes", reply.len());
     assert!(made < 20 || !cfg!(target_os = "linux"), "the kernel took {made} quanta, which hide a reader's progress");
+}
+
+async fn download(client: &SendRequest<Bytes>) -> RecvStream {
+    let (reply, mut request) = open(client, "/long").await;
+    request.send_data(Bytes::new(), true).unwrap();
+    reply.await.unwrap().into_body()
+}
+
+/// Reads the long reply just over the least pace for so many seconds, and then at once.
+async fn read_slowly(mut body: RecvStream, seconds: u64) -> Result<(), h2::Error> {
+    let (began, mut len) = (Instant::now(), 0);
+    while let Some(part) = body.data().await.transpose()? {
+        len += part.len();
+        tokio::time::sleep_until(began + Duration::from_millis((len as u64 / 7).min(1000 * seconds))).await;
+        body.flow_control().release_capacity(part.len())?;
+    }
+    assert_eq!(len, LONG);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_slow_reader_of_http2_gets_its_whole_reply_but_does_not_excuse_a_stalled_one() {
+    let (alone, shared) = (connect().await, connect().await);
+    let _stalled = download(&shared).await;
+    let (alone, beside_stalled) =
+        tokio::join!(read_slowly(download(&alone).await, 35), read_slowly(download(&shared).await, 120));
+    assert!(alone.is_ok(), "{alone:?}");
+    assert!(beside_stalled.is_err(), "a stream that nobody read kept its reply");
 }
