@@ -314,7 +314,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [220](bug-220-full-link-on-thirty-nodes.md) | A burst on a full link still collapsed on thirty nodes |
 | [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [230](bug-230-slow-upload-of-logs.md) | Log records that took over 4.7 s to upload got a 503 |
-| [231](bug-231-flush-hints-a-useless-retry.md) | `flush` hints at a retry for a missing segment |
+| [231](bug-231-flush-hints-a-useless-retry.md) | `flush` hinted at a retry for a missing segment |
 | [235](bug-235-paced-cutoff-jumps.md) | A clock that went from behind to ahead expired spans |
 | [236](bug-236-late-command-behind-a-balancer.md) | Behind a load balancer, an abandoned `team delete` or `team retention` was carried out later |
 | [237](bug-237-import-order-behind-a-balancer.md) | Behind a load balancer, `import`'s earlier copies replaced its later ones |

@@ -1,9 +1,13 @@
-# Bug 231: `flush` hints at a retry for a missing segment
+# Bug 231: `flush` hinted at a retry for a missing segment
 
 **Found by** a model tester, on real processes.
 
 **How it showed.** With the bucket's segments and the caches deleted, a search's 503 had no hint, but that of `flush` had one.
 
-**Cause.** Not traced.
+**Cause.** `vouch_for_bucket` in `node/flush.rs` called the segment unavailable, which always carries a hint.
 
-**Open.** No fix was tried yet, and it has no test. A sketch: leave the hint out, as reads do.
+**Fix.** It calls it damaged, as reads do.
+
+**Cost.** None.
+
+**Test.** `a_flush_fails_while_a_segment_is_missing` in the simulation now checks the kind of error.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Parts, join::left_of};
 use crate::{
-    Node, Result,
+    Error, Node, Result,
     base::fault::{Fault, Outcome},
     bucket::restore,
     ledger::{Answer, Command, ExtentSummary, Query},
@@ -142,11 +142,11 @@ impl Parts {
         let needed = self.checkpoint_all().await?.into_iter().map(|needed| needed.object.id);
         match &Vec::from_iter(needed.filter(|id| damaged.contains(id)))[..] {
             [] => Ok(()),
-            lost @ [first, ..] => Err(Fault::unavailable(format!(
+            lost @ [first, ..] => Err(Fault::Final(Error::Damaged(format!(
                 "all that can be is sealed, but {} of the bucket's segments are missing or corrupt, such as {first:032x}; \
                  `tidewrack restore` without --yes names them, so that you can put them back",
                 lost.len()
-            ))),
+            )))),
         }
     }
 

@@ -31,6 +31,7 @@ fn a_flush_fails_while_a_segment_is_missing() {
         let put_back = take_away(&world.bucket, named(&world.bucket, "data/").await).await;
         let refusal = world.any().ask(async |node| node.flush().await).await.unwrap().unwrap_err();
         assert!(refusal.to_string().contains("missing or corrupt"), "{refusal}");
+        assert!(matches!(refusal, tidewrack_cluster::Error::Damaged(_)), "it hints at a retry: {refusal:?}");
         put_back.await;
         world.any().ask(async |node| node.flush().await).await.unwrap().unwrap();
     });
