@@ -321,6 +321,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [238](bug-238-revocation-not-in-the-bucket.md) | A restore undid a revocation that a node took without the bucket |
 | [239](bug-239-giant-span-of-the-first-release.md) | A giant span of 0.1.0 could not be converted at 1 GiB |
 | [240](bug-240-snippet-outside-nfc-is-quadratic.md) | The snippet of a long run outside NFC took quadratic time |
-| [241](bug-241-download-outlasts-the-horizon.md) | A download of over 11 minutes is cut once its segments are rewritten |
+| [241](bug-241-download-outlasts-the-horizon.md) | A download of over 11 minutes was cut once its segments were rewritten |
 | [242](bug-242-slow-reader-over-http2.md) | A steady slow reader was cut off over HTTP/2 |
 | [243](bug-243-page-freezes-on-repeats.md) | The page froze on a value with many repeats |

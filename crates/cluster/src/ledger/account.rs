@@ -326,6 +326,14 @@ impl Account {
         }
     }
 
+    /// Keeps the horizon from passing a snapshot for as long as if it were taken now.
+    pub fn prolong(&mut self, snapshot: u64, now: u64) -> Done {
+        if snapshot >= self.view.settings.horizon {
+            self.horizons.iter_mut().filter(|(_, sequence)| *sequence > snapshot).for_each(|(at, _)| *at = now);
+        }
+        Done::Plain
+    }
+
     fn raise_horizon(&mut self, now: u64) {
         let (mut horizon, sequence) = (self.view.settings.horizon, self.view.sequence);
         if self.horizons.back().map_or(sequence > horizon, |&(at, last)| sequence > last && at + HORIZON_STEP_MS <= now)

@@ -299,6 +299,7 @@ impl Ledger {
             TeamCommand::Resolve { epoch, marks, decided } => account.resolve(epoch, marks, &decided),
             TeamCommand::Buried { epoch, through } => account.buried(epoch, through),
             TeamCommand::Hold => Ok(account.hold(context.clock)),
+            TeamCommand::Prolong { snapshot } => Ok(account.prolong(snapshot, context.clock)),
             TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
         });
         if ends_job && self.durable == durable {

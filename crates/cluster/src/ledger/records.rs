@@ -198,6 +198,10 @@ pub enum TeamCommand {
         seen: super::strays::Strays,
         holders: Vec<Addr>,
     },
+    /// A download still reads this snapshot. It keeps only replaced copies in storage, not deleted or expired ones.
+    Prolong {
+        snapshot: u64,
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.

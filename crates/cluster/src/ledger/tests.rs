@@ -609,3 +609,20 @@ fn work_that_began_before_a_loss_is_not_taken_after_it() {
     assert_eq!(team.finish(job, Vec::new()), Err(Refusal::Gone));
     assert_eq!(team.save(open, 1, version(5, 1)), Err(Refusal::Stale));
 }
+
+#[test]
+fn the_horizon_waits_for_a_snapshot_that_is_being_read_and_for_no_earlier_one() {
+    let mut team = Team::new();
+    let extent = team.open();
+    for span in 1..=3 {
+        team.save(extent, span, version(5, 1)).unwrap();
+        team.wait(60, 0, 1_000);
+    }
+    for (snapshot, horizon) in [(1, 1), (2, 2), (1, 3)] {
+        for _ in 0..4 {
+            team.run(TeamCommand::Prolong { snapshot }).unwrap();
+            team.wait(300, 0, 1_000);
+        }
+        assert_eq!(team.view().settings.horizon, horizon);
+    }
+}

@@ -62,6 +62,8 @@ pub struct TraceReader {
     sieve: Sieve,
     /// Parts of the reply that wait on disk for a slow client.
     aside: Option<Aside>,
+    /// Keeps the snapshot readable, from the first delivery to the last.
+    prolonging: Option<AbortOnDropHandle<()>>,
 }
 
 impl Reading {
@@ -102,6 +104,7 @@ impl TraceReader {
             most: PAGE,
             sieve,
             aside: None,
+            prolonging: None,
         }
     }
 
@@ -199,6 +202,10 @@ impl TraceReader {
 
     fn deliver(&mut self, last: Option<SpanKey>) {
         self.delivered = last.or(self.delivered);
+        let Snapshot { reading, current, sequence, .. } = &*self.snapshot;
+        let prolong =
+            || AbortOnDropHandle::new(tokio::spawn(reading.views.clone().prolong(current.view.team, *sequence)));
+        self.prolonging = self.has_more().then(|| self.prolonging.take().unwrap_or_else(prolong));
         self.snapshot.work.delivered();
     }
 

@@ -19,7 +19,7 @@ pub use expiry::{Expiry, LAG};
 pub use keys::hash;
 pub use owners::Searchers;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     base::fault::{Fault, Outcome},
@@ -34,6 +34,8 @@ const SLOW: Duration = Duration::from_millis(150);
 const IDLE: Duration = Duration::from_secs(30 * 60);
 /// The same for a view with this many marks, which the ledger will soon be rid of.
 const HEAVY: (Duration, usize) = (Duration::from_secs(3), 20_000);
+/// How often the ledger is told that a snapshot is still being read.
+const PROLONGING: Duration = Duration::from_secs(2 * 60);
 
 /// A view, with what searches derive from its segments.
 #[derive(Clone, Default)]
@@ -97,6 +99,15 @@ impl Views {
     /// Has later views [keep](crate::ledger::holds) the spans that the team has now, even once they have expired.
     pub async fn hold(&self, team: TeamId) -> Outcome<()> {
         self.ledger.propose(team, TeamCommand::Hold).await.map(drop)
+    }
+
+    /// Keeps a snapshot readable until this is dropped, and as long after that as a cursor lasts.
+    pub async fn prolong(self: Arc<Self>, team: TeamId, snapshot: u64) {
+        loop {
+            sleep(PROLONGING).await;
+            // The next tries are in time too.
+            _ = self.ledger.propose(team, TeamCommand::Prolong { snapshot }).await;
+        }
     }
 
     /// The team's view, with every change that was acknowledged before this call.

@@ -178,6 +178,53 @@ fn a_trace_that_moves_while_it_is_read_breaks_off_only_for_its_own_deletion() {
     assert!(matches!(read_beside_deletion_of(1), Err(Error::Unavailable(_))));
 }
 
+/// The trace has three chunks. Its last span is replaced once the first is read, and the old copy would be gone after 12 minutes.
+#[test]
+fn a_download_keeps_its_snapshot_while_it_lasts_and_delays_no_erasure() {
+    play(1, calm(), async |world| {
+        let save = async |version: Version| {
+            let spans = vec![version.span_with_long_name(&Default::default(), 3 << 20)];
+            let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+            world.request((TEAM, &world.any()), Class::Ingest, save).await.unwrap().unwrap();
+        };
+        for version in [span(1), span(2), span(3), Version::new(2, 1, 1_500)] {
+            save(version).await;
+        }
+        world.flush().await;
+        let key = world.clients.key(TEAM);
+        let read = async move |node: Node| {
+            let caller = node.authenticate(&key, tidewrack_cluster::Scope::Read).await?;
+            let work = node.admit_read(&caller, true).await?;
+            let (mut reader, mut ends) = (node.read_trace(&caller, &work, span(1).key.trace, None).await?, Vec::new());
+            while let Some(chunk) = reader.next().await? {
+                ends.extend(chunk.spans.iter().map(|span| span.end));
+                drop(chunk);
+                wait(if ends.len() == 1 { 1_200_000 } else { 0 }).await;
+            }
+            Ok::<_, Error>(ends)
+        };
+        let stored = async || world.bucket.data().await.into_iter().map(|object| object.location).collect::<Vec<_>>();
+        let change = async {
+            wait(2_000).await;
+            let before = stored().await;
+            save(finished(span(3))).await;
+            world.flush().await;
+            wait(1_000_000).await;
+            assert!(world.delete(TEAM, &world.any(), crate::spans::trace(2)).await);
+            wait(60_000).await;
+            assert_eq!(world.team_statuses().await[0].deletions_pending, 0);
+            assert!(stored().await.iter().all(|object| !before.contains(object)), "its segment was not rewritten");
+        };
+        let machine = world.any();
+        assert_eq!(tokio::join!(machine.ask(read), change).0.unwrap(), Ok([1, 2, 3].map(|id| span(id).end).to_vec()));
+
+        // Once it has ended, the old copy leaves too.
+        let before = stored().await;
+        wait(720_000).await;
+        assert_ne!(stored().await, before);
+    });
+}
+
 /// The barrier and the store are each slow, and each within its own limit. `World::search` checks the five seconds.
 #[test]
 fn slow_steps_do_not_add_up_to_a_late_refusal() {
