@@ -10,10 +10,10 @@ import time
 
 import pytest
 
-from rig import background, bug, expect, missed, takes, wait
+from rig import background, expect, missed, takes, wait
 from rig.api import ADMIN
 from rig.client import call
-from rig.otlp import NOW, SECOND, batch, request, span
+from rig.otlp import DAY, NOW, SECOND, batch, request, span
 
 
 @takes(85)
@@ -139,13 +139,30 @@ def test_only_the_nodes_that_the_report_named_are_removed(rig):
     expect(not lacking, f"{lacking} of 24 teams lack acknowledged spans")
 
 
+HOLDING = ["--roles", "ingest,search,compact"]
+
+
+def with_ledger_nodes(rig, *flags, gateway=False, **settings):
+    """Nodes 0 to 2 have the ledger's role alone, and 3 to 5 all the others. The `gateway` is node 6, and holds nothing."""
+    site = rig.site(flags=["--replicas", 3, *flags], **settings)
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=HOLDING)
+    if gateway:
+        site.start(6, flags=["--roles", "search"])
+    assert site.ready(*range(6 + gateway))
+    time.sleep(3)
+    return site
+
+
+def lose_the_ledger_nodes(site):
+    site.kill(0, 1, 2)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=3)
+
+
 @takes(40)
 def test_spans_that_every_holder_has_survive_the_loss_of_the_ledger_nodes(rig):
-    site = rig.site(flags=["--replicas", 3])
-    site.start(0, 1, 2, flags=["--roles", "ledger"])
-    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
-    assert site.ready(*range(6))
-    time.sleep(3)
+    site = with_ledger_nodes(rig)
     keys, survivor = site.teams(8), site.at(3)
     for key in keys:
         survivor.put(key, batch(1, 10))
@@ -180,11 +197,7 @@ def test_a_loss_is_accepted_through_the_folder_while_up_waits(rig):
 @takes(60)
 def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
     """Version 2 times out, and version 1 is then sent again. That resend leaves no copy of its own."""
-    site = rig.site(disk_cache="0", flags=["--replicas", 3, "--memory-cache", 0])
-    site.start(0, 1, 2, flags=["--roles", "ledger"])
-    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
-    assert site.ready(*range(6))
-    time.sleep(3)
+    site = with_ledger_nodes(rig, "--memory-cache", 0, disk_cache="0")
     key, node, sealed = site.team("acme"), site.at(3), batch(1, 50)
     node.put(key, sealed)
     site.flush()
@@ -200,9 +213,7 @@ def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
     assert not failed.ok and resent.ok
     time.sleep(7)
     assert node.count(key, "first") == 1
-    site.kill(0, 1, 2)
-    time.sleep(2)
-    site.must("accept-loss", "--yes", node=3)
+    lose_the_ledger_nodes(site)
     expect(node.count(key, "first") == 1, "the version that timed out stands")
 
 
@@ -210,13 +221,7 @@ def test_a_timed_out_version_does_not_undo_a_later_resend_after_a_loss(rig):
 @pytest.mark.parametrize("power_cut", [False, True])
 def test_a_version_that_waited_on_a_paused_gateway_replaces_no_later_one_after_a_loss(rig, power_cut):
     """The gateway resumes once the ledger is gone, so the version is written and never committed."""
-    site = rig.site(flags=["--replicas", 3, "--seal-after", "10min"])
-    holding = ["--roles", "ingest,search,compact"]
-    site.start(0, 1, 2, flags=["--roles", "ledger"])
-    site.start(3, 4, 5, flags=holding)
-    site.start(6, flags=["--roles", "search"])
-    assert site.ready(*range(7))
-    time.sleep(3)
+    site = with_ledger_nodes(rig, "--seal-after", "10min", gateway=True)
     key, node, gateway = site.team("acme"), site.at(3), site.at(6)
     first, second = (span(5000, 5000, {"text": text}) for text in ("first", "second"))
     node.put(key, [span(5000, 5000)])
@@ -231,23 +236,17 @@ def test_a_version_that_waited_on_a_paused_gateway_replaces_no_later_one_after_a
     assert not late.result().ok
     if power_cut:
         site.kill(3, 4, 5, 6)
-        site.start(3, 4, 5, flags=holding)
+        site.start(3, 4, 5, flags=HOLDING)
         time.sleep(3)
     report = site.must("accept-loss", "--yes", node=3)
     expect(node.count(key, "second") == 1, "the version that was never committed stands")
     expect(b"So many holders" not in report, f"all holders are whole, but the report is {report!r}")
 
 
-@bug(193)
 @takes(60)
 def test_a_large_request_that_waited_on_a_paused_gateway_replaces_no_later_version_after_a_loss(rig):
     """It has two parts. The check of a sealed span waits for the bucket, so it is written and never committed."""
-    site = rig.site(disk_cache="0", flags=["--replicas", 3, "--memory-cache", 0, "--seal-after", "10min"])
-    site.start(0, 1, 2, flags=["--roles", "ledger"])
-    site.start(3, 4, 5, flags=["--roles", "ingest,search,compact"])
-    site.start(6, flags=["--roles", "search"])
-    assert site.ready(*range(7))
-    time.sleep(3)
+    site = with_ledger_nodes(rig, "--memory-cache", 0, "--seal-after", "10min", gateway=True, disk_cache="0")
     key, node, gateway, sealed = site.team("acme"), site.at(3), site.at(6), batch(1, 50)
     first, second = (span(9000, 9000, {"text": text}) for text in ("first", "second"))
     node.put(key, sealed)
@@ -265,10 +264,31 @@ def test_a_large_request_that_waited_on_a_paused_gateway_replaces_no_later_versi
         missed("the request was committed")
     time.sleep(8)
     assert node.count(key, "second") == 1
-    site.kill(0, 1, 2)
-    time.sleep(2)
-    site.must("accept-loss", "--yes", node=3)
+    lose_the_ledger_nodes(site)
     expect(node.count(key, "second") == 1, "the version that was never committed stands")
+    expect(node.count(key) == 51, "a part of that request was saved")
+
+
+@takes(35)
+@pytest.mark.parametrize("hidden_by", ["later_end", "later_end_after_a_resend", "retention"])
+def test_an_acknowledged_request_with_an_outdated_version_survives_a_loss(rig, hidden_by):
+    """Bug 244. One of its spans ends as an earlier version does, which a commit in the ledger's lost end has hidden."""
+    site = with_ledger_nodes(rig, "--seal-after", "10min")
+    key, node, start = site.team("acme"), site.at(3), time.time_ns() - DAY
+    first, late = (span(1, 1, {"text": text}, start=start, end=start + 1) for text in ("first", "second"))
+    node.put(key, [first])
+    site.flush()
+    if hidden_by == "later_end_after_a_resend":
+        node.put(key, [late])
+    if hidden_by == "retention":
+        node.retain("acme", 3600)
+    else:
+        node.put(key, [span(1, 1, start=start, end=start + SECOND)])
+    beside = [span(n, n, {"text": "beside"}, start=start + DAY) for n in range(100, 110)]
+    assert node.ask("POST", "/v1/traces", key, request([late, *beside])).ok
+    lose_the_ledger_nodes(site)
+    got = node.count(key, "beside")
+    expect(got == 10, f"of 10 acknowledged spans, {got} are left")
 
 
 @takes(30)

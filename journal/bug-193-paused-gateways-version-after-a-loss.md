@@ -10,19 +10,22 @@
 
 - is an earlier batch of its extent,
 - has a receipt with a number that the request or its extent had seen, or
-- is in the ledger that the group goes on from, and the request has one part.
+- is in the ledger that the group goes on from.
+
+The ledger settles each part as it is saved, so the first fix left out that last case for a request of several parts. Now the leader checks all its parts against the segments and the ledger
+before it saves the first (`write/salvage.rs`). If one meets a rival, a single command drops them all, and only in the first one's turn. That costs a second check and a read of the ledger for each such part.
+
+[Bug 244](bug-244-acknowledged-request-taken-for-refuted.md) was a hole in "never acknowledged", and has the argument for it.
 
 **Found beside it,** by reading. A team's first commit has the number 1, which was also the least place of a batch without a receipt. So a failed rival in the same extent outranked it. That place is now 0.
 
 **A failed attempt.** At first such a batch was saved, and only lost its spans of equal end. Seed 110 of the random simulation showed that this saves a request in part, if it really was sent after its rival.
 
-## What is open
+## What stays
 
-A request of several parts still replaces a rival that only the ledger has. Each part is checked against the segments and settled as it is saved, so the first may be saved before a later one meets the rival.
-Dropping it whole takes a check of all its parts first. Until then it is saved whole, as if it had been committed late.
+A rival in a damaged segment is met only once that is back. The request's other spans are saved by then, and stay. The rival does too.
 
 The two cases that bug 149 shows can't be known remain too, and the report names both. A late version wins over a first copy that is a stray in another extent.
 It also wins if most holders are lost, as when two of three nodes with all roles are: it then looks just like an acknowledged update whose receipt is gone.
 
-**Tests.** `a_version_that_waited_on_a_paused_gateway_…` in `faults/test_accept_loss.py`, `a_version_that_began_late_…` in the simulation's `losses/versions.rs`, and those of `ledger/notes.rs`.
-`a_large_request_that_waited_on_a_paused_gateway_…` is expected to fail.
+**Tests.** `a_version_that_waited_on_a_paused_gateway_…` and `a_large_request_that_waited_…` in `faults/test_accept_loss.py`, `a_version_that_began_late_…` and `a_request_of_several_parts_…` in the simulation's `losses/versions.rs`, and those of `ledger/notes.rs`.

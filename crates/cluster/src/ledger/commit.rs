@@ -164,10 +164,14 @@ impl Account {
             if extent.saved.get(part.batch as usize).is_some_and(|&saved| saved != 0) {
                 return Err(Refusal::Gone);
             }
-            if part.checked_through < self.floor || part.checked_in < self.view.epoch() {
-                return Err(Refusal::Stale);
-            }
+            self.is_checked(part)?;
         }
         Ok(())
+    }
+
+    /// Succeeds if each copy of the part's spans is either among those that it names, or one that the ledger remembers.
+    pub(super) fn is_checked(&self, part: &Part) -> Result<(), Refusal> {
+        let is_stale = part.checked_through < self.floor || part.checked_in < self.view.epoch();
+        if is_stale { Err(Refusal::Stale) } else { Ok(()) }
     }
 }

@@ -290,6 +290,7 @@ impl Ledger {
                 account.bury(epoch, segment, burial, clean_through)
             }
             TeamCommand::Salvage { stray, part, left_out } => account.salvage(stray, part, left_out, context),
+            TeamCommand::Refute { stray } => account.refute(stray),
             TeamCommand::Relist => Ok(account.relist_strays()),
             TeamCommand::MoveOriginals { extent, seen, holders } => Ok(account.move_originals(extent, &seen, holders)),
             TeamCommand::Postpone { undecided } => {
@@ -414,6 +415,7 @@ impl Machine for Ledger {
             }
             Query::Strays => Answer::Strays(self.strays()),
             Query::ToArchive { team, from } => Answer::ToArchive(self.living(*team)?.to_archive(*from)),
+            Query::Refutes { team, part, sight } => Answer::Refutes(self.living(*team)?.refutes(part, *sight)?),
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::Durable => Answer::Durable(self.durable),

@@ -6,8 +6,11 @@
 //! was the first or was never acknowledged, and takes the earliest place that it can have had. Only between two of those do
 //! the gateways' clocks decide.
 //!
-//! So while no receipt can be lost, a request that has none and follows such a copy is *refuted*: it was never acknowledged.
-//! It is dropped, since it may have been sent before that copy and have waited on a gateway that was paused.
+//! Such a copy leaves the ledger's sight only by a later end, a deletion or a retention, and a loss can undo each of those. So
+//! a request also gets a receipt if one of its spans loses, or starts before any cutoff that the team has had.
+//!
+//! While no receipt can be lost, a request that has none and follows such a copy is thus *refuted*: it was never acknowledged.
+//! It is dropped whole, since it may have been sent before that copy and have waited on a gateway that was paused.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
@@ -213,7 +216,7 @@ fn place<'a>(
         if before.extent != extent {
             (before, reached) = (first, Reached::default());
         }
-        let (mut saved, mut refuted_through) = (None, 0);
+        let (mut saved, mut refuted_through, mut part_of) = (None, 0, None);
         let (seen, turn, is_unproven) = match (held.note, held.state) {
             (None, State::Unlisted { presumed }) => (presumed, Turn { batch, ..before }, false),
             (None, _) => continue,
@@ -234,9 +237,8 @@ fn place<'a>(
                     continue;
                 }
                 saved = receipts.get(&request.id).copied();
-                // The ledger judges each batch alone, so it could drop only a part of a larger request.
-                if saved.is_none() && evidence.has_all_receipts && of == 1 {
-                    refuted_through = evidence.settled;
+                if saved.is_none() && evidence.has_all_receipts {
+                    (refuted_through, part_of) = (evidence.settled, (of > 1).then_some(request.id));
                 }
                 match saved {
                     Some(saved) => (saved, Turn { seen: saved, ..first }, false),
@@ -246,7 +248,7 @@ fn place<'a>(
                 }
             }
         };
-        let sight = Sight { through: seen.min(evidence.sequence), also: None, refuted_through };
+        let sight = Sight { through: seen.min(evidence.sequence), also: None, refuted_through, part_of };
         placed.push(Placed { extent, batch, held, sight, turn, is_unproven, saved });
     }
     placed

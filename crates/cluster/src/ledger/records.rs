@@ -202,6 +202,10 @@ pub enum TeamCommand {
     Prolong {
         snapshot: u64,
     },
+    /// Drops this stray and the other parts of its request, which has been shown never to have been acknowledged.
+    Refute {
+        stray: (u64, u32),
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
@@ -381,6 +385,12 @@ pub enum Query {
         team: TeamId,
         from: TraceId,
     },
+    /// Whether the team has a copy that shows that this stray was never acknowledged.
+    Refutes {
+        team: TeamId,
+        part: Arc<Part>,
+        sight: super::strays::Sight,
+    },
 }
 
 /// The answer to the query of the same name.
@@ -411,6 +421,7 @@ pub enum Answer {
     Strays(Vec<super::strays::StraySummary>),
     Unsecured(Vec<Arc<super::unsecured::Unsecured>>),
     ToArchive(Vec<TraceId>),
+    Refutes(bool),
 }
 
 /// An extent, in brief.

@@ -37,8 +37,10 @@ pub struct Settled {
     pub fates: Vec<Vec<Fate>>,
     /// They name the loser wherever a span meets an earlier copy.
     pub marks: Vec<Mark>,
-    /// Whether one of those copies has an equal end, so that their order matters.
+    /// Whether one of those copies has an equal end, so that their order matters, or such a copy may be hidden.
     pub has_rival: bool,
+    /// Whether it is a stray that one of them shows was never acknowledged. All its spans lose then.
+    pub is_refuted: bool,
 }
 
 impl Account {
@@ -67,6 +69,7 @@ impl Account {
             let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
             for ((index, &(key, version)), recent) in (0..).zip(&part.spans).zip(self.recent.standing(part)) {
                 let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
+                has_rival |= key.start < settings.cutoff_for(0);
                 if key.start < settings.retain_from {
                     fates.push(Fate::Loses);
                     continue;
@@ -86,7 +89,7 @@ impl Account {
                     (Some(copy), Some(seen)) if copy.version.end == version.end && copy.version != version => {
                         if copy.saved <= seen.refuted_through {
                             let fates = parts.iter().map(|part| vec![Fate::Loses; part.spans.len()]).collect();
-                            return Some(Settled { fates, marks: Vec::new(), has_rival });
+                            return Some(Settled { fates, marks: Vec::new(), has_rival, is_refuted: true });
                         }
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
                         let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key);
@@ -98,6 +101,7 @@ impl Account {
                     }
                     _ => Fate::Stands,
                 };
+                has_rival |= fate == Fate::Loses;
                 let loser = if fate == Fate::Stands { earlier.map(|copy| copy.saved) } else { Some(saved) };
                 marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
                 fates.push(fate);
@@ -109,7 +113,7 @@ impl Account {
             all_fates.push(fates);
         }
         marks.shrink_to_fit();
-        Some(Settled { fates: all_fates, marks, has_rival })
+        Some(Settled { fates: all_fates, marks, has_rival, is_refuted: false })
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

@@ -59,11 +59,13 @@ pub struct Sight {
     pub also: Option<(u64, u64)>,
     /// Another version that was saved by this number shows that the batch was never acknowledged. It is then dropped whole.
     pub refuted_through: u64,
+    /// Its request, if that has other parts, which are dropped with it. All are looked at before the first is saved.
+    pub part_of: Option<u64>,
 }
 
 impl Sight {
     pub fn through(through: u64) -> Self {
-        Self { through, also: None, refuted_through: 0 }
+        Self { through, also: None, refuted_through: 0, part_of: None }
     }
 
     pub fn covers(self, saved: u64) -> bool {
@@ -187,6 +189,13 @@ impl View {
         (0..batches).filter(|_| !self.settings.deleted).filter_map(|batch| Some((batch, state(batch)?))).collect()
     }
 
+    /// The waiting strays that are parts of a request, by extent and batch.
+    pub fn parts_of(&self, request: u64) -> Vec<(u64, u32, Sight)> {
+        let runs = self.settings.strays.iter().flat_map(|(&extent, it)| it.runs.iter().map(move |run| (extent, run)));
+        let runs = runs.filter(|(_, run)| run.sight.part_of == Some(request));
+        runs.flat_map(|(extent, run)| run.batches.clone().map(move |batch| (extent, batch, run.sight))).collect()
+    }
+
     /// The one whose turn it is.
     pub fn next_stray(&self) -> Option<Stray> {
         let last = self.settings.strays.iter().filter_map(|(&extent, strays)| {
@@ -271,6 +280,29 @@ impl Account {
         }
     }
 
+    fn stray_in_turn(&self, stray: (u64, u32)) -> Result<Stray, Refusal> {
+        self.view.next_stray().filter(|next| (next.extent, next.batch) == stray).ok_or(Refusal::Gone)
+    }
+
+    /// Whether a copy that the team has shows that the stray with these spans was never acknowledged.
+    pub(super) fn refutes(&self, part: &Arc<Part>, sight: Sight) -> Result<bool, Refusal> {
+        self.is_checked(part)?;
+        let settled = self.settle(std::slice::from_ref(part), Some(sight), Origin::Stray { cutoff: 0 });
+        Ok(settled.is_some_and(|settled| settled.is_refuted))
+    }
+
+    /// Drops every part of a stray's request. Only in that stray's turn, so a late command can't drop the rest of a request.
+    pub(super) fn refute(&mut self, stray: (u64, u32)) -> Result<Done, Refusal> {
+        let request = self.stray_in_turn(stray)?.sight.part_of.ok_or(Refusal::Gone)?;
+        self.change_settings(|settings| {
+            for listed in [&mut settings.strays, Arc::make_mut(&mut settings.originals.all)] {
+                listed.values_mut().for_each(|strays| strays.runs.retain(|run| run.sight.part_of != Some(request)));
+                listed.retain(|_, strays| !strays.runs.is_empty());
+            }
+        });
+        Ok(Done::Plain)
+    }
+
     /// Commits a part that has the spans of a stray batch, but for some that are `left_out`. That happens once, and only in its turn.
     pub fn salvage(
         &mut self,
@@ -279,7 +311,7 @@ impl Account {
         left_out: Option<LeftOut>,
         context: Context,
     ) -> Result<Done, Refusal> {
-        let next = self.view.next_stray().filter(|next| (next.extent, next.batch) == stray).ok_or(Refusal::Gone)?;
+        let next = self.stray_in_turn(stray)?;
         let parts = vec![part];
         self.may_commit(&parts, false, context)?;
         // It was first written before the loss that ended its extent's epoch, so every cutoff since then covers it.

@@ -8,9 +8,9 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_engine::Class;
-use tidewrack_index::{Search, Source, Visible};
+use tidewrack_index::{Search, Source, Tail, Visible};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{otlp::Span, query::Query as Text};
+use tidewrack_spans::{SpanKey, otlp::Span, query::Query as Text};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Writing, split, wire::Content, writer::Write};
@@ -21,7 +21,7 @@ use crate::{
     },
     bucket::restore::damaged,
     ledger::{
-        Answer, Part, Query, Refusal, TeamCommand, TeamId, View, epoch,
+        Advice, Answer, Part, Query, Refusal, TeamCommand, TeamId, Version, View, epoch,
         left_out::LeftOut,
         notes::Note,
         strays::{Stray, Strays},
@@ -105,11 +105,18 @@ impl Writing {
     }
 
     async fn salvage_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
+        let mut unrefuted = BTreeSet::new();
         loop {
             let view = self.views.latest(team).await?.view;
             let Some(stray @ Stray { extent, batch, .. }) = self.next_stray(&view) else { return Ok(()) };
-            let holders = &view.settings.strays[&extent].holders;
-            self.replica.complete(&self.cx, tails::stream(team, extent), batch + 1, holders).await?;
+            if let Some(request) = stray.sight.part_of
+                && unrefuted.insert(request)
+                && self.is_refuted(&view, request).boxed().await?
+            {
+                self.ledger.propose(team, TeamCommand::Refute { stray: (extent, batch) }).await?;
+                continue;
+            }
+            self.fetch_stray(&view, extent, batch).await?;
             let spans = self.spans_of(team, extent, batch).await?;
             match self.save_stray(&view, stray, spans).await {
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
@@ -117,6 +124,47 @@ impl Writing {
                 }
                 saved => saved?,
             }
+        }
+    }
+
+    async fn fetch_stray(&self, view: &View, extent: u64, batch: u32) -> Outcome<()> {
+        let holders = &view.settings.strays[&extent].holders;
+        self.replica.complete(&self.cx, tails::stream(view.team, extent), batch + 1, holders).await.map(drop)
+    }
+
+    /// Whether any waiting part of a request meets a copy that [refutes](crate::ledger::notes) it. Nothing is written.
+    async fn is_refuted(&self, view: &View, request: u64) -> Outcome<bool> {
+        let team = view.team;
+        for (extent, batch, sight) in view.parts_of(request) {
+            self.fetch_stray(view, extent, batch).await?;
+            let work = self.cx.engine.work(team, Class::Ingest);
+            let record = self.replica.journal.read(tails::stream(team, extent), batch, 1).await?.into_iter().next();
+            let record = record.ok_or_else(|| Fault::unavailable("the journal lacks a stray batch"))?;
+            let spans =
+                work.run(async move { Tail::identities_of(&record).await }).await.map_err(Fault::unavailable)?;
+            let mut spans = Vec::from_iter(spans.into_iter().map(|(key, end, digest)| (key, Version { end, digest })));
+            spans.sort_unstable_by_key(|&(key, _)| key);
+            let (advice, work) = (&self.advice(team).await?, &work);
+            let check = |spans: Vec<(SpanKey, Version)>| async move {
+                let keys = spans.iter().map(|&(key, _)| key).collect();
+                let (checked_through, checked_in, sealed, deleted) =
+                    self.checkers.find_sealed(work, advice, keys).await?;
+                Ok(Arc::new(Part { extent, batch, bytes: 0, spans, checked_through, checked_in, sealed, deleted }))
+            };
+            let (part, _) = around_damage(view, spans, |&(key, _)| key, check).await?;
+            match self.ledger.query(self.ledger.group_of(team), Query::Refutes { team, part, sight }).await? {
+                Answer::Refutes(false) => {}
+                Answer::Refutes(true) => return Ok(true),
+                _ => return Err(Fault::garbled()),
+            }
+        }
+        Ok(false)
+    }
+
+    async fn advice(&self, team: TeamId) -> Outcome<Advice> {
+        match self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await? {
+            Answer::Advice(advice) => Ok(advice),
+            _ => Err(Fault::garbled()),
         }
     }
 
@@ -146,31 +194,19 @@ impl Writing {
     }
 
     async fn save_stray(self: &Arc<Self>, view: &View, stray: Stray, mut spans: Vec<Span>) -> Outcome<()> {
-        let (mut segments, mut keys) = (BTreeSet::new(), Vec::new());
         // Saved now, an older version would outrank one that waits.
         spans.retain(|span| {
             view.settings.originals.left_out.as_ref().is_none_or(|earlier| !earlier.may_have(&span.key))
         });
-        let part = loop {
-            let fault = match self.write_stray(view.team, stray, spans.clone()).await {
-                Ok(part) => break part,
-                Err(fault) => fault,
-            };
-            let named = fault.objects().into_iter().find_map(|id| view.segments.get(&id));
-            let Some(sealed) = named.filter(|sealed| segments.insert(sealed.id())) else { return Err(fault) };
-            let may_be_there = |span: &mut Span| sealed.segment.may_start_within(&(span.key.start..=span.key.start));
-            keys.extend(spans.extract_if(.., may_be_there).map(|span| span.key));
-        };
-        let (stray, left_out) = ((stray.extent, stray.batch), LeftOut::of(segments, &keys));
+        let write = |spans| self.write_stray(view.team, stray, spans);
+        let (part, left_out) = around_damage(view, spans, |span| span.key, write).await?;
+        let stray = (stray.extent, stray.batch);
         self.ledger.propose(view.team, TeamCommand::Salvage { stray, part, left_out }).await.map(drop)
     }
 
     async fn write_stray(self: &Arc<Self>, team: TeamId, stray: Stray, spans: Vec<Span>) -> Outcome<Arc<Part>> {
         let note = Note::Copy { sight: stray.sight, turn: stray.turn };
-        let Answer::Advice(advice) = self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await?
-        else {
-            return Err(Fault::garbled());
-        };
+        let advice = self.advice(team).await?;
         let (placement, bytes) = (self.members.placement(), split::weight(&spans));
         let (content, mut written) = (Content::Spans(Arc::new(spans)), Err(Fault::unavailable("no node takes writes")));
         for writer in self.members.healthy_first(&placement, placement.writers(team)) {
@@ -182,5 +218,25 @@ impl Writing {
             }
         }
         Ok(written?.part)
+    }
+}
+
+/// Makes a part of these spans, but for those that a segment may have which turns out to be missing or corrupt.
+async fn around_damage<T: Clone, F: Future<Output = Outcome<Arc<Part>>>>(
+    view: &View,
+    mut spans: Vec<T>,
+    key: fn(&T) -> SpanKey,
+    make: impl Fn(Vec<T>) -> F,
+) -> Outcome<(Arc<Part>, Option<LeftOut>)> {
+    let (mut segments, mut keys) = (BTreeSet::new(), Vec::new());
+    loop {
+        let fault = match make(spans.clone()).await {
+            Ok(part) => return Ok((part, LeftOut::of(segments, &keys))),
+            Err(fault) => fault,
+        };
+        let named = fault.objects().into_iter().find_map(|id| view.segments.get(&id));
+        let Some(sealed) = named.filter(|sealed| segments.insert(sealed.id())) else { return Err(fault) };
+        let may_be_there = |span: &mut T| sealed.segment.may_start_within(&(key(span).start..=key(span).start));
+        keys.extend(spans.extract_if(.., may_be_there).map(|span| key(&span)));
     }
 }

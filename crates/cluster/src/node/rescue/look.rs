@@ -302,6 +302,9 @@ impl Group {
         let (view, settled) = self.views_of(team);
         // Holders have dropped what a checkpoint that can't be read had as sealed.
         let is_sound = self.source != Source::Damaged;
+        // A listed copy that nobody holds may have been given up in the lost end, and then called for no receipt.
+        let left = |extent| self.holdings.extents.get(&(team, extent)).map_or(0, |&(batches, _)| batches);
+        let has_all_listed = self.extents.iter().all(|it| it.team != team || left(it.extent) >= it.batches);
         let evidence = Evidence {
             sequence: view.sequence,
             settled: view.segments.values().map(|sealed| sealed.segment.last_saved).fold(settled.sequence, u64::max),
@@ -310,7 +313,7 @@ impl Group {
             would_be_whole: |request| {
                 is_sound && doubted.iter().filter(|&node| !witnesses.contains(&(request, node))).count() <= minority
             },
-            has_all_receipts: is_sound && doubted.len() <= minority,
+            has_all_receipts: is_sound && has_all_listed && doubted.len() <= minority,
         };
         Ok((team, notes::sift(&batches, &evidence)))
     }

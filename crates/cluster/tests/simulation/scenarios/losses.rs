@@ -27,8 +27,12 @@ fn play_with_bystanders(bystanders: usize, scenario: impl AsyncFnOnce(&World, Ve
 
 /// The first three nodes have the ledger's role alone, and three more have all the others.
 fn play_with_ledger_nodes(scenario: impl AsyncFnOnce(&World, Vec<Rc<Machine>>)) {
+    play_with_ledger_nodes_in(calm(), scenario);
+}
+
+fn play_with_ledger_nodes_in(config: Config, scenario: impl AsyncFnOnce(&World, Vec<Rc<Machine>>)) {
     let only = |ledger: bool| tidewrack_cluster::Roles { ledger, ingest: !ledger, search: !ledger, compact: !ledger };
-    play(3, Config { replicas: Some(3), roles: only(true), ..calm() }, async |world| {
+    play(3, Config { replicas: Some(3), roles: only(true), ..config }, async |world| {
         (0..3).for_each(|_| world.add_machine().roles.set(only(false)));
         world.start_all().await;
         wait(1_500).await;

@@ -1,8 +1,9 @@
 //! After a loss, a request that had failed outranks no version of equal end that was sent later and acknowledged.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::*;
+use crate::spans::{EPOCH, YEAR};
 
 /// Plays it with each order of the three nodes that take writes, since one of them is the writer.
 fn play_with_gateways(scenario: impl AsyncFn(&World, &[Rc<Machine>], [&Machine; 3])) {
@@ -219,6 +220,82 @@ fn a_version_that_began_late_and_was_never_committed_replaces_no_acknowledged_on
             assert!(!report.contains("last versions"), "{report}");
         });
     }
+}
+
+/// Requests of seven spans have three parts.
+fn small_parts() -> Config {
+    Config { part_spans: 3, ..calm() }
+}
+
+#[test]
+fn a_request_of_several_parts_that_was_never_committed_is_left_out_whole_if_it_would_replace_a_version() {
+    // The acknowledged version is of a span in the first part, the last, or none.
+    for (rival, is_sealed) in [2, 8, 9].into_iter().flat_map(|rival| [(rival, false), (rival, true)]) {
+        play_with_ledger_nodes_in(small_parts(), async |world, machines| {
+            let (paused, acknowledged) = (&machines[3], renamed(span(rival), 71));
+            world.save_via(&machines[4], &[acknowledged]).await;
+            if is_sealed {
+                world.flush().await;
+            }
+            world.checkpoint_no_more().await;
+            world.save_via(paused, &[span(1)]).await;
+            wait(200).await;
+            // It is admitted and written, and then hears no more of the ledger.
+            let (from, is_written) = (paused.addr.clone(), AtomicBool::new(false));
+            world.sim.intercept(move |message| {
+                is_written.fetch_or(is(message, Service::Append), Relaxed);
+                let is_late = is_written.load(Relaxed) && message.from == from;
+                only_if(is_late && is(message, Service::TeamGroups), Verdict::Lose)
+            });
+            let late = Vec::from_iter((2..=8).map(span));
+            assert!(!world.send_for(500, paused, &late).await);
+            machines[..3].iter().for_each(|voter| world.switch_off(voter));
+            world.sim.intercept(|_| Verdict::Pass);
+            world.lose_the_voters(&machines).await;
+            let saved = if rival == 9 { &late[..] } else { &[] };
+            assert_eq!(world.spans().await, [&[span(1)], saved, &[acknowledged]].concat(), "{rival} {is_sealed}");
+            world.bucket.release();
+            world.flush().await;
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
+fn an_acknowledged_request_is_kept_though_a_lost_commit_had_hidden_its_rival() {
+    for (hidden_by, last) in ["later end", "retention", "lifted"].into_iter().flat_map(|way| [(way, 3), (way, 8)]) {
+        play_with_ledger_nodes_in(small_parts(), async |world, machines| {
+            let (via, old) = (&machines[3], span(2).starting(EPOCH - YEAR));
+            assert!(world.send_for(2_000, via, &[old]).await);
+            world.flush().await;
+            world.checkpoint_no_more().await;
+            if hidden_by == "later end" {
+                assert!(world.send_for(2_000, via, &[finished(old)]).await);
+            } else {
+                world.set_retention(TEAM, via, Some(seconds(3_600))).await.unwrap().unwrap();
+            }
+            if hidden_by == "lifted" {
+                world.set_retention(TEAM, via, None).await.unwrap().unwrap();
+            }
+            let others = Vec::from_iter((3..=last).map(span));
+            assert!(world.send_for(2_000, via, &[&[renamed(old, 70)], &others[..]].concat()).await);
+            world.lose_the_voters(&machines).await;
+            assert_eq!(world.spans().await[1..], others, "{hidden_by}");
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
+fn an_acknowledged_request_is_kept_though_it_repeats_a_version_that_has_a_receipt_and_was_replaced() {
+    play_with_gateways(async |world, machines, [via, ..]| {
+        world.checkpoint_no_more().await;
+        for sent in [&[span(2)][..], &[span(2)], &[finished(span(2))], &[span(2), span(3)]] {
+            world.save_via(via, sent).await;
+        }
+        world.lose_the_voters(machines).await;
+        assert_eq!(world.spans().await, [span(1), finished(span(2)), span(3)]);
+    });
 }
 
 #[test]
