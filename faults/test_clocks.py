@@ -1,10 +1,12 @@
-"""One wrong clock expires no span."""
+"""One wrong clock neither expires a span nor keeps one."""
 
 import time
+from contextlib import closing
 
-from rig import expect, takes
+from rig import background, expect, takes
 from rig.clock import shifted
-from rig.otlp import DAY, span
+from rig.otlp import DAY, SECOND, request, span
+from rig.proxies import StoreProxy
 
 
 @takes(30)
@@ -21,3 +23,25 @@ def test_a_clock_that_goes_from_behind_to_ahead_expires_nothing(rig):
         site.kill(1)
     left = site.count(key)
     expect(left == 100, f"{left} of 100 spans are left")
+
+
+@takes(70)
+def test_a_node_whose_clock_is_behind_brings_back_nothing_that_expired_during_a_stop(rig):
+    """Bug 200. Teams keep 20 s, and the nodes are down for 45 s. A slow bucket holds the leaders' catching up back."""
+    behind, site = shifted("-2d"), rig.site(fail=0)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.bucket = proxy.url("/live")
+    site.serve(0, 1, 2)
+    keys = {name: site.team(name) for name in ("read", "written")}
+    for name, key in keys.items():
+        site.retain(name, 20)
+        start = time.time_ns() + 10 * SECOND
+        site.put(key, [span(1, 1, start=start)])
+    site.kill(0, 1, 2)
+    time.sleep(45)
+    proxy.rule = lambda _, target: time.sleep(2.5) if target.endswith("clock") else None
+    site.start(0, under=behind)
+    site.start(1, 2)
+    read = background(site.count, keys["read"])
+    late = site.ask("POST", "/v1/traces", keys["written"], request([span(2, 1, start=start)]))
+    expect(read.result() == 0 and late.ok and bool(late.data), f"found: {read.result()}; a late span got {late}")

@@ -27,11 +27,15 @@ A node whose clock is over 10 s ahead asks the others' clocks for each such requ
 
 The fix first set that field for commands of released formats too, which `logged_commands_lead_to_the_same_states` caught.
 
-## What stays
+## A node whose own clock is behind
 
-A node whose own clock is behind does not notice the lag, and reads by the old cutoff until the leader has caught up.
+The first fix left it reading and writing by the old cutoff, since it saw no lag. Now each node also counts on from a reading of the members' clocks, and goes by the later of the two.
+That only makes it wait for the cutoff, so a wrong reading hides nothing. If too few clocks answer, no cutoff can catch up, and it goes by its own.
+
+After a start, the first request of a team with a retention waits for that reading: up to 0.9 s beside a paused node. It gets a 503 if the node has no roster within 3 s. Later readings are taken in the background.
 
 ## Tests
 
 `a_slow_bucket_lets_nothing_that_expired_during_a_stop_be_kept_read_or_saved` and `after_a_stop_an_outage_of_the_bucket_refuses_only_what_depends_on_the_cutoff` in the simulation, and
 `test_a_slow_bucket_brings_back_nothing_that_expired_during_a_stop` in `faults/test_erasure.py`.
+For the slow clock, `after_a_stop_a_node_whose_clock_is_behind_…` in the simulation, and `a_node_whose_clock_is_behind_…` in `faults/test_clocks.py`.

@@ -59,7 +59,7 @@ impl Snapshot {
     pub async fn take(reading: &Arc<Reading>, caller: &Caller, work: &Work, sequence: Option<u64>) -> Outcome<Self> {
         let mut current = reading.views.view_for(caller).await?;
         // A rescue can't wait for the bucket.
-        if !caller.rescuing && reading.views.expiry.shows_overdue(&current.view) {
+        if !caller.rescuing && work.within(reading.views.expiry.shows_overdue(&current.view)).await?? {
             current = work.within(reading.views.caught_up(caller.team)).await??;
         }
         let (view, placement) = (&current.view, reading.members.placement());

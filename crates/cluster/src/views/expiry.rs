@@ -20,7 +20,7 @@ use crate::{
     bucket::Bucket,
     ledger::{
         Answer, Query, TeamCommand, TeamId, View,
-        retention::{STALE, cutoff},
+        retention::{Now, STALE, cutoff},
         revision::Subject,
     },
     ledger_client::LedgerClient,
@@ -34,7 +34,7 @@ const BUCKET_SKEW: u64 = 900_000_000_000;
 /// How long a request waits for a cutoff, and between its tries.
 const PATIENCE: Duration = Duration::from_millis(3_000);
 const RETRY: Duration = Duration::from_millis(100);
-/// How long a reading of the bucket's clock is counted on from.
+/// How long a reading of a clock is counted on from, before it is taken anew.
 const FRESH: Duration = Duration::from_secs(30);
 
 fn lag(view: &View, time: u64) -> u64 {
@@ -48,12 +48,23 @@ pub struct Expiry {
     members: Arc<Members>,
     /// The last reading of the bucket's clock, and when it came.
     reading: Arc<Mutex<Option<(u64, Instant)>>>,
+    /// The same of the members' clocks, and the turn to take the next.
+    others: parking_lot::Mutex<Option<(u64, Instant)>>,
+    refreshing: Arc<Mutex<()>>,
 }
 
 impl Expiry {
     pub fn new(cx: &Arc<Context>, bucket: &Arc<Bucket>, ledger: &Arc<LedgerClient>, members: &Arc<Members>) -> Self {
         let (cx, bucket, ledger, members) = (cx.clone(), bucket.clone(), ledger.clone(), members.clone());
-        Self { cx, bucket, ledger, members, reading: Arc::default() }
+        Self {
+            cx,
+            bucket,
+            ledger,
+            members,
+            reading: Arc::default(),
+            others: Default::default(),
+            refreshing: Arc::default(),
+        }
     }
 
     /// A time that the bucket's clock has reached. The reading outlasts its caller, so a retry finds it however slow that is.
@@ -68,17 +79,48 @@ impl Expiry {
         tokio::spawn(read).await.map_err(Fault::unavailable)?
     }
 
-    /// The start times that are long past a retention by this node's clock, and that its cutoff still lets through.
-    pub fn overdue(&self, retention: Option<Duration>, retain_from: u64) -> Range<u64> {
-        retain_from..retention.map_or(0, |_| cutoff(retention, self.cx.steady_clock()).saturating_sub(STALE))
+    /// What the members' steady clocks say.
+    async fn read_clocks(&self) -> Option<Now> {
+        let now = self.members.steady_now().await?;
+        *self.others.lock() = Some((now.latest, Instant::now()));
+        Some(now)
+    }
+
+    /// The later of this node's clock and the other members', since its own may be behind. It only raises doubts of a cutoff,
+    /// and expires nothing. Just the first call waits for the others.
+    async fn presumed_time(self: &Arc<Self>) -> Outcome<u64> {
+        if self.others.lock().is_none() {
+            let has_roster = async {
+                while self.members.placement().roster.version == 0 {
+                    sleep(RETRY).await;
+                }
+            };
+            timeout(PATIENCE, has_roster).await.map_err(|_| Fault::unavailable("this node can't tell the time yet"))?;
+            self.read_clocks().boxed().await;
+        }
+        // Without enough clocks no cutoff can catch up, and this node's is all that there is to go by.
+        let (time, at) = *self.others.lock().get_or_insert_with(|| (0, Instant::now()));
+        if (time == 0 || at.elapsed() > FRESH)
+            && let Ok(turn) = self.refreshing.clone().try_lock_owned()
+        {
+            let expiry = self.clone();
+            tokio::spawn(async move { expiry.read_clocks().map(|_| drop(turn)).await });
+        }
+        Ok(self.cx.steady_clock().max(time.saturating_add(at.elapsed().as_nanos() as u64)))
+    }
+
+    /// The start times that seem long past a retention, and that its cutoff still lets through.
+    pub async fn overdue(self: &Arc<Self>, retention: Option<Duration>, retain_from: u64) -> Outcome<Range<u64>> {
+        let time = if retention.is_some() { self.presumed_time().await? } else { 0 };
+        Ok(retain_from..cutoff(retention, time).saturating_sub(STALE))
     }
 
     /// Whether the view may show spans of those times.
-    pub fn shows_overdue(&self, view: &View) -> bool {
-        let overdue = self.overdue(view.settings.retention, view.settings.retain_from);
+    pub async fn shows_overdue(self: &Arc<Self>, view: &View) -> Outcome<bool> {
+        let overdue = self.overdue(view.settings.retention, view.settings.retain_from).await?;
         let segments = view.segments.values().map(|sealed| sealed.bounds());
         let mut sources = segments.chain(view.extents.values().map(|extent| extent.bounds()));
-        !overdue.is_empty() && sources.any(|it| it.starts.0 < overdue.end && it.starts.1 >= overdue.start)
+        Ok(!overdue.is_empty() && sources.any(|it| it.starts.0 < overdue.end && it.starts.1 >= overdue.start))
     }
 
     /// Expires what the teams' cutoffs should have passed by a time that most nodes' steady clocks have reached.
@@ -115,7 +157,7 @@ impl Views {
     pub async fn caught_up(&self, team: TeamId) -> Outcome<Current> {
         let attempt = async || {
             let view = self.latest(team).await?.view;
-            let now = self.expiry.members.steady_now().await;
+            let now = self.expiry.read_clocks().await;
             let now = now.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
             self.expiry.catch_up_to(std::slice::from_ref(&view), now.earliest).await?;
             let current = self.latest(team).await?;

@@ -56,7 +56,7 @@ impl Current {
 
 pub struct Views {
     ledger: Arc<LedgerClient>,
-    pub expiry: Expiry,
+    pub expiry: Arc<Expiry>,
     pub keys: keys::KnownKeys,
     slots: Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>,
 }
@@ -71,7 +71,7 @@ struct Slot {
 
 impl Views {
     pub fn new(ledger: Arc<LedgerClient>, expiry: Expiry) -> Self {
-        Self { ledger, expiry, keys: Default::default(), slots: Mutex::default() }
+        Self { ledger, expiry: Arc::new(expiry), keys: Default::default(), slots: Mutex::default() }
     }
 
     fn slot(&self, team: TeamId) -> Arc<Slot> {

@@ -332,7 +332,7 @@ impl Attempt {
     /// The cutoff that judges the spans. One that is far behind would take some now and drop them in silence a moment later.
     async fn cutoff(&self, applied: Applied, mut starts: impl Iterator<Item = u64>) -> Outcome<u64> {
         let views = &self.writing.views;
-        let overdue = views.expiry.overdue(applied.retention, applied.retain_from);
+        let overdue = views.expiry.overdue(applied.retention, applied.retain_from).await?;
         if overdue.is_empty() || !starts.any(|start| overdue.contains(&start)) {
             return Ok(applied.retain_from);
         }

@@ -26,11 +26,15 @@ fn set_clock(machine: &Machine, days: i64) {
 impl World {
     /// Sends spans that the checker, which knows nothing of retention, is not told of. Returns how many were rejected.
     async fn offer(&self, spans: &[Version]) -> u64 {
+        self.offer_via(|| self.any(), spans).await
+    }
+
+    async fn offer_via(&self, via: impl Fn() -> Rc<Machine>, spans: &[Version]) -> u64 {
         let origin = Arc::default();
         let attempt = async || {
             let request = spans.iter().map(|span| span.span(&origin)).collect();
             let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, request).await;
-            self.request((TEAM, &self.any()), Class::Ingest, ingest).await
+            self.request((TEAM, &via()), Class::Ingest, ingest).await
         };
         self.until("a write is acknowledged", attempt).await.unwrap()
     }
@@ -240,6 +244,25 @@ fn a_slow_bucket_lets_nothing_that_expired_during_a_stop_be_kept_read_or_saved()
                 assert_eq!(world.retained().await, [aged(2, 29)], "{nodes} {latency} {error} {first_request}");
             });
         }
+    }
+}
+
+#[test]
+fn after_a_stop_a_node_whose_clock_is_behind_serves_and_saves_nothing_that_has_expired() {
+    for is_write in [false, true] {
+        play_every_cast(calm(), async |world, [behind, ..]| {
+            let soon = world.save_two_that_expire().await;
+            world.machines().iter().for_each(|machine| world.sim.power_loss(&machine.addr));
+            set_clock(&behind, -2);
+            wait(600_000).await;
+            world.bucket.set_weather(1_100..1_101, 0.0);
+            world.machines().iter().for_each(|machine| world.boot(machine));
+            if is_write {
+                assert_eq!(world.offer_via(|| behind.clone(), &[finished(soon)]).await, 1);
+            }
+            assert_eq!(world.until("it answers", async || world.spans_via(&behind).await).await, [aged(2, 29)]);
+            world.forget_reads();
+        });
     }
 }
 
