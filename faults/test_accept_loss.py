@@ -13,6 +13,7 @@ import pytest
 from rig import background, expect, missed, takes, wait
 from rig.api import ADMIN
 from rig.client import call
+from rig.files import holding
 from rig.otlp import DAY, NOW, SECOND, batch, request, span
 
 
@@ -289,6 +290,41 @@ def test_an_acknowledged_request_with_an_outdated_version_survives_a_loss(rig, h
     lose_the_ledger_nodes(site)
     got = node.count(key, "beside")
     expect(got == 10, f"of 10 acknowledged spans, {got} are left")
+
+
+@takes(110)
+@pytest.mark.parametrize("removal", ["deletion", "expiry"])
+def test_removed_spans_leave_the_journals_while_others_are_left_out(rig, removal):
+    """Bug 245. A segment is missing. One removed span was saved again. The other waits for it, as does one that stays."""
+    site = with_ledger_nodes(rig, "--seal-after", "10s", "--memory-cache", 0, disk_cache="0", latency="0", fail=0)
+    key, node, began = site.team("acme"), site.at(3), time.time_ns()
+    texts, starts = [b"zqcanaryofthesavedspan", b"zqcanaryofthewaitingspan"], [began - 3 * DAY, began - 2 * DAY, began]
+    node.put(key, [span(n, 1, start=starts[n - 1]) for n in (2, 3)])
+    site.flush()
+    segment, path = site.largest_object()
+    whole = path.read_bytes()
+    for trace, (text, start) in enumerate(zip([*texts, b"finished"], starts, strict=True), 1):
+        node.put(key, [span(trace + 10 * (trace < 3), 1, {"text": text}, start=start, end=start + SECOND)])
+    node.put(key, [span(2, 1, {"text": texts[1]}, start=starts[1], end=starts[1] + SECOND)])
+    site.kill(*range(6))
+    assert call(site.store_port(), "DELETE", f"/live/{segment}").ok
+    site.start(3, 4, 5, flags=HOLDING)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=3)
+    assert node.count(key, end=str(starts[0] + 1)) == 1 and node.search(key).status == 503
+
+    def left():
+        return [path for text in texts for path in holding(site.dir, text[8:])]
+
+    assert left()
+    if removal == "expiry":
+        node.retain("acme", 86400)
+    else:
+        for trace in 2, 11, 12:
+            node.delete(key, trace)
+    expect(wait(lambda: not left(), 150), f"their text is still in {left()}")
+    assert call(site.store_port(), "PUT", f"/live/{segment}", body=whole).ok
+    expect(wait(lambda: node.count(key, "finished") == 1, 90), "the span that waited is gone")
 
 
 @takes(30)

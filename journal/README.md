@@ -308,7 +308,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |
 | [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |
 | [192](bug-192-segment-put-back-revives-expired-spans.md) | Putting a segment back revived expired spans |
-| [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one. Open: a request of several parts |
+| [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one |
 | [194](bug-194-no-roster-after-a-power-cut.md) | After a power cut, `accept-loss` took ledger nodes for lost holders |
 | [195](bug-195-lost-strays-not-counted.md) | `accept-loss` gave up the strays of an earlier loss without counting them |
 | [220](bug-220-full-link-on-thirty-nodes.md) | A burst on a full link still collapsed on thirty nodes |
@@ -324,3 +324,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [241](bug-241-download-outlasts-the-horizon.md) | A download of over 11 minutes was cut once its segments were rewritten |
 | [242](bug-242-slow-reader-over-http2.md) | A steady slow reader was cut off over HTTP/2 |
 | [243](bug-243-page-freezes-on-repeats.md) | The page froze on a value with many repeats |
+| [244](bug-244-acknowledged-request-taken-for-refuted.md) | `accept-loss` dropped an acknowledged request that had an outdated version |
+| [245](bug-245-deleted-text-beside-left-out-spans.md) | While spans were left out, deleted and expired ones stayed in the journals |
+| [248](bug-248-missing-leaf-locks-a-team.md) | After `accept-loss`, a missing leaf of deleted ids stopped all reads of its team |

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 150](bug-150-lost-segment-locks-a-team.md) keeps such spans only in their strays' journals. Those are no listed extents, so a new disk did not fetch them, and a drain waited only for their last holder.
 
-**Fix** (`ledger/left_out.rs`, `write/salvage.rs`).
+**Fix** (`ledger/left_out.rs`, `write/salvage/left_out.rs`).
 
 - A starting node is told of them with its extents. So it copies what it lacks, and is not ready before.
 - At each look at the segment, the leader has them copied to the holders that a new extent would get, the present ones first. The ledger then lists those instead.

@@ -3,7 +3,7 @@
 **Found by** a model tester on real processes, and by reading. The fix of [bug 193](bug-193-paused-gateways-version-after-a-loss.md) made it, so no release had it.
 
 **How it showed.** A running span was flushed, and then finished. A delayed running copy was acknowledged in one request with 100 new spans. The ledger's nodes were lost, every holder was whole,
-and none of the 100 was left. The same happened if the copy was an exact retry, or if a new retention had expired the span.
+and none of the 100 was left. The same happened if the copy was an exact retry, if a new retention had expired the span, or if two requests shared a span that was deleted or expired long before.
 
 **Cause.** A request without a receipt that follows a rival is dropped as never acknowledged. But only the *standing* copy called for a receipt. The commit that had hidden the rival
 was lost with the ledger's end, so the rival was met after all.
@@ -18,11 +18,10 @@ was lost with the ledger's end, so the rival was met after all.
 | was given up after an earlier loss | gets none. So nothing is dropped for a team that lists a batch which no node holds (`node/rescue/look.rs`) |
 
 The receipt must also still be in the journals. A writer that had not heard of its extent's seal could put one there, and the holders would let go of it before a checkpoint had the commit.
-So a writer now looks at the ledger before it writes a receipt (`write/writer.rs`). That and the table's last row were found by reading, and have no tests.
+So a receipt that lands in another extent than its request is written again, after a look at the ledger (`write/gateway.rs`). That and the table's last row were found by reading, and have no tests.
 
-**Not taken.** Dropping no request at all, which brings bug 193 back.
+**Not taken.** Dropping no request at all, which brings bug 193 back. A look at the ledger before every receipt, which was tried: a writer that is cut off from the ledger then fails other gateways' updates.
 
 **Cost.** A request with an outdated, deleted or expired span waits for one more small write to the journals. So does a backfill from before the cutoff of a retention that was lifted.
-Each receipt takes a read of the ledger.
 
 **Tests.** `an_acknowledged_request_with_an_outdated_version_…` in `faults/test_accept_loss.py`, and `an_acknowledged_request_is_kept_…` in the simulation's `losses/versions.rs`.

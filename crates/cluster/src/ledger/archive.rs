@@ -38,7 +38,8 @@ pub fn by_leaf<'a>(leaves: &[Leaf], ids: &'a [TraceId]) -> Vec<(Option<Leaf>, &'
     Vec::from_iter(runs.map(|run| (leaf_of(leaves, &run[0]), run)))
 }
 
-fn leaf_of(leaves: &[Leaf], id: &TraceId) -> Option<Leaf> {
+/// The one that has the id, if any does.
+pub fn leaf_of(leaves: &[Leaf], id: &TraceId) -> Option<Leaf> {
     leaves.get(leaves.partition_point(|leaf| leaf.first <= *id).saturating_sub(1)).copied()
 }
 

@@ -291,6 +291,7 @@ impl Ledger {
             }
             TeamCommand::Salvage { stray, part, left_out } => account.salvage(stray, part, left_out, context),
             TeamCommand::Refute { stray } => account.refute(stray),
+            TeamCommand::Extract { epoch, extent, seen, extract } => account.extract((epoch, extent, &seen), extract),
             TeamCommand::Relist => Ok(account.relist_strays()),
             TeamCommand::MoveOriginals { extent, seen, holders } => Ok(account.move_originals(extent, &seen, holders)),
             TeamCommand::Postpone { undecided } => {

@@ -1,8 +1,12 @@
-//! Spans of [strays](super::strays) that can't be settled, since a damaged segment may have other copies of them.
+//! Spans of [strays](super::strays) that can't be settled, since a damaged segment may have other copies of them, or a
+//! damaged [leaf](super::archive) the ids of their traces.
 //!
 //! The rest is saved without them, and only the reads that they could change are refused. Once the segment is back or has
 //! left the view, all the team's strays are saved once more, which changes nothing else. Until then the holders' journals
 //! have the only copies, so a new disk fetches them, and they move on from a holder that is down or leaves.
+//!
+//! That may last for ever, and deleted or expired spans must leave the journals meanwhile. So what waits is copied to an
+//! [`Extract`], which takes its extent's place.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,18 +17,27 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Done, ExtentSummary, Ledger, Settings, account::Account, strays::Strays};
+use super::{Done, ExtentSummary, Ledger, Refusal, Settings, View, account::Account, epoch::Epoch, strays::Strays};
 
 /// Their traces are named unless they are more than this.
 const MOST_TRACES: usize = 4_096;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct LeftOut {
-    /// What they wait for.
+    /// The segments and leaves that they wait for.
     pub segments: BTreeSet<u128>,
     /// The first and the last of their start times.
     pub starts: (u64, u64),
     pub traces: Option<Arc<BTreeSet<TraceId>>>,
+}
+
+/// What an extent of left-out spans is rid of. Nothing is ever committed to it.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Extract {
+    /// The traces of the deletions up to this one.
+    pub deletions: u64,
+    /// All spans that start before this.
+    pub first_start: u64,
 }
 
 impl LeftOut {
@@ -61,6 +74,25 @@ impl Settings {
     }
 }
 
+impl View {
+    /// The waiting extents that may have spans which are saved, deleted or expired. Their new copies are sealed first.
+    pub fn to_extract(&self) -> impl Iterator<Item = (u64, &Strays)> {
+        let is_clean = |strays: &Strays, Extract { deletions, first_start }| {
+            deletions == self.deletions && strays.runs.iter().all(|run| self.cutoff_of(run.turn) <= first_start)
+        };
+        let waiting = self.settings.waiting_originals().filter(|_| self.has_sealed_copies()).into_iter().flatten();
+        waiting
+            .filter(move |(_, it)| !it.extract.is_some_and(|extract| is_clean(it, extract)))
+            .map(|(&id, it)| (id, it))
+    }
+
+    /// The last deletion whose trace no stray's extent can have.
+    pub fn strays_purged_through(&self) -> u64 {
+        let each = self.settings.originals.all.values().map(|it| it.extract.map_or(0, |extract| extract.deletions));
+        each.fold(self.deletions, u64::min)
+    }
+}
+
 impl Ledger {
     /// What a node's journal must have for the sake of spans that are left out.
     pub(super) fn originals_held_by(&self, holder: &Addr) -> Vec<ExtentSummary> {
@@ -81,10 +113,32 @@ impl Account {
     /// Does nothing unless the extent's strays still wait, and are as they were `seen`.
     pub(super) fn move_originals(&mut self, extent: u64, seen: &Strays, holders: Vec<Addr>) -> Done {
         if self.view.settings.waiting_originals().and_then(|all| all.get(&extent)) == Some(seen) {
-            let moved = Strays { holders, runs: seen.runs.clone() };
+            let moved = Strays { holders, ..seen.clone() };
             self.change_settings(|settings| _ = Arc::make_mut(&mut settings.originals.all).insert(extent, moved));
         }
         Done::Plain
+    }
+
+    /// Lets go of an extent that was `seen` in this epoch, for its extract if anything in it still waits.
+    pub(super) fn extract(
+        &mut self,
+        (epoch, extent, seen): (Epoch, u64, &Strays),
+        extract: Option<(u64, Strays)>,
+    ) -> Result<Done, Refusal> {
+        let waiting = self.view.settings.waiting_originals().and_then(|all| all.get(&extent));
+        // Holders drop an extent that nothing lists.
+        let is_held = extract.as_ref().is_none_or(|(id, _)| self.view.extents.contains_key(id));
+        if epoch != self.view.epoch() || waiting != Some(seen) || !is_held {
+            return Err(Refusal::Gone);
+        }
+        extract.iter().for_each(|&(id, _)| _ = self.close(id));
+        self.change_settings(|settings| {
+            let all = Arc::make_mut(&mut settings.originals.all);
+            all.remove(&extent);
+            all.extend(extract);
+            settings.originals.left_out.take_if(|_| all.is_empty());
+        });
+        Ok(Done::Plain)
     }
 
     /// Nothing waits for the spans of a deleted trace.

@@ -206,6 +206,13 @@ pub enum TeamCommand {
     Refute {
         stray: (u64, u32),
     },
+    /// Of an extent's strays, only spans that are left out are still needed. These have been copied to another extent, if any.
+    Extract {
+        epoch: Epoch,
+        extent: u64,
+        seen: super::strays::Strays,
+        extract: Option<(u64, super::strays::Strays)>,
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.

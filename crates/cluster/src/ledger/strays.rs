@@ -10,8 +10,14 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
 use super::{
-    Change, Done, Extent, Ledger, Part, Refusal, Settings, TeamId, VOID, View, account::Account, commit::Context,
-    epoch, left_out::LeftOut, notes::State, object_maker, settle::Origin,
+    Change, Done, Extent, Ledger, Part, Refusal, Settings, TeamId, VOID, View,
+    account::Account,
+    commit::Context,
+    epoch,
+    left_out::{Extract, LeftOut},
+    notes::State,
+    object_maker,
+    settle::Origin,
 };
 
 /// What the remaining nodes hold of a group's teams.
@@ -33,9 +39,19 @@ pub struct Strays {
     pub holders: Vec<Addr>,
     /// In order of their turns, and none is empty.
     pub runs: Vec<Run>,
+    /// If the extent was written only to keep spans that are [left out](super::left_out).
+    pub extract: Option<Extract>,
 }
 
 impl Strays {
+    /// In order of their turns.
+    pub fn each(&self, extent: u64) -> impl DoubleEndedIterator<Item = Stray> {
+        self.runs.iter().flat_map(move |&Run { ref batches, sight, turn }| {
+            let turn = move |batch| Turn { batch: turn.batch + (batch - batches.start), ..turn };
+            batches.clone().map(move |batch| Stray { extent, batch, sight, turn: turn(batch) })
+        })
+    }
+
     /// How many of the extent's batches a holder needs.
     pub fn end(&self) -> u32 {
         self.runs.iter().map(|run| run.batches.end).max().unwrap_or(0)
@@ -138,7 +154,7 @@ impl View {
     /// The strays that are not saved again, or may not be in full.
     pub fn unsaved(&self) -> impl Iterator<Item = StraySummary> {
         let strays = self.settings.waiting_originals().unwrap_or(&self.settings.strays);
-        strays.iter().map(|(&extent, Strays { holders, runs })| StraySummary {
+        strays.iter().map(|(&extent, Strays { holders, runs, .. })| StraySummary {
             team: self.team,
             extent,
             holders: holders.clone(),
@@ -189,20 +205,26 @@ impl View {
         (0..batches).filter(|_| !self.settings.deleted).filter_map(|batch| Some((batch, state(batch)?))).collect()
     }
 
-    /// The waiting strays that are parts of a request, by extent and batch.
-    pub fn parts_of(&self, request: u64) -> Vec<(u64, u32, Sight)> {
-        let runs = self.settings.strays.iter().flat_map(|(&extent, it)| it.runs.iter().map(move |run| (extent, run)));
-        let runs = runs.filter(|(_, run)| run.sight.part_of == Some(request));
-        runs.flat_map(|(extent, run)| run.batches.clone().map(move |batch| (extent, batch, run.sight))).collect()
+    /// Whether all the strays that have been saved again are sealed.
+    pub(super) fn has_sealed_copies(&self) -> bool {
+        self.sealed_through() >= self.settings.originals.copied_through
+    }
+
+    /// A stray's spans that start before this have expired. It was first written before the loss that ended its extent's epoch,
+    /// so every cutoff since then covers it.
+    pub fn cutoff_of(&self, turn: Turn) -> u64 {
+        self.settings.cutoff_for(epoch::start(epoch::of(turn.extent).saturating_add(1)))
+    }
+
+    /// The waiting strays that are parts of a request.
+    pub fn parts_of(&self, request: u64) -> Vec<Stray> {
+        let all = self.settings.strays.iter().flat_map(|(&extent, strays)| strays.each(extent));
+        all.filter(|stray| stray.sight.part_of == Some(request)).collect()
     }
 
     /// The one whose turn it is.
     pub fn next_stray(&self) -> Option<Stray> {
-        let last = self.settings.strays.iter().filter_map(|(&extent, strays)| {
-            let Run { batches, sight, turn } = strays.runs.last()?.clone();
-            let turn = Turn { batch: turn.batch + batches.len() as u32 - 1, ..turn };
-            Some(Stray { extent, batch: batches.end - 1, sight, turn })
-        });
+        let last = self.settings.strays.iter().filter_map(|(&extent, strays)| strays.each(extent).next_back());
         last.max_by_key(|stray| stray.turn)
     }
 }
@@ -234,7 +256,8 @@ impl Ledger {
                     let mut runs = runs.cloned().unwrap_or_default();
                     runs.iter_mut().for_each(|run| run.batches.end = run.batches.end.min(*batches));
                     runs.retain(|run| !run.batches.is_empty());
-                    (!runs.is_empty()).then(|| (extent, Strays { holders: holders.clone(), runs }))
+                    let extract = earlier.get(&extent).and_then(|strays| strays.extract);
+                    (!runs.is_empty()).then(|| (extent, Strays { holders: holders.clone(), runs, extract }))
                 };
                 let all =
                     left(earlier.get(&extent).map(|strays| &strays.runs).or(holdings.strays.get(&(team, extent))));
@@ -271,11 +294,8 @@ impl Account {
     }
 
     pub(super) fn let_go_of_originals(&mut self) {
-        let (settings, originals) = (&self.view.settings, &self.view.settings.originals);
-        if !originals.all.is_empty()
-            && !settings.awaits_strays()
-            && self.view.sealed_through() >= originals.copied_through
-        {
+        let settings = &self.view.settings;
+        if !settings.originals.all.is_empty() && !settings.awaits_strays() && self.view.has_sealed_copies() {
             self.change_settings(|settings| settings.originals = Originals::default());
         }
     }
@@ -314,9 +334,7 @@ impl Account {
         let next = self.stray_in_turn(stray)?;
         let parts = vec![part];
         self.may_commit(&parts, false, context)?;
-        // It was first written before the loss that ended its extent's epoch, so every cutoff since then covers it.
-        let loss = epoch::start(epoch::of(next.turn.extent).saturating_add(1));
-        let origin = Origin::Stray { cutoff: self.view.settings.cutoff_for(loss) };
+        let origin = Origin::Stray { cutoff: self.view.cutoff_of(next.turn) };
         let settled = self.settle(&parts, Some(next.sight), origin).ok_or(Refusal::Stale)?;
         self.save(parts, settled);
         let copied_through = self.view.sequence;

@@ -99,7 +99,7 @@ impl Drop for Claim {
 
 impl Writing {
     /// Has the team's group number an extent, with holders that its rule admits.
-    async fn propose_extent(&self, team: TeamId) -> Outcome<(u64, Vec<Addr>)> {
+    pub(super) async fn propose_extent(&self, team: TeamId) -> Outcome<(u64, Vec<Addr>)> {
         loop {
             let placement = self.members.placement();
             let is_well =

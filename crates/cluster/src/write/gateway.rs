@@ -114,8 +114,8 @@ struct Attempt {
     again: bool,
     /// Whether a part has met another version of a span in its extent, with an equal end.
     has_rival: AtomicBool,
-    /// Where the last part was written. A receipt follows it.
-    written_at: Mutex<Option<Slot>>,
+    /// Where the last part was written, and in which extent. A receipt follows it.
+    written_at: Mutex<Option<(Slot, u64)>>,
     /// Parts share this, but one that was refused has it alone.
     company: RwLock<()>,
 }
@@ -367,9 +367,15 @@ impl Attempt {
         // If the ledger's end were lost, nothing else would show that this came after its rivals.
         if has_rival || *self.has_rival.get_mut() {
             let note = Note::Receipt { request: self.request.id, saved, known: self.writing.millis() };
-            let slot = self.written_at.get_mut().take().ok_or_else(Fault::garbled)?;
-            let plan = PartPlan { slot, spans: Vec::new(), bytes: 0 };
-            self.write(&plan, note, &Content::Spans(Arc::default()), writers).await.map_err(|fault| match fault {
+            let (slot, extent) = self.written_at.get_mut().take().ok_or_else(Fault::garbled)?;
+            let (plan, empty) = (PartPlan { slot, spans: Vec::new(), bytes: 0 }, Content::Spans(Arc::default()));
+            let mut written = self.write(&plan, note, &empty, writers).await;
+            // Another extent may have been sealed before the commit, and would then leave the journals too soon.
+            if written.as_ref().is_ok_and(|written| written.part.extent != extent) {
+                self.again = true;
+                written = self.write(&plan, note, &empty, writers).await;
+            }
+            written.map_err(|fault| match fault {
                 // The caller would take a refusal by the ledger for one of the commit.
                 Fault::Ledger(_) => Fault::unavailable(fault.to_string()),
                 other => other,
@@ -463,8 +469,8 @@ impl Attempt {
                 continue;
             }
             let (node, _) = left.remove(at);
-            if outcome.is_ok() {
-                *self.written_at.lock() = Some(Slot { node: node.clone(), ..plan.slot.clone() });
+            if let Ok(Written { part, .. }) = &outcome {
+                *self.written_at.lock() = Some((Slot { node: node.clone(), ..plan.slot.clone() }, part.extent));
             }
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the
             // next writer has none of the traces' earlier text.

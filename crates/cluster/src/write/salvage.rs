@@ -1,67 +1,39 @@
 //! Saves the [strays](crate::ledger::strays) of the groups that this node leads.
 
+mod left_out;
+
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::join_all, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Class;
 use tidewrack_index::{Search, Source, Tail, Visible};
-use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, otlp::Span, query::Query as Text};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
+pub use self::left_out::watch_left_out;
 use super::{Writing, split, wire::Content, writer::Write};
 use crate::{
     base::{
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
-    bucket::restore::damaged,
     ledger::{
-        Advice, Answer, Part, Query, Refusal, TeamCommand, TeamId, Version, View, epoch,
+        Advice, Answer, Part, Query, Refusal, TeamCommand, TeamId, Version, View,
+        archive::leaf_of,
+        epoch,
         left_out::LeftOut,
         notes::Note,
         strays::{Stray, Strays},
     },
-    tails::{self, Lender, Records},
+    tails::{self, Lender},
 };
 
 const ROUND: Duration = Duration::from_millis(500);
 const TEAMS_AT_ONCE: usize = 4;
-const EXTENTS_AT_ONCE: usize = 4;
-/// Copying that takes longer goes on after the next look.
-const COPY_PATIENCE: Duration = Duration::from_secs(10);
-/// The least pause between looks at the segments that spans were left out for. It is at least so many times what a look took.
-const LOOK_PAUSE: (Duration, u32) = (Duration::from_secs(2), 20);
-
-/// Has the strays listed again of which spans were [left out](crate::ledger::left_out), once those can be settled. Until
-/// then it keeps them on enough holders.
-pub async fn watch_left_out(writing: Arc<Writing>) {
-    let mut took = Duration::ZERO;
-    loop {
-        sleep(LOOK_PAUSE.0.max(LOOK_PAUSE.1 * took)).await;
-        let began = Instant::now();
-        for view in Vec::from_iter((0..writing.ledger.group_count).flat_map(|group| writing.ledger.led_views(group))) {
-            let Some(left_out) = &view.settings.originals.left_out else { continue };
-            let segments = left_out.segments.iter().filter_map(|&id| view.object(id)).collect();
-            if damaged(writing.cx.engine.store(), segments, false).boxed().await.is_ok_and(|left| left.is_empty()) {
-                writing.ledger.propose(view.team, TeamCommand::Relist).await.ok();
-                continue;
-            }
-            let originals = view.settings.waiting_originals().into_iter().flatten();
-            let copies =
-                Vec::from_iter(originals.map(|(&extent, strays)| writing.keep_held(view.team, extent, strays)));
-            timeout(COPY_PATIENCE, stream::iter(copies).for_each_concurrent(EXTENTS_AT_ONCE, |copy| copy))
-                .boxed()
-                .await
-                .ok();
-        }
-        took = began.elapsed().min(Duration::from_secs(3));
-    }
-}
 
 pub async fn salvage(writing: Arc<Writing>) {
     loop {
@@ -88,22 +60,6 @@ impl Writing {
         view.next_stray().filter(|_| view.settings.lost.is_empty() && has_leapt())
     }
 
-    /// Copies an extent's strays to as many nodes as a new extent would have, their present holders first.
-    async fn keep_held(&self, team: TeamId, extent: u64, strays: &Strays) {
-        let placement = self.members.placement();
-        let works = |node: &&Addr| placement.roster.members.get(*node).is_some_and(|member| member.takes_work());
-        let writers = placement.writers(team);
-        let Some(first) = strays.holders.iter().chain(&writers).find(works) else { return };
-        let holders = placement.holders(first, team, |node| strays.holders.contains(node));
-        let sources = strays.holders.clone();
-        let call = Records::Complete { stream: tails::stream(team, extent), batches: strays.end(), holders: sources };
-        let calls = Vec::from_iter(holders.iter().filter(works).map(|node| self.cx.call(node, &call)));
-        let copies = join_all(calls).await;
-        if holders != strays.holders && copies.len() > holders.len() / 2 && copies.iter().all(Result::is_ok) {
-            self.ledger.propose(team, TeamCommand::MoveOriginals { extent, seen: strays.clone(), holders }).await.ok();
-        }
-    }
-
     async fn salvage_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
         let mut unrefuted = BTreeSet::new();
         loop {
@@ -116,7 +72,7 @@ impl Writing {
                 self.ledger.propose(team, TeamCommand::Refute { stray: (extent, batch) }).await?;
                 continue;
             }
-            self.fetch_stray(&view, extent, batch).await?;
+            self.fetch_stray(team, extent, batch, &view.settings.strays[&extent]).await?;
             let spans = self.spans_of(team, extent, batch).await?;
             match self.save_stray(&view, stray, spans).await {
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
@@ -127,16 +83,15 @@ impl Writing {
         }
     }
 
-    async fn fetch_stray(&self, view: &View, extent: u64, batch: u32) -> Outcome<()> {
-        let holders = &view.settings.strays[&extent].holders;
-        self.replica.complete(&self.cx, tails::stream(view.team, extent), batch + 1, holders).await.map(drop)
+    async fn fetch_stray(&self, team: TeamId, extent: u64, batch: u32, strays: &Strays) -> Outcome<()> {
+        self.replica.complete(&self.cx, tails::stream(team, extent), batch + 1, &strays.holders).await.map(drop)
     }
 
     /// Whether any waiting part of a request meets a copy that [refutes](crate::ledger::notes) it. Nothing is written.
     async fn is_refuted(&self, view: &View, request: u64) -> Outcome<bool> {
         let team = view.team;
-        for (extent, batch, sight) in view.parts_of(request) {
-            self.fetch_stray(view, extent, batch).await?;
+        for Stray { extent, batch, sight, .. } in view.parts_of(request) {
+            self.fetch_stray(team, extent, batch, &view.settings.strays[&extent]).await?;
             let work = self.cx.engine.work(team, Class::Ingest);
             let record = self.replica.journal.read(tails::stream(team, extent), batch, 1).await?.into_iter().next();
             let record = record.ok_or_else(|| Fault::unavailable("the journal lacks a stray batch"))?;
@@ -221,22 +176,30 @@ impl Writing {
     }
 }
 
-/// Makes a part of these spans, but for those that a segment may have which turns out to be missing or corrupt.
+/// Makes a part of these spans, but for those that need a segment or a leaf which turns out to be missing or corrupt.
 async fn around_damage<T: Clone, F: Future<Output = Outcome<Arc<Part>>>>(
     view: &View,
     mut spans: Vec<T>,
     key: fn(&T) -> SpanKey,
     make: impl Fn(Vec<T>) -> F,
 ) -> Outcome<(Arc<Part>, Option<LeftOut>)> {
-    let (mut segments, mut keys) = (BTreeSet::new(), Vec::new());
+    let (mut objects, mut keys) = (BTreeSet::new(), Vec::new());
     loop {
         let fault = match make(spans.clone()).await {
-            Ok(part) => return Ok((part, LeftOut::of(segments, &keys))),
+            Ok(part) => return Ok((part, LeftOut::of(objects, &keys))),
             Err(fault) => fault,
         };
-        let named = fault.objects().into_iter().find_map(|id| view.segments.get(&id));
-        let Some(sealed) = named.filter(|sealed| segments.insert(sealed.id())) else { return Err(fault) };
-        let may_be_there = |span: &mut T| sealed.segment.may_start_within(&(key(span).start..=key(span).start));
+        let is_listed = |id: &u128| view.segments.contains_key(id) || view.leaves.iter().any(|it| it.object.id == *id);
+        let Some(id) = fault.objects().into_iter().find(is_listed).filter(|&id| objects.insert(id)) else {
+            return Err(fault);
+        };
+        let may_be_there = |span: &mut T| {
+            let SpanKey { start, trace, .. } = key(span);
+            match view.segments.get(&id) {
+                Some(sealed) => sealed.segment.may_start_within(&(start..=start)),
+                None => leaf_of(&view.leaves, &trace).is_some_and(|leaf| leaf.object.id == id),
+            }
+        };
         keys.extend(spans.extract_if(.., may_be_there).map(|span| key(&span)));
     }
 }

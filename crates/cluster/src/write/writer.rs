@@ -164,8 +164,7 @@ impl Writing {
         if self.cx.stopping.load(Ordering::Relaxed) || self.members.placement().roster.version == 0 {
             return Err(Fault::elsewhere(format!("{} is starting or stopping", self.cx.me)));
         }
-        // A receipt in an extent that was sealed before its commit would leave the journals too soon.
-        if write.again || matches!(write.note, Note::Receipt { .. }) {
+        if write.again {
             self.notice_changes(write.team).await?;
         }
         self.members.load.wrote(write.team, write.bytes);

@@ -128,7 +128,7 @@ impl Upkeep {
             false => sealed.purged_through.max(buried).max(suspects.clean_through(sealed.id())),
         };
         let (stuck, others): (Vec<_>, Vec<_>) = view.segments.values().partition(|sealed| team.stuck.has(sealed.id()));
-        let sealed = view.extents.values().map(|extent| extent.deletions).fold(view.deletions, u64::min);
+        let sealed = view.extents.values().map(|extent| extent.deletions).fold(view.strays_purged_through(), u64::min);
         let through = others.into_iter().map(|sealed| clean_through(sealed)).fold(sealed, u64::min);
         let mut except = BTreeSet::new();
         for sealed in stuck {

@@ -17,7 +17,7 @@ fn spans_of(traces: impl IntoIterator<Item = u64>) -> Vec<Version> {
 
 impl World {
     /// Returns once the ledger has forgotten them.
-    async fn delete_and_archive(&self, traces: &[u64]) {
+    pub(crate) async fn delete_and_archive(&self, traces: &[u64]) {
         for &number in traces {
             self.until("a trace is deleted", async || {
                 self.delete(TEAM, &self.any(), trace(number)).await.then_some(())

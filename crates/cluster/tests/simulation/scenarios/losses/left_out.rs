@@ -139,6 +139,47 @@ fn a_segment_that_is_put_back_revives_no_expired_stray() {
 }
 
 #[test]
+fn a_trace_is_deleted_for_good_while_the_spans_of_another_stay_left_out() {
+    // It starts with the other, so it is left out too.
+    let deleted = Version::new(3, 1, 1_000);
+    play_with_more_strays(&[deleted], async |world, machines, put_back| {
+        assert!(world.delete(TEAM, &machines[3], trace(3)).await);
+        let is_purged = async || (world.team_statuses().await[TEAM].deletions_pending == 0).then_some(());
+        world.until("the deletion is done", is_purged).await;
+        assert_eq!(world.spans_via(&machines[3]).await, None);
+        put_back().await;
+        world.assert_left_out_spans_return().await;
+    });
+}
+
+#[test]
+fn a_missing_leaf_holds_up_only_the_strays_in_its_range_and_revives_no_trace() {
+    play_with_ledger_nodes_in(Config { leaf_ids: Some(2), ..calm() }, async |world, machines| {
+        world.delete_and_archive(&[2, 4, 12, 14]).await;
+        let leaves = world.bucket.data().await.into_iter().map(|object| object.location);
+        let leaf = leaves.min_by_key(|path| path.filename().map(String::from)).unwrap();
+        world.checkpoint_no_more().await;
+        let [deleted, waiting, free] = [2, 3, 13].map(|number| Version::new(number, 1, number << 40));
+        world.save(TEAM, &[deleted, waiting, free]).await;
+        world.cut_the_power();
+        let objects = world.bucket.objects();
+        let whole = objects.get(&leaf).await.unwrap().bytes().await.unwrap();
+        objects.delete(&leaf).await.unwrap();
+        machines[3..].iter().for_each(|holder| world.boot(holder));
+        wait(2_000).await;
+        world.lose_the_voters(&machines).await;
+        world.bucket.release();
+        let filter = Filter { trace: Some(trace(13)), ..Filter::default() };
+        let question = || Question { filter: filter.clone(), ..Question::everything() };
+        let found = world.until("a trace is found", async || world.search(TEAM, &machines[3], question()).await).await;
+        assert_eq!((found, world.spans_via(&machines[3]).await), (vec![free], None));
+        objects.put(&leaf, whole.into()).await.unwrap();
+        assert_eq!(world.spans().await, [waiting, free]);
+        world.forget_reads();
+    });
+}
+
+#[test]
 fn the_report_counts_the_batches_that_were_left_out_if_their_holders_are_lost() {
     play_with_more_strays(&[], async |world, machines, put_back| {
         for heir in &machines[..3] {
@@ -149,9 +190,9 @@ fn the_report_counts_the_batches_that_were_left_out_if_their_holders_are_lost() 
         wait(10_000).await;
         machines[3..].iter().for_each(|holder| world.switch_off(holder));
         let foreseen = world.accept_loss_via(&machines[0], false).await.unwrap();
-        assert!(foreseen.contains("give up 3 unsealed batches"), "{foreseen}");
+        assert!(foreseen.contains("give up 2 unsealed batches"), "{foreseen}");
         let told = world.accept_loss_via(&machines[0], true).await.unwrap();
-        assert!(told.contains("Gave up 3 unsealed batches"), "{told}");
+        assert!(told.contains("Gave up 2 unsealed batches"), "{told}");
         put_back().await;
         world.clients.history(TEAM).writes.iter_mut().for_each(|write| write.acknowledged = NEVER);
         assert_eq!(world.spans().await, [span(1), recent(2), recent(3)]);
