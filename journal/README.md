@@ -294,27 +294,23 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [188](bug-188-mcp-search-budget.md) | MCP's `search` passed its budget, and cut the match out of snippets |
 | [189](bug-189-or-of-equalities.md) | An `OR` of equalities cost branches times matches |
 | [190](bug-190-marks-differ-from-matches.md) | The page's marks were not always the node's matches |
-| [210](bug-210-tool-under-nine-levels.md) | At nine levels of escapes, `@tool` depended on the prose beside the call |
-| [211](bug-211-downloads-take-the-counts-disk.md) | A slow download got other teams' counts refused |
-| [212](bug-212-deleted-text-in-a-downloads-file.md) | A deleted trace's text stayed in a slow download's file |
-| [213](bug-213-long-slices-earn-no-time.md) | A request of giant words got 503s on a quiet cluster |
-| [214](bug-214-idle-tls-connections.md) | Idle TLS connections took five times their allowance |
-| [246](bug-246-longer-retention-beside-a-fast-clock.md) | A longer retention beside a dead node and a fast clock expired spans early |
-| [247](bug-247-bucket-clock-behind-after-a-stop.md) | After a stop, a bucket whose clock was behind let expired spans be kept, read and acknowledged |
-| [249](bug-249-tool-misses-input-and-output.md) | `@tool` missed the fields `input` and `output` of a tool's span |
-| [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |
-| [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
-| [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
-| [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |
 | [191](bug-191-left-out-spans-never-copied.md) | Spans that were left out were never copied again |
 | [192](bug-192-segment-put-back-revives-expired-spans.md) | Putting a segment back revived expired spans |
 | [193](bug-193-paused-gateways-version-after-a-loss.md) | `accept-loss` put a paused gateway's version over an acknowledged one |
 | [194](bug-194-no-roster-after-a-power-cut.md) | After a power cut, `accept-loss` took ledger nodes for lost holders |
 | [195](bug-195-lost-strays-not-counted.md) | `accept-loss` gave up the strays of an earlier loss without counting them |
+| [200](bug-200-slow-bucket-after-a-stop.md) | After a stop, a slow bucket let expired spans be kept, read and acknowledged |
+| [201](bug-201-damaged-leaf.md) | A damaged leaf of deleted ids was not reported |
+| [202](bug-202-slow-hold.md) | A cursor whose hold was slow got its 410 early |
+| [210](bug-210-tool-under-nine-levels.md) | At nine levels of escapes, `@tool` depended on the prose beside the call |
+| [211](bug-211-downloads-take-the-counts-disk.md) | A slow download got other teams' counts refused |
+| [212](bug-212-deleted-text-in-a-downloads-file.md) | A deleted trace's text stayed in a slow download's file |
+| [213](bug-213-long-slices-earn-no-time.md) | A request of giant words got 503s on a quiet cluster |
+| [214](bug-214-idle-tls-connections.md) | Idle TLS connections took five times their allowance |
 | [220](bug-220-full-link-on-thirty-nodes.md) | A burst on a full link still collapsed on thirty nodes |
-| [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [230](bug-230-slow-upload-of-logs.md) | Log records that took over 4.7 s to upload got a 503 |
 | [231](bug-231-flush-hints-a-useless-retry.md) | `flush` hinted at a retry for a missing segment |
+| [232](bug-232-accept-loss-while-up-waits.md) | `accept-loss --dir` failed while `up` waited for it |
 | [235](bug-235-paced-cutoff-jumps.md) | A clock that went from behind to ahead expired spans |
 | [236](bug-236-late-command-behind-a-balancer.md) | Behind a load balancer, an abandoned `team delete` or `team retention` was carried out later |
 | [237](bug-237-import-order-behind-a-balancer.md) | Behind a load balancer, `import`'s earlier copies replaced its later ones |
@@ -326,4 +322,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [243](bug-243-page-freezes-on-repeats.md) | The page froze on a value with many repeats |
 | [244](bug-244-acknowledged-request-taken-for-refuted.md) | `accept-loss` dropped an acknowledged request that had an outdated version |
 | [245](bug-245-deleted-text-beside-left-out-spans.md) | While spans were left out, deleted and expired ones stayed in the journals |
+| [246](bug-246-longer-retention-beside-a-fast-clock.md) | A longer retention beside a dead node and a fast clock expired spans early |
+| [247](bug-247-bucket-clock-behind-after-a-stop.md) | After a stop, a bucket whose clock was behind let expired spans be kept, read and acknowledged |
 | [248](bug-248-missing-leaf-locks-a-team.md) | After `accept-loss`, a missing leaf of deleted ids stopped all reads of its team |
+| [249](bug-249-tool-misses-input-and-output.md) | `@tool` missed the fields `input` and `output` of a tool's span |
+| [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |

@@ -6,6 +6,6 @@
 
 **Cause.** It counted only the batches of listed extents.
 
-**Fix** (`node/rescue/look.rs`). It also counts the strays that still wait and that no remaining node holds. While spans are left out those are all of the team's strays, as in the report of `restore`, so some of them may be saved in full.
+**Fix** (`node/rescue/look.rs`). It also counts the strays that still wait and that no remaining node holds. Once the saved ones are sealed, those are [only the batches with spans that wait](bug-245-deleted-text-beside-left-out-spans.md).
 
 **Test.** `the_report_counts_the_batches_that_were_left_out_…` in the simulation's `losses/left_out.rs`.

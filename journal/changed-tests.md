@@ -108,3 +108,5 @@ The rest are as strict as before, or stricter.
 | The oracle's escapes | A call's string has one level fewer left | The [query language](../docs/query-language.md#mixed-fields) counts levels from the whole value. A test with fixed answers has eight levels and nine |
 | The oracle's `@tool` | It takes a tool span's `input` and `output` | An alias stands for the field of its own name. The oracle had copied the product's mistake |
 | The history check | Rejected spans and hidden old ones are allowed | Only for the new team with a retention, and within bounds. For the others both still fail the run |
+| `the_report_counts_the_batches_that_were_left_out_…` | 2 batches in place of 3 | Since [bug 245](bug-245-deleted-text-beside-left-out-spans.md) the third is sealed. The spans that remain are asserted as before |
+| `a_removal_whose_reply_is_lost_…` | Its proxy lets a 412 pass | That reply changes nothing, and the deletion's own is still cut |
