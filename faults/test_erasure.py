@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
@@ -413,6 +413,24 @@ def test_status_counts_no_deleted_expired_or_replaced_spans(rig):
         seen = {name: (site.status(name)["spans"], site.count(key)) for name, key in keys.items()}
         wrong |= {name: pair for name, pair in seen.items() if pair[0] != pair[1]}
     expect(not wrong, f"status and search differ: {wrong}")
+
+
+@bug(115)
+@takes(30)
+def test_a_cursor_by_trace_from_an_outage_outlasts_a_new_retention(rig):
+    """3,000 traces began two hours ago, and each has a recent span. The first page is read while the bucket is down."""
+    site = rig.quick_cluster()
+    key, start = site.team("a"), time.time_ns() - 7200 * SECOND
+    site.put(key, [span(i + 1, n + 1, start=start + n * 7000 * SECOND + i * 1000) for i in range(3000) for n in (0, 1)])
+    ask = {"group_by": "trace", "order": "oldest", "limit": 2500}
+    site.outage(True)
+    first = site.search(key, **ask)
+    site.outage(False)
+    if not first.ok:
+        missed("the first page needed the bucket")
+    site.retain("a", 3600)
+    second = site.ask("POST", "/v1/search", key, {**ask, "cursor": first.json["next_cursor"]})
+    expect(second.ok, f"the second page got {second}")
 
 
 @takes(20)

@@ -30,3 +30,4 @@ A page whose cursor has expired hits holds 16 bytes for each of those traces.
 
 `instants::a_cursor_by_trace_lasts_however_many_of_its_hits_expire`, which replaces a test that expected the 410; `what_a_cursor_keeps_in_the_bucket_outlasts_it_and_then_goes` in the simulation;
 and `a_cursor_by_trace_lasts_while_its_first_spans_expire` in `faults/`.
+`a_cursor_by_trace_from_an_outage_…` in `faults/` is expected to fail.

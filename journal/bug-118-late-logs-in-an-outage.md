@@ -27,3 +27,4 @@ One field of format 4.
 ## Tests
 
 `late_log_records_are_saved_in_an_outage_as_spans_are` in `faults/`, and `a_team_inherits_what_released_formats_have_saved` in the ledger's tests.
+`log_records_of_format_2_are_not_doubled_in_a_team_that_imported_them` is expected to fail.

@@ -21,3 +21,4 @@ They also try a write whose condition can't hold, every 0.4 s (`node/flush.rs`).
 ## What stays
 
 A store that refuses only segments, or only checkpoints, passes that write. A flush then takes 60 or 30 s to fail.
+`flush_is_refused_in_time_by_a_store_that_refuses_only_segments` in `faults/` is expected to fail.

@@ -165,6 +165,30 @@ fn log_records_of_format_2_are_found_by_event_name_and_never_doubled() {
     assert_eq!(team.count("heron"), 14);
 }
 
+/// Known issue 118.
+#[test]
+#[should_panic(expected = "they are doubled")]
+fn log_records_of_format_2_are_not_doubled_in_a_team_that_imported_them() {
+    let sample = committed_sample(2).with_file_name("logs-v2");
+    let dir = copy_of(&sample);
+    let (_up, cluster) = start_at(13_216, dir.path());
+    let (old, new) = (fs::read_to_string(sample.join("api-key")).unwrap(), cluster.team());
+    let run = |key: &str, args: &[&str]| {
+        let output =
+            Command::new(BINARY).args(args).args(["--dir", ".", "--key", key]).current_dir(&dir).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output.stdout
+    };
+    fs::write(dir.path().join("moved.jsonl"), run(&old, &["export", "heron"])).unwrap();
+    run(&new.key, &["import", "moved.jsonl"]);
+    assert_eq!(new.count("heron"), 8);
+
+    for logs in serde_json::from_slice::<Vec<Value>>(&fs::read(sample.join("requests.json")).unwrap()).unwrap() {
+        new.call(Method::POST, "/v1/logs", |request| request.header("content-type", JSON).body(logs.to_string())).ok();
+    }
+    assert_eq!(new.count("heron"), 8, "they are doubled");
+}
+
 #[test]
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
     let mut charter = fs::read(committed_sample(1).join("node-0/charter")).unwrap();
