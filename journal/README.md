@@ -327,3 +327,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [248](bug-248-missing-leaf-locks-a-team.md) | After `accept-loss`, a missing leaf of deleted ids stopped all reads of its team |
 | [249](bug-249-tool-misses-input-and-output.md) | `@tool` missed the fields `input` and `output` of a tool's span |
 | [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |
+| [256](bug-256-marks-ignore-where-signs-stand.md) | The page marked places that had a match's signs elsewhere |

@@ -41,10 +41,10 @@ class Words {
   /** @type {number[]} */
   #ends = [];
   #text;
-  /** How much of the text has been read for its signs, counting repeats. */
+  /** How much of the text has been read for its spelling, counting repeats. */
   #read = 0;
-  /** @type {{signs: string, before: number[]} | undefined} the signs between all runs, and how many precede each run */
-  #gaps;
+  /** @type {{spelling: string, ends: number[]} | undefined} the spelling of the whole text, and where each run ends in it */
+  #whole;
 
   /** @param {string} text */
   constructor(text) {
@@ -109,27 +109,36 @@ class Words {
   }
 
   /**
-   * The signs of a range of the text. Ranges may overlap many times over, so once they have come to the length of the
+   * A range of the text with the rest of the gaps at its ends.
+   * @param {Mark} mark
+   * @returns {Mark}
+   */
+  widened([start, stop]) {
+    return [this.endOf(this.placeOf(start)), this.startOf(this.placeOf(stop))];
+  }
+
+  /**
+   * The spelling of a range of the text. Ranges may overlap many times over, so once they have come to the length of the
    * text, only their edges are read.
    * @param {Mark} mark
    */
-  signsOf([start, stop]) {
+  spellingOf([start, stop]) {
     const [first, last] = [countUpTo(this.#starts, start - 1), countUpTo(this.#ends, stop) - 1];
     this.#read += stop - start;
-    if (last <= first || this.#read <= this.#text.length) return signsOf(this.#text.slice(start, stop));
-    this.#gaps ??= this.#readGaps();
-    const between = this.#gaps.signs.slice(this.#gaps.before[first], this.#gaps.before[last]);
-    const [head, tail] = [this.#text.slice(start, this.#ends[first]), this.#text.slice(this.#starts[last], stop)];
-    return signsOf(head) + between + signsOf(tail);
+    if (last <= first || this.#read <= this.#text.length) return spellingOf(this.#text.slice(start, stop));
+    this.#whole ??= this.#readWhole();
+    const between = this.#whole.spelling.slice(this.#whole.ends[first], this.#whole.ends[last]);
+    const [head, tail] = [this.#text.slice(start, this.#ends[first]), this.#text.slice(this.#ends[last], stop)];
+    return spellingOf(head) + between + spellingOf(tail);
   }
 
-  #readGaps() {
-    let signs = "";
-    const before = this.#starts.map((start, run) => {
-      if (run) signs += signsOf(this.#text.slice(this.#ends[run - 1], start));
-      return signs.length;
+  #readWhole() {
+    let spelling = "";
+    const ends = this.#ends.map((end, run) => {
+      spelling += spellingOf(this.#text.slice(this.#ends[run - 1], end));
+      return spelling.length;
     });
-    return { signs, before };
+    return { spelling, ends };
   }
 }
 
@@ -149,14 +158,14 @@ export function countUpTo(sorted, limit) {
 }
 
 /**
- * What a text has beside its words and its layout.
+ * A text's letters and signs, decoded and without its layout. The letters show where each sign stands.
  * @param {string} text
  */
-const signsOf = (text) =>
+const spellingOf = (text) =>
   text
     .replace(LEXEME, (_lexeme, _colour, long, short, plain) => {
       const code = long ?? short;
-      return code ? String.fromCharCode(Number.parseInt(code, 16)).replace(LETTER, '"') : plain ? '"' : " ";
+      return code ? String.fromCharCode(Number.parseInt(code, 16)) : (plain ?? " ");
     })
     .replace(LAYOUT, "");
 
@@ -229,10 +238,10 @@ function finderByWords({ before, text, after, in_call }) {
   const right = own.line.slice(to, Math.min(to + COMPARED, own.line.length - spare(after)));
   const [lead, trail] = [given.slice(before.length, own.startOf(from)), text.slice(own.endOf(to) - before.length)];
 
-  const signs = signsOf(text);
-  /** @type {(shown: string, words: Words, mark: Mark) => boolean} */
-  const hasItsSigns = (shown, words, mark) =>
-    shown.slice(...mark) === text || (mark[1] - mark[0] <= STRETCH * text.length && words.signsOf(mark) === signs);
+  const isItsText = isSpeltAs(text);
+  // Layout can part a sign at an end of the match from its words. The mark then lacks it, but the gap there has it.
+  const wider = middle && spellingOf(lead + trail) ? given.slice(...own.widened([before.length, ending])) : "";
+  const isItsWiderText = isSpeltAs(wider);
 
   /** @type {(shown: string, words: Words, place: number) => Found[]} */
   const markAt = (shown, words, place) => {
@@ -264,15 +273,35 @@ function finderByWords({ before, text, after, in_call }) {
         ...placesAtEdges(words.line, left, middle, right),
       ]);
       const found = [...places].flatMap((place) => markAt(shown, words, place));
+      if (found.length < 2) return found;
       // The same words may stand elsewhere with other signs between them.
-      const alike = [];
-      for (const one of found.length > 1 ? found : []) {
-        if (hasItsSigns(shown, words, one.mark) && alike.push(one) === MAX_PLACES) break;
-      }
+      let alike = firstThat(found, (mark) => isItsText(shown, words, mark));
+      if (!alike.length && wider) alike = firstThat(found, (mark) => isItsWiderText(shown, words, words.widened(mark)));
       // A view may have changed the signs. But if the places ran out, the match may just lie beyond them.
-      return (alike.length || (found.length > 1 && whole.length >= most) ? alike : found).slice(0, MAX_PLACES);
+      return (alike.length || whole.length >= most ? alike : found).slice(0, MAX_PLACES);
     },
   };
+}
+
+/**
+ * A test of whether a range of what is shown has a text's spelling.
+ * @type {(text: string) => (shown: string, words: Words, mark: Mark) => boolean}
+ */
+function isSpeltAs(text) {
+  const spelling = spellingOf(text);
+  return (shown, words, mark) =>
+    shown.slice(...mark) === text ||
+    (mark[1] - mark[0] <= STRETCH * text.length && words.spellingOf(mark) === spelling);
+}
+
+/**
+ * The first places whose marks pass a test, as many as one match may have.
+ * @type {(found: Found[], passes: (mark: Mark) => boolean) => Found[]}
+ */
+function firstThat(found, passes) {
+  const passed = [];
+  for (const one of found) if (passes(one.mark) && passed.push(one) === MAX_PLACES) break;
+  return passed;
 }
 
 /**

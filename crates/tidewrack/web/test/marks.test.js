@@ -359,6 +359,38 @@ for (const [
   });
 }
 
+/** Of `rewards`, the digits and signs that are marked, whatever the view puts between them. */
+const markedRewards = async (/** @type {Page} */ page) =>
+  (await marks(page)).join(" ").replaceAll(/\s-(?=\s)|[\s,]/g, "");
+
+for (const [i, [ones, pattern, marked]] of /** @type {[number, string, string][]} */ ([
+  [300, "(1,){190}-1", `${"1".repeat(190)}-1`],
+  [300, "1,1,-1,1,1", "11-111"],
+  [5000, "(1,){30}-1(,1){30}", `${"1".repeat(30)}-1${"1".repeat(30)}`],
+  [300, "1,1,-", "11"],
+]).entries()) {
+  pageTest(`${pattern} marks only the place that has its sign where the match has it`, async (page, open) => {
+    await demo.send([span(80 + i, 1, 0, "log", { text: rewards(ones) })]);
+    await open(firstSpan(80 + i, `REGEX("${pattern}")`));
+    assert.equal(await markedRewards(page), marked);
+    await page.getByRole("button", { name: "Raw view" }).click();
+    await page.getByRole("button", { name: "Readable view" }).waitFor();
+    assert.equal((await marks(page)).join(" "), rewards(ones).match(pattern)?.[0]);
+  });
+}
+
+pageTest(
+  "a match of over 800 characters among repeats is marked from its own start",
+  async (page, open) => {
+    await demo.send([span(84, 1, 0, "log", { text: rewards(600) })]);
+    await open(firstSpan(84, 'REGEX("(1,){500}-1")'));
+    await marks(page);
+    for (const more = page.locator(".text button", { hasText: "more" }); await more.count(); ) await more.click();
+    assert.equal(await markedRewards(page), `${"1".repeat(500)}-1`);
+  },
+  { todo: "bug 256" },
+);
+
 /** @type {(trace: number, q: string) => Parameters<typeof pageTest>[1]} */
 const marksThePassage = (trace, q) => async (page, open) => {
   await demo.send([span(trace, 1, 0, "log", { text: PASTED })]);
