@@ -28,7 +28,21 @@ For stores that take at least a second, the fix of [bug 220](bug-220-full-link-o
 A node whose first reads meet other nodes' queue joins in the cut later.
 
 A model developer found one more case in simulation. If reads begin to take 0-700 ms more while the nodes are busy, 5 searches of 120 get a 429. At 0-400 ms more and a hundred searches a second, one draw of three
-had 351 of 1,200. The likely cause is that the node's latest lone reads are from before the change. No fix was tried, and `a_store_whose_times_begin_to_scatter_…` is expected to fail.
+had 351 of 1,200. The likely cause is that the node's latest lone reads are from before the change. `a_store_whose_times_begin_to_scatter_…` is expected to fail.
+
+Over 28 draws of the load, that test had refusals in 10. `a_store_that_is_only_slow_…`, which passes with its own draw, failed in 9 of them: six times at 0-700 ms more, and three times at 200-500 ms more, with up to 575 failed searches of 1,000.
+
+## Failed attempts at the rest
+
+Each changed the condition under which `judge` starts a limit. None was kept.
+
+| Attempt | What it cured | Why it failed |
+|---|---|---|
+| Quick lone reads start no limit while much later reads overtake the late ones | Both tests at 0-700 ms more, in all 28 draws, but not the case of 200-500 ms. The simulated bursts took what they did, on thirty nodes too | A real link that drops packets lets reads overtake. Bug 80's burst on real processes took 21 and 23 s in place of 14, and in a third run 407 of 600 searches failed |
+| The same, but only if the batch also has a quick answer | Nothing | The scatter test kept its 5 refusals |
+| Reads of over 1.5 s start a limit only once one has timed out in order | The refusals of the very slow store, in all 8 draws. As many searches failed as before, 10 of 12 | Thirty nodes on the narrowest link did not finish in twice the time that their reads need |
+
+The simulated link never drops or reorders, so it passes a change that breaks a real one. A further attempt needs `test_a_burst_that_fills_the_link_…` in `faults/test_fairness.py`, run several times.
 
 ## Test
 
