@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Error, Result};
-use crate::bucket;
 
 /// The revision that an operator's request names, if any. No subject has the revision 0, so that is how a client asks for it.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -17,7 +16,7 @@ pub struct Seen(pub Option<u64>);
 impl Seen {
     /// Refuses the request unless it names this state. The change must then be one that does nothing in a later state.
     pub(crate) fn check(self, state: &impl Serialize) -> Result<()> {
-        let revision = xxh3_64(&bucket::encode(state)).max(1);
+        let revision = xxh3_64(&postcard::to_stdvec(state).expect("a state has no type that postcard refuses")).max(1);
         if self.0.is_none_or(|seen| seen == revision) { Ok(()) } else { Err(Error::Stale(revision)) }
     }
 }

@@ -55,6 +55,11 @@ impl Settings {
         Some(self.retain_from.saturating_add(retention.as_nanos() as u64))
     }
 
+    /// The same, unless this retention is shorter. That time may be a fast clock's, so it must not expire more.
+    pub fn time_reached_for(&self, retention: Option<Duration>) -> Option<u64> {
+        self.time_reached().filter(|_| retention >= self.retention)
+    }
+
     /// Whether a copy in an extent or segment with these bounds may have expired.
     pub fn hides_some(&self, bounds: Bounds) -> bool {
         bounds.starts.0 < self.cutoff_for(bounds.saved.1)

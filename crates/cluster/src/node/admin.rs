@@ -144,7 +144,7 @@ impl Node {
         }
         let now = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;
-            let time = self.0.members.agreed_time(current.view.settings.time_reached()).await?;
+            let time = self.0.members.agreed_time(current.view.settings.time_reached_for(retention)).await?;
             Now { earliest: time, latest: time }
         } else {
             Now { earliest: 0, latest: u64::MAX }
@@ -157,7 +157,8 @@ impl Node {
     /// What a retention would remove if it were set now: the start time before which spans expire, and how many do.
     pub async fn preview_retention(&self, team: &str, retention: Option<Duration>) -> Result<(u64, u64)> {
         let caller = Caller::operator(self.0.find_team(team).await?);
-        let reached = self.0.views.latest(caller.team).await.map_err(no_such_team)?.view.settings.time_reached();
+        let reached =
+            self.0.views.latest(caller.team).await.map_err(no_such_team)?.view.settings.time_reached_for(retention);
         let end = if retention.is_some() { cutoff(retention, self.0.members.agreed_time(reached).await?) } else { 0 };
         let count = SearchRequest {
             query: tidewrack_spans::query::Query::And(Vec::new()),

@@ -14,8 +14,8 @@ use crate::{
 
 const ROUND: Duration = Duration::from_secs(2);
 
-/// For each team and retention, the time that its cutoff stood for at an instant.
-type Paces = BTreeMap<(TeamId, Duration), (u64, Instant)>;
+/// For each team, its retention and the time that its cutoff stood for at an instant.
+type Paces = BTreeMap<TeamId, (Duration, u64, Instant)>;
 
 pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
     let mut paces = Paces::new();
@@ -63,9 +63,12 @@ impl Upkeep {
                 continue;
             };
             let paced = before
-                .get(&(view.team, retention))
-                .map_or(reached, |&(time, then)| reached.max(time.saturating_add((instant - then).as_nanos() as u64)));
-            paces.insert((view.team, retention), (paced, instant));
+                .get(&view.team)
+                .filter(|&&(former, ..)| former <= retention)
+                .map_or(reached, |&(_, time, then)| {
+                    reached.max(time.saturating_add((instant - then).as_nanos() as u64))
+                });
+            paces.insert(view.team, (retention, paced, instant));
             let time = paced.min(now.latest);
             due.extend((paced > now.earliest && time > reached).then(|| self.views.expiry.expire(view.team, time)));
         }

@@ -2,16 +2,22 @@
 
 use super::*;
 
+impl World {
+    async fn leave_two_clocks(&self, wrong: &Machine, down: &Machine, error_ms: i64) {
+        wrong.clock_error_ms.store(error_ms, Ordering::Relaxed);
+        self.sim.crash(&wrong.addr);
+        self.start_all().await;
+        self.switch_off(down);
+        wait(10_000).await;
+    }
+}
+
 #[test]
 fn a_longer_retention_beside_a_dead_node_and_a_wrong_clock_counts_from_the_right_time() {
     for error_ms in [50_000, -50_000] {
         play_every_cast(calm(), async |world, [wrong, down, right]| {
             world.retain_days(&right, Some(1)).await;
-            wrong.clock_error_ms.store(error_ms, Ordering::Relaxed);
-            world.sim.crash(&wrong.addr);
-            world.start_all().await;
-            world.switch_off(&down);
-            wait(10_000).await;
+            world.leave_two_clocks(&wrong, &down, error_ms).await;
             world.retain_days(&right, Some(30)).await;
 
             let mut soon = aged(1, 30);
@@ -50,24 +56,28 @@ fn a_bucket_whose_clock_is_minutes_behind_lets_nothing_that_expired_during_a_sto
 }
 
 #[test]
-fn beside_a_dead_node_and_a_slow_clock_a_retention_is_shortened_on_time_and_a_first_one_is_refused() {
-    for first in [Some(40), None] {
+fn two_clocks_that_are_under_a_minute_apart_set_no_first_or_shorter_retention() {
+    for (first, error_ms) in [(Some(40), -50_000), (Some(40), 50_000), (None, -50_000)] {
         play_every_cast(calm(), async |world, [wrong, down, right]| {
             world.retain_days(&right, first).await;
-            wrong.clock_error_ms.store(-50_000, Ordering::Relaxed);
-            world.sim.crash(&wrong.addr);
-            world.start_all().await;
-            world.switch_off(&down);
-            wait(10_000).await;
-            let mut past = aged(1, 30);
-            past.key.start += (world.sim.now() - seconds(10)).as_nanos() as u64;
-            assert_eq!(world.offer(&[past]).await, 0);
-
-            match world.set_retention(TEAM, &right, Some(DAY * 30)).await.unwrap() {
-                Ok(()) => assert_eq!(world.retained().await, [], "{first:?}"),
-                Err(refusal) => assert!(first.is_none() && refusal.to_string().contains("s apart"), "{refusal}"),
-            }
-            world.clients.history(TEAM).reads.clear();
+            world.leave_two_clocks(&wrong, &down, error_ms).await;
+            let refusal = world.set_retention(TEAM, &right, Some(DAY * 30)).await.unwrap();
+            assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("s apart")), "{refusal:?}");
         });
     }
+}
+
+#[test]
+fn a_cutoff_does_not_fall_behind_as_its_retention_is_lengthened_beside_a_slow_clock() {
+    play_every_cast(calm(), async |world, [wrong, down, right]| {
+        world.retain_days(&right, Some(1)).await;
+        world.leave_two_clocks(&wrong, &down, -50_000).await;
+        for days in 15..=30 {
+            world.retain_days(&right, Some(days)).await;
+            wait(5_000).await;
+        }
+        let mut past = aged(1, 30);
+        past.key.start += (world.sim.now() - seconds(10)).as_nanos() as u64;
+        assert_eq!(world.offer(&[past]).await, 1);
+    });
 }
