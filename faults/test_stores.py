@@ -47,6 +47,53 @@ def test_a_founder_with_a_mistyped_store_list_hides_no_segments(rig):
     expect(not lacking, f"with one list for all, {lacking} of 16 teams can't read their flushed spans")
 
 
+def expect_founders_to_wait_for_the_right_list(site):
+    expect(not wait(lambda: any(site.ready(node, seconds=0) for node in range(3)), 8), "founders of two lists serve")
+    site.kill(0, 1, 2)
+    site.start(0, 1, 2)
+    wait(lambda: site.ready(0, 1, 2, seconds=0) or any(map(site.has_exited, range(3))), PATIENCE)
+    expect(site.ready(0, 1, 2, seconds=5), "the right list is refused")
+    keys = fill_teams(site, 8)
+    site.flush()
+    assert [site.count(key, "hello") for key in keys] == [10] * 8
+
+
+def start_alone(site, node, bucket):
+    site.start(node, bucket=bucket)
+    assert wait(lambda: b"waiting for the founders" in site.at(node).readiness().data, PATIENCE)
+    time.sleep(4)
+
+
+@bug(257)
+@takes(25)
+def test_two_founders_with_a_mistyped_store_list_wait_for_the_third(rig):
+    site = rig.site(disk_cache="0")
+    site.bucket, typo = right_and_mistyped_lists(site)
+    site.start(0, 1, bucket=typo)
+    site.start(2)
+    expect_founders_to_wait_for_the_right_list(site)
+
+
+@bug(257)
+@takes(30)
+def test_the_mistyped_store_list_of_the_first_founder_is_not_adopted(rig):
+    site = rig.site(disk_cache="0")
+    site.bucket, typo = right_and_mistyped_lists(site)
+    start_alone(site, 2, typo)
+    site.start(0, 1)
+    expect_founders_to_wait_for_the_right_list(site)
+
+
+@bug(257)
+@takes(30)
+def test_the_store_list_of_a_founder_that_lacks_the_second_url_is_not_adopted(rig):
+    site = rig.site(disk_cache="0")
+    site.bucket, _ = right_and_mistyped_lists(site)
+    start_alone(site, 2, site.store_url("a/traces"))
+    site.start(0, 1)
+    expect_founders_to_wait_for_the_right_list(site)
+
+
 @takes(60)
 def test_a_mistyped_store_list_in_an_upgrade_does_not_lock_out_the_right_one(rig):
     earlier, site = rig.format_2(), rig.site(disk_cache="0")

@@ -328,3 +328,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [249](bug-249-tool-misses-input-and-output.md) | `@tool` missed the fields `input` and `output` of a tool's span |
 | [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |
 | [256](bug-256-marks-ignore-where-signs-stand.md) | The page marked places that had a match's signs elsewhere |
+| [257](bug-257-store-list-claimed-before-founding.md) | A founder's list of store URLs is adopted before the others have shown it (open) |
