@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from rig import expect, takes, wait
+from rig import bug, expect, takes, wait
 from rig.api import ADMIN, PATIENCE
 from rig.otlp import SECOND, span
 from rig.proxies import HOLD, StoreProxy
@@ -16,6 +16,7 @@ from rig.proxies import HOLD, StoreProxy
 SAMPLES = Path(__file__).with_name("samples")
 SAMPLE = SAMPLES / "bucket-v1"
 GIANT = SAMPLES / "giant-v1.tar.xz"
+KEYS = SAMPLES / "keys-v1.tar.xz"
 START = 1_750_000_000 * SECOND
 STANDING = {1: "first", 2: "finished", 3: "first", 4: "tied", 7: "second", 8: "finished", 10: "third"}
 """The spans that are left in the samples `changed-vN`, by their ids, with the word of the copy that stands."""
@@ -58,44 +59,64 @@ def giant_text():
     return "".join(f"{'一' * 300}{chr(0x4E00 + n % 20_000)}{chr(0x4E00 + n // 20_000)}。\n" for n in range(69_000))
 
 
+def giant_keys():
+    """3.5 million distinct keys and integers. Each is of one width, so that the sample compresses."""
+    return {f"k{n:06x}": n + (1 << 21) for n in range(3_500_000)}
+
+
 def giant_site(rig):
     """A data folder is bound to its node's address, so the ports are fixed."""
     rig.lane = replace(rig.lane, port=22500)
     return rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1, "--seal-after", "10min"])
 
 
-def write_giant_sample(rig, binary):
-    """How the sample was made, with a build of 0.1.0: the folders of a node that was killed before its first seal."""
+def write_giant_sample(rig, binary, sample):
+    """How `GIANT` and `KEYS` were made, with a build of 0.1.0: the folders of a node killed before its first seal."""
     site = giant_site(rig)
     site.serve(0, binary=binary)
     (site.dir / "api-key").write_text(key := site.team("acme"))
     site.put(key, [span(1, 1, {"text": "secret"}, start=START)])
-    site.put(key, [span(2, 2, {"text": giant_text()}, start=START)])
+    site.put(key, [span(2, 2, giant_keys() if sample == KEYS else {"text": giant_text()}, start=START)])
     site.kill(0)
-    with tarfile.open(GIANT, "w:xz") as archive:
+    with tarfile.open(sample, "w:xz") as archive:
         for name in ("api-key", "n0", "store0/live"):
             archive.add(site.dir / name, name)
 
 
-@takes(60)
-def test_a_giant_span_of_the_first_release_is_converted_at_one_gib(network, rig):
+def start_converting(rig, sample):
+    """Starts a node on a sample with a giant span, deletes the trace beside it, and asks for a flush."""
     site = giant_site(rig)
     site.kill("store0")
-    shutil.unpack_archive(GIANT, site.dir)
+    shutil.unpack_archive(sample, site.dir)
     site.start_store()
     site.serve(0)
     key = (site.dir / "api-key").read_text()
     site.delete(key, 1)
     site.once("POST", "/v1/admin/flush", ADMIN, timeout=1)
+    return site, key
 
-    def left():
-        team = site.status("acme")
-        return [team[name] for name in ("unsealed_bytes", "upgrade_pending_bytes", "deletions_pending")]
 
-    expect(wait(lambda: not any(left()), 2 * PATIENCE), f"unsealed, not converted and not erased: {left()}")
+def left(site):
+    team = site.status("acme")
+    return [team[name] for name in ("unsealed_bytes", "upgrade_pending_bytes", "deletions_pending")]
+
+
+@takes(60)
+def test_a_giant_span_of_the_first_release_is_converted_at_one_gib(network, rig):
+    site, key = start_converting(rig, GIANT)
+    expect(wait(lambda: not any(left(site)), 2 * PATIENCE), f"unsealed, not converted and not erased: {left(site)}")
     expect([site.count(key, q) for q in ("", "secret", "丂丁")] == [1, 0, 1], "the counts are wrong")
     expect(giant_text().encode() in site.trace(key, 2).data, "the span is not whole")
     expect(site.peak_mib(0) <= 1024, f"the peak was {site.peak_mib(0)} MiB")
+
+
+@bug(280)
+@takes(90)
+def test_millions_of_keys_of_the_first_release_are_converted_within_the_memory_limit(network, rig):
+    site, _ = start_converting(rig, KEYS)
+    is_done = wait(lambda: site.peak_mib(0) > 1024 or not any(left(site)), 2 * PATIENCE)
+    expect(site.peak_mib(0) <= 1024, f"the peak was {site.peak_mib(0)} MiB")
+    expect(is_done, f"unsealed, not converted and not erased: {left(site)}")
 
 
 def copies(word, *numbers, seconds=0):

@@ -329,3 +329,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [255](bug-255-retention-set-beside-a-slow-clock.md) | A retention that was set beside a dead node and a slow clock kept spans too long |
 | [256](bug-256-marks-ignore-where-signs-stand.md) | The page marked places that had a match's signs elsewhere |
 | [257](bug-257-store-list-claimed-before-founding.md) | A founder's list of store URLs is adopted before the others have shown it (open) |
+| [280](bug-280-conversion-holds-two-tails.md) | Converting a giant unsealed span of 0.1.0 passes the memory limit (open) |
