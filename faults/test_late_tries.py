@@ -1,8 +1,10 @@
 """A try that a command has given up undoes nothing that came after it, though nobody closes its connection."""
 
 import json
+import threading
 import time
 from contextlib import closing
+from http.client import HTTPConnection
 
 import pytest
 
@@ -92,6 +94,17 @@ def test_a_late_accept_loss_gives_up_nothing_in_the_next_outage(rig):
     expect(not claimed, f"the late tries got {replies}, and began {claimed}")
 
 
+@takes(30)
+def test_accept_loss_with_several_urls_removes_no_node_that_its_report_did_not_name(rig):
+    site = rig.cluster(5, seeds=5, latency="0", fail=0)
+    site.kill(3, 4)
+    assert b"add --yes" in site.cli("accept-loss", "--url", site.urls(0, 1)).stderr
+    site.kill(2)
+    code = site.cli("accept-loss", "--yes", "--url", site.urls(0, 1)).returncode
+    claimed = list(site.objects(containing="epochs/"))
+    expect(code == 1 and not claimed, f"it exited with {code}, and began {claimed}")
+
+
 def versions(word, count):
     return request(span(i, i, {"text": word}) for i in range(1, count + 1))
 
@@ -113,6 +126,51 @@ def test_a_late_batch_of_an_import_replaces_no_later_copy(rig, count, sealed):
     replies = release()
     found = [site.count(key, word) for word in ("first", "second", "third")]
     expect(found == [0, count - 5, 5], f"the late tries got {replies}, and the versions stand {found} times")
+
+
+@takes(20)
+def test_a_late_batch_undoes_no_exact_resend_that_the_ledger_has_forgotten(rig):
+    site = rig.quick_cluster()
+    key = site.team("acme")
+    site.put(key, versions("good", 100))
+
+    def send(word, revision):
+        headers = {"Authorization": f"Bearer {key}", "Content-Type": "application/x-protobuf"}
+        with closing(HTTPConnection("127.0.0.1", site.port(0), timeout=60)) as node:
+            node.request("POST", "/v1/traces", versions(word, 100), headers | {"Tidewrack-Revision": revision})
+            reply = node.getresponse()
+            return reply.status, reply.headers["Tidewrack-Revision"]
+
+    _, seen = send("bad", "0")
+    site.put(key, versions("good", 100))
+    site.flush()
+    time.sleep(8)  # The ledger forgets the resend.
+    late, seen = send("bad", seen)
+    good = site.count(key, "good")
+    expect((late, good) == (412, 100), f"the late try got {late}, and {good} spans are as resent")
+    assert send("better", seen)[0] == 200
+    assert site.count(key, "better") == 100
+
+
+@takes(20)
+def test_an_import_saves_a_span_that_is_rewritten_during_each_of_its_tries(rig):
+    site, rewrites = rig.quick_cluster(), []
+    key = site.team("acme")
+
+    class Proxy(Balancer):
+        def _pass_on(self, request):
+            if request[0] == "POST":
+                rewrites.append(threading.Thread(target=site.put, args=(key, versions(f"live{len(rewrites)}", 1))))
+                rewrites[-1].start()
+                rewrites[-1].join(0.5)  # It may have to wait for the import.
+            return self._send(*request)
+
+    proxy = rig.enter_context(closing(Proxy(site.spare_port, site.port(0))))
+    options = "--key", key, "--url", proxy.url(), "--retry-for", "20s"
+    code = site.cli("import", "-", *options, stdin=versions("file", 2)).returncode
+    for rewrite in rewrites:
+        rewrite.join()
+    expect(code == 0 and site.count(key) == 2, f"it exited with {code} after {len(rewrites)} tries")
 
 
 def test_commands_that_overtake_each_other_all_succeed(rig):

@@ -330,3 +330,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [256](bug-256-marks-ignore-where-signs-stand.md) | The page marked places that had a match's signs elsewhere |
 | [257](bug-257-store-list-claimed-before-founding.md) | A founder's list of store URLs is adopted before the others have shown it (open) |
 | [280](bug-280-conversion-holds-two-tails.md) | Converting a giant unsealed span of 0.1.0 passes the memory limit (open) |
+| [260](bug-260-revision-from-another-node.md) | After a 412 a command went to the next node, so `accept-loss --yes` removed a node that no report had named |
+| [261](bug-261-late-try-undoes-a-resend.md) | A late try of `import` undid an exact resend after a seal |
+| [262](bug-262-busy-span-holds-up-an-import.md) | One span that others kept rewriting held up a whole import |

@@ -10,6 +10,8 @@
 
 **Cost.** A batch is uploaded again if it replaces a different copy of equal end that the command has not seen, as the first batches of a corrected file do. After two such refusals it goes alone, and after `--retry-for` in halves. It keeps no place in the line of [bug 119](bug-119-updates-starve.md), so a span that other senders rewrite without a pause for all that time is reported as rejected.
 
+Bugs [261](bug-261-late-try-undoes-a-resend.md) and [262](bug-262-busy-span-holds-up-an-import.md) have since changed the ledger and that cost.
+
 **What stays.** Senders without the header, such as SDKs, are as exposed as before. A refused batch is in the journals like any that was not committed, so after a loss it is judged by the rules of [bug 193](bug-193-paused-gateways-version-after-a-loss.md).
 
 **Tests.** `a_late_batch_of_an_import_replaces_no_later_copy` and `commands_that_overtake_each_other_all_succeed` in `faults/test_late_tries.py`.

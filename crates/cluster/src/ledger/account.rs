@@ -102,7 +102,7 @@ pub struct Account {
     pub repeated_in_bulk: Bulk,
     /// The last sequence number of one that has been dropped from `repeats`.
     #[serde(with = "tidewrack_index::stored::since_4")]
-    repeats_forgotten: u64,
+    pub(super) repeats_forgotten: u64,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub turns: Turns,
     #[serde(with = "tidewrack_index::stored::since_4")]

@@ -92,7 +92,9 @@ impl Account {
                             return Some(Settled { fates, marks: Vec::new(), has_rival, is_refuted: true });
                         }
                         let mut sent = repeats[index as usize].into_iter().chain([copy]);
-                        let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key);
+                        // A client may name a number from below the floor.
+                        let is_repeated = self.repeated_in_bulk.may_have_since(seen.through, &key)
+                            || (origin == Origin::Client && self.repeats_forgotten > seen.through);
                         match (is_repeated || sent.any(|copy| !seen.covers(copy.saved)), origin) {
                             (true, Origin::Client) => return None,
                             (true, Origin::Stray { .. }) => Fate::Loses,

@@ -180,6 +180,21 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
 }
 
 #[test]
+fn the_next_try_of_a_single_span_takes_its_place_in_line() {
+    let mut team = Team::new();
+    let extent = team.open();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    let mut is_saved = |request, content, seen| {
+        let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, content))]))];
+        let commit = TeamCommand::Commit { request, key: KEY, parts, staged: 0, seen: Some(seen) };
+        matches!(team.run(commit), Ok(Done::Saved { .. }))
+    };
+    assert!(!is_saved(96, 2, 0) && !is_saved(97, 3, 1));
+    assert!(!is_saved(98, 2, 0), "the place is no leave to replace what it has not seen");
+    assert!(is_saved(99, 2, 1) && is_saved(97, 3, 2));
+}
+
+#[test]
 fn a_team_inherits_what_released_formats_have_saved() {
     let [mut new, mut old] = Team::of_each_format();
     for (team, inherited) in [(&mut new, (0, 0)), (&mut old, (1, key(1).start))] {

@@ -108,7 +108,7 @@ struct Attempt {
     staged: bool,
     /// As far as the floor may rise while it is staged.
     floor: u64,
-    /// Whether it may have a place in the line of overtaken requests.
+    /// Whether it may have a place to give up in the line of overtaken requests.
     is_in_line: bool,
     /// Whether an earlier try was refused, so that writers should look at the ledger before they write.
     again: bool,
@@ -352,7 +352,8 @@ impl Attempt {
                 }
                 // An open connection doesn't show that this client is still waiting. Sending it again does.
                 Done::Overtaken(Advice { sequence, .. }) if self.caller.seen.is_some() => {
-                    self.is_in_line = true;
+                    // A single span leaves its place in line to the client's next try.
+                    self.is_in_line = parts.iter().map(|part| part.spans.len()).sum::<usize>() != 1;
                     return Err(Error::Stale(sequence).into());
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.

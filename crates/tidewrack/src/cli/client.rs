@@ -123,7 +123,15 @@ impl Target {
         let rescuing = self.may_rescue.then(AtomicBool::default);
         let (reached, link) = Default::default();
         let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached, rescuing, link });
-        Ok(Client { http, shared, token, retry_for: self.retry_for, silence: SILENCE, seen: None })
+        Ok(Client {
+            http,
+            shared,
+            token,
+            retry_for: self.retry_for,
+            silence: SILENCE,
+            seen: None,
+            most_revisions: None,
+        })
     }
 
     /// A client with the key of `team` that is kept in the folder. If there is none that works, it makes one.
@@ -291,6 +299,8 @@ pub struct Client {
     silence: Duration,
     /// The revision that its requests name, if they do.
     seen: Option<Arc<AtomicU64>>,
+    /// How many refusals for its revision end a request, however much time for retries is left.
+    most_revisions: Option<usize>,
 }
 
 impl Client {
@@ -298,6 +308,11 @@ impl Client {
     /// can't undo a later change, however late it arrives.
     pub fn guarded(&self) -> Client {
         Client { seen: Some(Arc::default()), ..self.clone() }
+    }
+
+    /// For a request that is better changed than sent again, once it has been refused so often for its revision.
+    pub fn overtaken_at_most(&self, times: usize) -> Client {
+        Client { most_revisions: Some(times), ..self.clone() }
     }
 
     /// Notes the revision in a reply, and returns whether there was one.
@@ -328,10 +343,10 @@ impl Client {
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
         let Shared { nodes, reached, rescuing, link } = &*self.shared;
         let (mut next_node, mut tries, mut unanswered, mut breaks) = (nodes.in_turn(), Tries::default(), 0, 0);
-        let mut revisions = 0;
+        let (mut revisions, mut same_node) = (0, None);
         loop {
             let mut turn = tries.turn(link).await;
-            let node = next_node();
+            let node = same_node.take().unwrap_or_else(&mut next_node);
             let url = node.url(["v1"].into_iter().chain(path.iter().copied()));
             let mut request = with(self.http.request(method.clone(), url).bearer_auth(&self.token)).build()?;
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
@@ -366,6 +381,11 @@ impl Client {
                             // The command's other requests may be what keeps overtaking it.
                             turn.broke_off();
                             revisions += 1;
+                            // It has just answered, and only it remembers the report that `accept-loss` gave.
+                            same_node = Some(node);
+                            if self.most_revisions.is_some_and(|most| revisions >= most) {
+                                return Err(refusal.into());
+                            }
                             if revisions <= REVISIONS {
                                 continue;
                             }

@@ -32,7 +32,7 @@ impl Account {
         self.repeats_forgotten = resends.unnamed_through;
     }
 
-    /// The floor stops every commit that those below it would, but no stray.
+    /// Of those below the floor only the last number is kept, which overtakes any commit that has not seen it. Strays need more.
     pub(in crate::ledger) fn forget_repeats(&mut self) {
         if !self.view.settings.awaits_strays() {
             let numbers = self.repeats.copies().map(|(_, copy)| copy.saved).filter(|&saved| saved <= self.floor);

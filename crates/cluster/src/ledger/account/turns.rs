@@ -2,7 +2,8 @@
 //!
 //! Of the commits that replace one copy with an equal end, one wins and the others are [overtaken](Done::Overtaken). The
 //! winner's gateway is the first to hear of it, and so would win again. Here an overtaken request takes a place in line for its
-//! spans, and later ones are overtaken until it has been saved or has left.
+//! spans, and later ones are overtaken until it has been saved or has left. A client that names a revision has to send
+//! its request again, so the place of a single span goes to the next request that is just that copy.
 //!
 //! That only puts commits off. What one may replace is still decided by `ledger/settle.rs` alone.
 
@@ -12,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 
 use super::Account;
-use crate::ledger::{Done, Part, Refusal};
+use crate::ledger::{Done, Part, Refusal, Version};
 
 /// The most requests in a team's line, and the most spans that each waits for. Any others race.
 const MOST: (usize, usize) = (256, 32);
@@ -28,6 +29,8 @@ struct Waiting {
     request: u64,
     /// Each with its end.
     spans: Vec<(SpanKey, u64)>,
+    /// All of the request, if that is one span.
+    only: Option<(SpanKey, Version)>,
     /// The group's clock at its last try.
     tried: u64,
 }
@@ -42,9 +45,23 @@ impl Turns {
         ahead.copied().filter(|span| parts.iter().any(|part| has(span, part))).collect()
     }
 
-    fn wait(&mut self, request: u64, spans: Vec<(SpanKey, u64)>, clock: u64) {
-        if self.0.len() < MOST.0 && self.0.iter().all(|waiting| waiting.request != request) {
-            self.0.push(Waiting { request, spans: Vec::new(), tried: clock });
+    fn has(&self, request: u64) -> bool {
+        self.0.iter().any(|waiting| waiting.request == request)
+    }
+
+    /// Gives a request of one span the place of an earlier try.
+    fn inherit(&mut self, request: u64, only: Option<(SpanKey, Version)>) {
+        if only.is_some()
+            && !self.has(request)
+            && let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.only == only)
+        {
+            waiting.request = request;
+        }
+    }
+
+    fn wait(&mut self, request: u64, spans: Vec<(SpanKey, u64)>, only: Option<(SpanKey, Version)>, clock: u64) {
+        if self.0.len() < MOST.0 && !self.has(request) {
+            self.0.push(Waiting { request, spans: Vec::new(), only, tried: clock });
         }
         let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.request == request) else { return };
         waiting.tried = clock;
@@ -74,6 +91,9 @@ impl Account {
         commit: impl FnOnce(&mut Self) -> Result<Done, Refusal>,
     ) -> Result<Done, Refusal> {
         parts.extend(self.staged.get(&request).into_iter().flat_map(|stage| stage.parts.values().cloned()));
+        let mut all = parts.iter().flat_map(|part| part.spans.iter().copied());
+        let only = all.next().filter(|_| all.next().is_none());
+        self.turns.inherit(request, only);
         let mut spans = self.turns.taken(request, &parts);
         if spans.is_empty() || self.was_applied(request) {
             let outcome = commit(self);
@@ -83,7 +103,7 @@ impl Account {
             }
             spans = parts.iter().flat_map(|part| self.overtaken(part, seen)).take(MOST.1).collect();
         }
-        self.turns.wait(request, spans, clock);
+        self.turns.wait(request, spans, only, clock);
         Ok(Done::Overtaken(self.advice()))
     }
 

@@ -23,6 +23,8 @@ use crate::{
 
 const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
+/// Several spans are halved once they have been overtaken so often. The last of those tries goes alone.
+const MOST_OVERTAKEN: usize = 3;
 /// The refusals that fewer spans may be spared.
 const FOR_HALVES: [StatusCode; 3] =
     [StatusCode::BAD_REQUEST, StatusCode::PRECONDITION_FAILED, StatusCode::PAYLOAD_TOO_LARGE];
@@ -158,6 +160,8 @@ async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> S
 
 async fn post(client: &Client, signal: Signal, spans: Vec<Span>) -> Result<ExportResponse> {
     let path = [if signal == Signal::Logs { "logs" } else { "traces" }];
+    // A single span keeps its place in line between tries, so only that is sure to get its turn.
+    let client = if spans.len() > 1 { client.overtaken_at_most(MOST_OVERTAKEN) } else { client.clone() };
     let compress = move || {
         let mut request = otlp::encode(&spans);
         if let [alone] = &spans[..] {
