@@ -333,3 +333,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [260](bug-260-revision-from-another-node.md) | After a 412 a command went to the next node, so `accept-loss --yes` removed a node that no report had named |
 | [261](bug-261-late-try-undoes-a-resend.md) | A late try of `import` undid an exact resend after a seal |
 | [262](bug-262-busy-span-holds-up-an-import.md) | One span that others kept rewriting held up a whole import |
+| [258](bug-258-fast-gateway-holds-up-reads.md) | A frozen gateway whose clock was ahead held up a single node's reads |

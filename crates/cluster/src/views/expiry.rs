@@ -82,7 +82,7 @@ impl Expiry {
     /// What the members' steady clocks say.
     async fn read_clocks(&self) -> Option<Now> {
         let now = self.members.steady_now().await?;
-        *self.others.lock() = Some((now.latest, Instant::now()));
+        *self.others.lock() = Some((now.earliest, Instant::now()));
         Some(now)
     }
 

@@ -81,3 +81,25 @@ fn a_cutoff_does_not_fall_behind_as_its_retention_is_lengthened_beside_a_slow_cl
         assert_eq!(world.offer(&[past]).await, 1);
     });
 }
+
+#[test]
+fn a_frozen_gateway_whose_clock_is_ahead_holds_up_no_read_of_a_single_node() {
+    play(1, Config { replicas: Some(1), ..calm() }, async |world| {
+        let (node, soon) = (world.any(), world.save_two_that_expire().await);
+        let gateway = world.add_machine();
+        gateway.roles.set(tidewrack_cluster::Roles::default());
+        set_clock(&gateway, 2);
+        world.start_all().await;
+        for _ in 0..2 {
+            wait(35_000).await;
+            world.spans_via(&node).await;
+        }
+        wait(1_000).await;
+        world.sim.pause(&gateway.addr);
+        let began = world.sim.now();
+        assert_eq!(world.spans_via(&node).await, Some(vec![aged(2, 29)]), "{soon:?} has expired");
+        assert!(world.sim.now() - began < Duration::from_millis(800), "{:?}", world.sim.now() - began);
+        world.sim.resume(&gateway.addr);
+        world.clients.history(TEAM).reads.clear();
+    });
+}
