@@ -334,3 +334,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [261](bug-261-late-try-undoes-a-resend.md) | A late try of `import` undid an exact resend after a seal |
 | [262](bug-262-busy-span-holds-up-an-import.md) | One span that others kept rewriting held up a whole import |
 | [258](bug-258-fast-gateway-holds-up-reads.md) | A frozen gateway whose clock was ahead held up a single node's reads |
+| [270](bug-270-receipt-on-a-fill-in.md) | `accept-loss` dropped an acknowledged request whose receipt was on a fill-in |

@@ -28,4 +28,6 @@ A rival in a damaged segment is met only once that is back. The request's other 
 The two cases that bug 149 shows can't be known remain too, and the report names both. A late version wins over a first copy that is a stray in another extent.
 It also wins if most holders are lost, as when two of three nodes with all roles are: it then looks just like an acknowledged update whose receipt is gone.
 
+Since [bug 270](bug-270-receipt-on-a-fill-in.md), lost nodes without the role can count among those holders. That case is open again, and in the known issues.
+
 **Tests.** `a_version_that_waited_on_a_paused_gateway_…` and `a_large_request_that_waited_…` in `faults/test_accept_loss.py`, `a_version_that_began_late_…` and `a_request_of_several_parts_…` in the simulation's `losses/versions.rs`, and those of `ledger/notes.rs`.

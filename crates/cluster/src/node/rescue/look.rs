@@ -142,12 +142,14 @@ impl Plan {
                 roster = reply.roster.filter(|its| its.version > roster.version).unwrap_or(roster);
             }
         }
-        let (holders, minority) = self.possible_holders(parts, &roster);
+        let (holders, copies) = self.possible_holders(parts, &roster);
         let doubted = &holders - &trusted;
+        let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
+        let fill_ins = &members.map(|(node, _)| node.clone()).collect::<BTreeSet<_>>() - &trusted;
         let mut sifts = Vec::new();
         for group in &self.groups {
             let teams = group.in_doubt().into_iter();
-            sifts.extend(teams.map(|(team, held)| group.sift(parts, team, held, (doubted.clone(), minority))));
+            sifts.extend(teams.map(|(team, held)| group.sift(parts, team, held, (doubted.clone(), &fill_ins, copies))));
         }
         let sifted: Vec<_> = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
         for (team, Sifted { runs, left_to_clocks, may_lack_receipts }) in sifted {
@@ -166,7 +168,7 @@ impl Plan {
         Ok(())
     }
 
-    /// The nodes that may have held the last extents, and how many of them are too few for an acknowledgment.
+    /// The nodes that may have held the last extents, and the fewest that one of those had.
     fn possible_holders(&self, parts: &Parts, roster: &Roster) -> (BTreeSet<Addr>, usize) {
         let copies = Placement::new(roster.clone(), parts.bucket.charter.replicas).replicas;
         let members = || roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
@@ -175,7 +177,7 @@ impl Plan {
         let listed = || self.groups.iter().flat_map(|group| &group.extents).map(|held| &held.replicas);
         let unknown = self.silent.iter().filter(|node| !roster.members.contains_key(node));
         let holders = chosen.chain(listed().flatten()).chain(unknown).cloned().collect();
-        (holders, listed().map(Vec::len).fold(copies, usize::min) / 2)
+        (holders, listed().map(Vec::len).fold(copies, usize::min))
     }
 
     /// The groups that go on from a source.
@@ -273,13 +275,14 @@ impl Group {
         teams
     }
 
-    /// Reads the notes of a team's batches. The `doubted` nodes may lack what they had, and a `minority` could acknowledge nothing.
+    /// Reads the notes of a team's batches. The `doubted` nodes may lack what they had, and an extent had `copies`.
+    /// So may the `fill_ins`, of which no record need say whether they held anything.
     async fn sift(
         &self,
         parts: &Parts,
         team: TeamId,
         mut batches: BTreeMap<(u64, u32), Held>,
-        (mut doubted, minority): (BTreeSet<Addr>, usize),
+        (mut doubted, fill_ins, copies): (BTreeSet<Addr>, &BTreeSet<Addr>, usize),
     ) -> Outcome<(TeamId, Sifted)> {
         let places = Vec::from_iter(batches.keys().copied());
         let runs = places.chunk_by(|a, b| (a.0, a.1 + 1) == *b);
@@ -299,6 +302,12 @@ impl Group {
                 (held.note, held.spans) = (Some(note), spans);
             }
         }
+        // A fill-in can have made a majority with a doubted holder, or with others if a holder was away and lacks an extent.
+        let is_thin = |extent| self.holdings.extents.get(&(team, extent)).is_none_or(|(_, on)| on.len() < copies);
+        if !doubted.is_empty() || places.iter().any(|&(extent, _)| is_thin(extent)) {
+            doubted.extend(fill_ins.iter().cloned());
+        }
+        let minority = copies / 2;
         let (view, settled) = self.views_of(team);
         // Holders have dropped what a checkpoint that can't be read had as sealed.
         let is_sound = self.source != Source::Damaged;

@@ -1,0 +1,91 @@
+"""`accept-loss` allows for nodes that held an extent without having the role."""
+
+import time
+
+from rig import background, expect, missed, takes
+from rig.files import holding
+from rig.otlp import DAY, NOW, span
+
+HOLDING = ["--roles", "ingest,search,compact"]
+CANARY = b"zqcanaryhgdupmbvjxkw"
+
+
+@takes(45)
+def test_an_acknowledged_request_survives_the_loss_of_a_fill_in_that_had_its_receipt(rig):
+    """Bug 270. A ledger node fills in for node 5. Node 4 takes the request, and crashes before the receipt."""
+    site = rig.site(flags=["--replicas", 3, "--seal-after", "10min"], latency="0", fail=0)
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=HOLDING)
+    assert site.ready(*range(6))
+    time.sleep(3)
+    key, node = site.team("acme"), site.at(3)
+    site.flush()
+    site.kill(5)
+    time.sleep(4)
+    node.put(key, [span(2, 2)])
+    site.flush()
+    time.sleep(1)
+    site.admin("POST", "/teams/acme/keys", {})
+    site.flush()
+    # No checkpoint is to list the extent.
+    site.outage(True)
+    first, second = (span(1, 1, fields, start=NOW + DAY) for fields in ({"c": "first"}, {"c": CANARY}))
+    # So few that the journal does not compress the request.
+    fresh = span(100, 100, {"text": "fresh"}, start=NOW + DAY)
+    node.put(key, [first])
+    time.sleep(0.2)
+    site.pause(0, 1, 2)
+    sent = background(node.post, key, [second, fresh])
+    time.sleep(0.15)
+    site.kill(4)
+    site.resume(0, 1, 2)
+    if not sent.result().ok:
+        missed(f"the request got {sent.result()}")
+    site.start(4, 5, flags=HOLDING)
+    site.ready(4, 5, seconds=10)
+    time.sleep(2)
+    site.kill(0, 1, 2, 3)
+    site.wipe(0, 1, 2, 3)
+    if not holding(site.folder(4), CANARY[8:]):
+        missed("node 4 crashed before it had the request")
+    site.outage(False)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=4)
+    got = site.at(4).count(key, "fresh")
+    expect(got == 1, "the acknowledged request is gone")
+
+
+@takes(50)
+def test_an_acknowledged_request_survives_though_only_fill_ins_had_its_receipt(rig):
+    """Node 5 is down, and nodes 3 and 4 take the request and crash before the receipt. Node 6 is its gateway."""
+    site = rig.site(flags=["--replicas", 3, "--seal-after", "10min"], latency="0", fail=0)
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=HOLDING)
+    site.start(6, flags=["--roles", "search"])
+    assert site.ready(*range(7))
+    time.sleep(3)
+    key, gateway = site.team("acme"), site.at(6)
+    first, second = (span(1, 1, {"text": text}, start=NOW + DAY) for text in ("first", "second"))
+    site.kill(5)
+    time.sleep(4)
+    gateway.put(key, [span(2, 2)])
+    site.flush()
+    site.outage(True)
+    gateway.put(key, [first])
+    time.sleep(0.2)
+    site.pause(0, 1, 2)
+    sent = background(gateway.post, key, [second, span(100, 100, {"text": "fresh"}, start=NOW + DAY)])
+    time.sleep(0.15)
+    site.kill(3, 4)
+    site.resume(0, 1, 2)
+    if not sent.result().ok:
+        missed(f"the request got {sent.result()}")
+    site.start(3, 4, 5, flags=HOLDING)
+    site.ready(3, 4, 5, seconds=10)
+    time.sleep(2)
+    site.kill(0, 1, 2, 6)
+    site.wipe(0, 1, 2, 6)
+    site.outage(False)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=4)
+    expect(site.at(4).count(key, "fresh") == 1, "the acknowledged request is gone")
