@@ -57,7 +57,14 @@ impl LeftOut {
         (self.starts.0..=self.starts.1).contains(&key.start) && self.may_have_trace(&key.trace)
     }
 
-    pub(super) fn and(self, other: Self) -> Self {
+    /// Takes out the spans that must wait with these, since an older version that is saved now would outrank one that waits.
+    /// The command that saves the rest must name them: by then the ledger may have stopped waiting.
+    pub fn hold_back<T>(&self, spans: &mut Vec<T>, key: fn(&T) -> SpanKey) -> Option<Self> {
+        let keys = Vec::from_iter(spans.extract_if(.., |span| self.may_have(&key(span))).map(|span| key(&span)));
+        Self::of(self.segments.clone(), &keys)
+    }
+
+    pub fn and(self, other: Self) -> Self {
         let traces = self.traces.zip(other.traces).map(|(own, others)| Arc::new(&*own | &*others));
         Self {
             segments: &self.segments | &other.segments,

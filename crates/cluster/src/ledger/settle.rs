@@ -62,7 +62,7 @@ impl Account {
             !doubtful.contains(&saved) && !damaged.iter().any(|it| within(start, it.starts) && within(saved, it.saved))
         };
         // Until a loss is mended, a stray may yet replace a copy, and a mark may hide it for nothing.
-        let is_mended = !settings.awaits_strays() && settings.undecided.is_empty();
+        let is_mended = !settings.may_save_strays() && settings.undecided.is_empty();
         let (mut all_fates, mut marks, mut has_rival) = (Vec::new(), Vec::new(), false);
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());

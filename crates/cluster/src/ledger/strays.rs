@@ -144,9 +144,13 @@ impl StraySummary {
 }
 
 impl Settings {
-    /// Whether a stray may yet replace a copy.
-    pub fn awaits_strays(&self) -> bool {
+    fn awaits_strays(&self) -> bool {
         !self.strays.is_empty() || self.originals.left_out.is_some()
+    }
+
+    /// Whether a stray may yet replace a copy. That includes one which is saved, as long as another loss would list it again.
+    pub fn may_save_strays(&self) -> bool {
+        self.awaits_strays() || !self.originals.all.is_empty()
     }
 }
 

@@ -149,13 +149,12 @@ impl Writing {
     }
 
     async fn save_stray(self: &Arc<Self>, view: &View, stray: Stray, mut spans: Vec<Span>) -> Outcome<()> {
-        // Saved now, an older version would outrank one that waits.
-        spans.retain(|span| {
-            view.settings.originals.left_out.as_ref().is_none_or(|earlier| !earlier.may_have(&span.key))
-        });
+        let earlier = view.settings.originals.left_out.as_ref();
+        let held_back = earlier.and_then(|earlier| earlier.hold_back(&mut spans, |span| span.key));
         let write = |spans| self.write_stray(view.team, stray, spans);
         let (part, left_out) = around_damage(view, spans, |span| span.key, write).await?;
-        let stray = (stray.extent, stray.batch);
+        let (stray, left_out) =
+            ((stray.extent, stray.batch), held_back.into_iter().chain(left_out).reduce(LeftOut::and));
         self.ledger.propose(view.team, TeamCommand::Salvage { stray, part, left_out }).await.map(drop)
     }
 

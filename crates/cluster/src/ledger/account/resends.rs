@@ -34,7 +34,7 @@ impl Account {
 
     /// Of those below the floor only the last number is kept, which overtakes any commit that has not seen it. Strays need more.
     pub(in crate::ledger) fn forget_repeats(&mut self) {
-        if !self.view.settings.awaits_strays() {
+        if !self.view.settings.may_save_strays() {
             let numbers = self.repeats.copies().map(|(_, copy)| copy.saved).filter(|&saved| saved <= self.floor);
             self.repeats_forgotten = numbers.fold(self.repeats_forgotten, u64::max);
             self.repeats.forget_through(self.floor);
