@@ -64,7 +64,6 @@ def start_alone(site, node, bucket):
     time.sleep(4)
 
 
-@bug(257)
 @takes(25)
 def test_two_founders_with_a_mistyped_store_list_wait_for_the_third(rig):
     site = rig.site(disk_cache="0")
@@ -74,7 +73,6 @@ def test_two_founders_with_a_mistyped_store_list_wait_for_the_third(rig):
     expect_founders_to_wait_for_the_right_list(site)
 
 
-@bug(257)
 @takes(30)
 def test_the_mistyped_store_list_of_the_first_founder_is_not_adopted(rig):
     site = rig.site(disk_cache="0")

@@ -15,13 +15,14 @@ A founder with a single URL also skipped the agreement, so leaving the second UR
 **Why the tests of bug 54 passed.** The unit test calls only `agree_as_founder`. The fault test accepts whichever list got in first, and
 starts the one founder with the typo last.
 
-**Open. The attempt.** `endpoints::settle` claimed a list only once the cluster had formed, and with a random id. Founders showed the
+**A failed attempt.** `endpoints::settle` claimed a list only once the cluster had formed, and with a random id. Founders showed the
 number of their URLs along with their seeds, and `anchor_clock` waited until the cluster had formed. That passed the tests below and the
 tester's scripts. But at least three scenarios of the simulation failed with it, two in `losses/strays.rs` and one in `outages.rs`. They
-may depend on who is elected under their seed, which the change shifts. There was no time to confirm that, so the code is as it was.
+may depend on who is elected under their seed, which the change shifts. That was not confirmed, so those failures are unexplained.
 
-**Tests**, expected to fail, in `faults/test_stores.py`:
+**Fix** (`bucket/endpoints.rs`). A check claims no list of several URLs until the cluster has formed. Nothing changes for one URL.
 
-- `test_two_founders_with_a_mistyped_store_list_wait_for_the_third`
-- `test_the_mistyped_store_list_of_the_first_founder_is_not_adopted`
-- `test_the_store_list_of_a_founder_that_lacks_the_second_url_is_not_adopted`
+**Open.** So a founder with only the first URL still claims it alone.
+
+**Tests** in `faults/test_stores.py`: `two_founders_with_a_mistyped_store_list_…` and `the_mistyped_store_list_of_the_first_founder_…`. `the_store_list_of_a_founder_that_lacks_the_second_url_…` is expected to fail.
+The setup of the unit tests' `watched` now agrees on its list as a founder does.

@@ -123,9 +123,16 @@ pub async fn lacks_only_its_place(store: &Store) -> Result<bool, StoreError> {
     Ok(read::<u64>(store, MARK).await?.is_some() == (store.each_endpoint().len() > 1))
 }
 
-/// Succeeds if the list is the cluster's, which it claims if nobody has. That is so only after an upgrade, where the
-/// places rule out a rival's list, and once founders have [agreed](agree_as_founder).
+/// Succeeds if the list is the cluster's. A new cluster's list of several endpoints is left to its [founders](agree_as_founder).
 pub async fn settle(store: &Store, charter: &Charter) -> Outcome<()> {
+    if store.each_endpoint().len() > 1 && fit(store).await? == Fit::Unclaimed && !charter.is_formed(store).await? {
+        return Err(Fault::unavailable("the seeds have not founded the cluster yet"));
+    }
+    adopt(store, charter).await
+}
+
+/// Claims the list if nobody has. That is so after an upgrade, where the places rule out a rival's list.
+async fn adopt(store: &Store, charter: &Charter) -> Outcome<()> {
     match fit(store).await? {
         Fit::Right => Ok(()),
         Fit::Unclaimed if claim(store, charter, charter.id).await? => Ok(()),
@@ -142,7 +149,7 @@ pub async fn agree_as_founder(store: &Store, charter: &Charter, random: u64, sea
     {
         return Err(Fault::unavailable("waiting for every seed to start with the same list of store URLs"));
     }
-    settle(store, charter).await
+    adopt(store, charter).await
 }
 
 /// Makes a list that is not [`Fit::Wrong`] the right one for the stored charter. False if a rival got there first.

@@ -59,7 +59,8 @@ async fn an_upgrade_takes_no_endpoint_that_the_earlier_release_did_not_use() {
 
 async fn watched(first: &Endpoint, second: &Endpoint) -> Arc<Bucket> {
     let store = over(&[first, second]);
-    let bucket = Arc::new(Bucket::new(founded(&store).await, store));
+    let bucket = Arc::new(Bucket::new(founded(&store).await, store.clone()));
+    agree_as_founder(&store, &bucket.charter, 0, (0, 1)).await.unwrap();
     bucket.check_alone().await.unwrap();
     tokio::spawn(bucket.clone().watch("node".into()));
     sleep(Duration::from_secs(15)).await;
