@@ -156,3 +156,19 @@ Each search gave the same total and the same hits in the same order all 36 times
 | wrong, of 3,660 | 0, 0, 0 | 0, 0, 0 |
 
 By the medians, the bursts take 14% and 7% more CPU, and ingest 9%. The cores waited for the host's for 1.8, 13.6 and 1.1 s *before*, and 18.1, 3.3 and 57.4 s *after*.
+
+The release's last code, `ce4dfb6`, was timed in the same way. Its medians are within 3% of those *before* for CPU, so the cost above is partly noise.
+
+| | before | after |
+|---|---|---|
+| real: p99 of the top 20, ms | 151, 147, 138 | 147, 140, 142 |
+| p99 with a count | 166, 162, 160 | 164, 200, 164 |
+| CPU-seconds | 13.8, 17.6, 15.5 | 15.4, 15.5, 14.2 |
+| 1 GB: p99 of the top 20, ms | 174, 170, 177 | 173, 172, 172 |
+| p99 with a count | 192, 203, 193 | 197, 195, 194 |
+| CPU-seconds | 19.0, 19.2, 19.1 | 20.2, 19.3, 18.7 |
+| ingest: MB per CPU-second | 61.3, 60.0, 62.2 | 59.1, 59.8, 63.8 |
+| ingest: MB/s | 977, 1,025, 961 | 906, 1,010, 1,113 |
+| wrong, of 3,660 | 0, 0, 0 | 0, 0, 0 |
+
+The cores waited for the host's for 4.9, 6.0 and 15.3 s *before*, and 14.7, 8.9 and 2.6 s *after*.
