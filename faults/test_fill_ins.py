@@ -2,9 +2,10 @@
 
 import time
 
-from rig import background, expect, missed, takes
+from rig import background, bug, expect, missed, takes
 from rig.files import holding
 from rig.otlp import DAY, NOW, span
+from rig.timing import now, sleep_until
 
 HOLDING = ["--roles", "ingest,search,compact"]
 CANARY = b"zqcanaryhgdupmbvjxkw"
@@ -83,6 +84,59 @@ def test_an_acknowledged_request_survives_though_only_fill_ins_had_its_receipt(r
     site.start(3, 4, 5, flags=HOLDING)
     site.ready(3, 4, 5, seconds=10)
     time.sleep(2)
+    site.kill(0, 1, 2, 6)
+    site.wipe(0, 1, 2, 6)
+    site.outage(False)
+    time.sleep(2)
+    site.must("accept-loss", "--yes", node=4)
+    expect(site.at(4).count(key, "fresh") == 1, "the acknowledged request is gone")
+
+
+@bug(270)
+@takes(60)
+def test_an_acknowledged_request_survives_though_its_gateway_took_a_holder_for_down(rig):
+    """The gateway, node 6, misses node 3's return. All holders take the request, and crash before the receipt."""
+    site = rig.site(flags=["--replicas", 3, "--seal-after", "10min"], latency="0", fail=0)
+    site.start(0, 1, 2, flags=["--roles", "ledger"])
+    site.start(3, 4, 5, flags=HOLDING)
+    site.start(6, flags=["--roles", "search"])
+    assert site.ready(*range(7))
+    time.sleep(5)
+    key, gateway = site.team("acme"), site.at(6)
+    first, second = (span(1, 1, fields, start=NOW + DAY) for fields in ({"c": "first"}, {"c": CANARY}))
+    gateway.put(key, [span(2, 2)])
+    site.flush()
+    time.sleep(1)
+    site.pause(3)
+    time.sleep(6)
+    site.pause(6)
+    site.resume(3)
+    time.sleep(2.2)
+    # No checkpoint is to list the extent.
+    site.outage(True)
+    site.at(3).put(key, [first])
+    time.sleep(0.2)
+    site.pause(0, 1, 2)
+    site.resume(6)
+    time.sleep(0.1)
+    began = now()
+    sent = background(gateway.post, key, [second, span(100, 100, {"text": "fresh"}, start=NOW + DAY)])
+    time.sleep(0.25)
+    site.pause(3, 4, 5)
+    site.resume(0, 1, 2)
+    time.sleep(0.15)
+    # The receipt waits until the holders are listed as down, so that fill-ins take it, but not until it times out.
+    site.pause(6)
+    site.kill(3, 4, 5)
+    sleep_until(began + 4.45)
+    site.resume(6)
+    if not sent.result().ok:
+        missed(f"the request got {sent.result()}")
+    if not all(holding(site.folder(node), CANARY[8:]) for node in (3, 4, 5)):
+        missed("a holder crashed before it had the request")
+    site.start(3, 4, 5, flags=HOLDING)
+    site.ready(3, 4, 5, seconds=10)
+    time.sleep(3)
     site.kill(0, 1, 2, 6)
     site.wipe(0, 1, 2, 6)
     site.outage(False)

@@ -13,8 +13,10 @@ The request is then kept, and the report says that the order can't always be kno
 
 **Not taken.** Counting every lost member always. It needs no argument about placement, but reopens bug 193 whenever nodes with only the ledger's role are lost.
 The narrower rule relies on this: a receipt goes to a writer that was chosen when its request began, so a fill-in writes it only if an ingest node was down by then, and that node lacks the request's extent.
-It does not cover a node that was taken for down and still got that extent, if the other ingest nodes then crash before the receipt. That was found by reading, and has no test.
+It does not cover a node that was taken for down and still got that extent, if the other ingest nodes then crash before the receipt.
+
+**Open.** A second model tester showed that case on real processes: the request was dropped in all nine runs whose trigger fired, with no warning. Always counting every lost member should mend it, at the cost above. That has not been tried.
 
 **Cost.** Bug 193 is open again if the ledger's nodes are lost and one holder is lost or was away: a failed version can replace an acknowledged one of equal end, and a failed request can be saved in part.
 
-**Tests.** `faults/test_fill_ins.py`. For the cost, `a_failed_version_yields_to_a_resend_though_one_holder_…` in the simulation's `losses/versions.rs` is expected to fail.
+**Tests.** `faults/test_fill_ins.py`, whose last is expected to fail. For the cost, `a_failed_version_yields_to_a_resend_though_one_holder_…` in the simulation's `losses/versions.rs` is expected to fail.

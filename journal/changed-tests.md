@@ -110,3 +110,13 @@ The rest are as strict as before, or stricter.
 | The history check | Rejected spans and hidden old ones are allowed | Only for the new team with a retention, and within bounds. For the others both still fail the run |
 | `the_report_counts_the_batches_that_were_left_out_…` | 2 batches in place of 3 | Since [bug 245](bug-245-deleted-text-beside-left-out-spans.md) the third is sealed. The spans that remain are asserted as before |
 | `a_removal_whose_reply_is_lost_…` | Its proxy lets a 412 pass | That reply changes nothing, and the deletion's own is still cut |
+
+## The last fixes
+
+A model tester that wrote none of these read them.
+
+| Test | Verdict |
+|---|---|
+| `a_power_cut_takes_no_ledger_node_…` | Weaker: its case of one lost holder is now expected to fail, since [bug 270](bug-270-receipt-on-a-fill-in.md)'s fix reopened bug 193. It fails at the report's warning, before it compares the spans |
+| `retention/skew.rs` | Stricter: the refusal is now required |
+| `watched` in `bucket/tests.rs`, and the helpers of `test_upgrade.py` | Only the setup changed |
