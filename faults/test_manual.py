@@ -45,11 +45,11 @@ def test_a_backup_is_made_and_restored_after_every_disk_is_lost(rig):
         "https://s3.eu-west-1.amazonaws.com/my-bucket/tidewrack": site.bucket,
         "https://s3.eu-north-1.amazonaws.com/my-backups/monday": backup,
     }
-    assert paste(site, "deployment.md", "Backups", **buckets) == 0
+    assert paste(site, "backups.md", "Backups", **buckets) == 0
     site.kill(0)
     site.wipe(0)
     site.empty_bucket()
-    assert paste(site, "failures.md", "Every disk is lost", **{"URL": backup, "...": site.env["TIDEWRACK_SECRET"]}) == 0
+    assert paste(site, "recovery.md", "Every disk is lost", **{"URL": backup, "...": site.env["TIDEWRACK_SECRET"]}) == 0
     site.serve(0, bucket=backup)
     assert site.count(key) == 100
 
@@ -62,7 +62,7 @@ def test_the_loss_of_a_majority_is_accepted(rig):
     site.put(key, batch(1, 100))
     site.flush()
     site.kill(1, 2)
-    assert paste(site, "failures.md", "A majority is lost for good") == 0
+    assert paste(site, "recovery.md", "A majority is lost for good") == 0
     site.put(key, batch(101, 1))
     assert site.count(key) == 101
 
@@ -73,7 +73,7 @@ def test_a_single_node_is_moved(rig):
     key = site.team("acme")
     site.put(key, batch(1, 100))
     site.serve(1)
-    assert paste(site, "deployment.md", "Moving a single node", OLD=site.urls(0), NEW=site.urls(1)) == 0
+    assert paste(site, "changing.md", "Moving a single node", OLD=site.urls(0), NEW=site.urls(1)) == 0
     site.kill(0)
     site.at(1).put(key, batch(101, 1))
     site.kill(1)

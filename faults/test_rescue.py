@@ -25,7 +25,7 @@ def test_recent_spans_can_be_exported_once_the_bucket_is_emptied(rig):
     time.sleep(5)
     site.must("restore", "--store-url", site.store_url("backup"), "--yes")
     site.serve(3, seeds=[3], bucket=site.store_url("backup"))
-    code = paste(site, "failures.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(3), KEY=key)
+    code = paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(3), KEY=key)
     got = site.at(3).count(key)
     expect((code, got) == (0, 950), f"it exited with {code}, and {got} are there of 900 flushed and 50 unsealed spans")
 
@@ -44,7 +44,7 @@ def test_the_rescue_after_a_restore_moves_spans_that_started_long_before(rig):
     site.start(0)
     assert wait(lambda: site.once("GET", "/healthz").ok, 120)
     had = 11
-    assert paste(site, "failures.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
+    assert paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
     got = site.at(1).count(key)
     expect(got == had, f"every command succeeded, and {got} of the {had} spans of the last minute were moved")
 
@@ -66,7 +66,7 @@ def test_the_recipe_for_restoring_one_team_works_as_written(rig):
         "5318": site.port(5),
         "5320": f"{site.peer_port(5)} --memory-limit 1GiB --disk-cache 0",
     }
-    code = paste(site, "deployment.md", "Restoring one team", **ours)
+    code = paste(site, "backups.md", "Restoring one team", **ours)
     got = site.count(new)
     expect(got == 100, f"the recipe exited with {code}, and brought back {got} of 100 spans")
 
