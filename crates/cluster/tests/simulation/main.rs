@@ -6,6 +6,7 @@
 //! SIM_SEEDS=71 RUST_LOG=info cargo test -p tidewrack-cluster --test simulation seeds -- --nocapture
 //! ```
 //!
+//! `SIM_SCENARIO_SEED` gives the scenarios other timings and placements, which shows whether one passes only by luck.
 //! `SIM_THREADS` limits the threads. All times in here are simulated, so no result depends on the machine's speed.
 #![allow(clippy::unwrap_used)]
 

@@ -55,7 +55,8 @@ fn calm() -> Config {
 /// Plays a scenario on a new cluster, and checks the history that it leaves.
 fn play<T>(seeds: usize, config: Config, scenario: impl AsyncFnOnce(&World) -> T) -> T {
     crate::show_logs();
-    Sim::run_with_tick(0, 5, async |sim| {
+    let seed = std::env::var("SIM_SCENARIO_SEED").map_or(0, |text| text.parse().unwrap());
+    Sim::run_with_tick(seed, 5, async |sim| {
         let world = World::serving(&sim, seeds, config).await;
         // Until every node has the whole roster, they may choose different writers.
         wait(1_500).await;

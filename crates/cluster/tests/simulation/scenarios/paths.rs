@@ -8,12 +8,14 @@ use super::*;
 
 const READ: Duration = Duration::from_millis(100);
 const HELD: Duration = Duration::from_millis(120);
+const SHORT_PAGE: usize = 20;
+const LONG_PAGE: usize = 10_000;
 
 impl World {
     /// The path of one search through a machine, with its rounds of reads.
-    async fn path_via(&self, via: Rc<Machine>) -> (Path, u32) {
-        let search = async |node: Node, caller, work: Work| {
-            let reply = node.search(&caller, &work, Question { limit: 20, ..Question::everything() }.request()).await?;
+    async fn path_via(&self, via: Rc<Machine>, limit: usize) -> (Path, u32) {
+        let search = async move |node: Node, caller, work: Work| {
+            let reply = node.search(&caller, &work, Question { limit, ..Question::everything() }.request()).await?;
             Ok((work.trail().path(), reply.stats.read_rounds))
         };
         self.request((TEAM, &via), Class::Search, search).await.unwrap().unwrap()
@@ -21,7 +23,7 @@ impl World {
 
     /// Those of one through each machine, all at once.
     async fn paths(&self) -> Vec<(Path, u32)> {
-        join_all(self.machines().into_iter().map(|via| self.path_via(via))).await
+        join_all(self.machines().into_iter().map(|via| self.path_via(via, SHORT_PAGE))).await
     }
 
     /// The same while the calls to a service are held, and then get this verdict.
@@ -66,7 +68,7 @@ fn a_path_shows_the_store_the_barrier_and_calls_that_were_late_or_lost() {
         // One at a time, or a read could join one that is on its way.
         let mut paths = Vec::new();
         for via in world.machines() {
-            paths.push(world.path_via(via).await);
+            paths.push(world.path_via(via, SHORT_PAGE).await);
         }
         // The page and the count go to the same searcher. If that happens to be the keeper, so does the first wave.
         let are_two = paths.iter().any(|(path, _)| path.stage(Stage::Routing).is_zero() && path.nodes == 2);
@@ -77,6 +79,14 @@ fn a_path_shows_the_store_the_barrier_and_calls_that_were_late_or_lost() {
             // What the page read while the count waited for the barrier is beside the path.
             let beside = (READ * rounds).saturating_sub(store).min(path.stage(Stage::Barrier));
             assert!(rounds > 0 && (store + beside).abs_diff(READ * rounds) < READ / 3, "{rounds} rounds: {path:?}");
+            // A short page begins to read beside its barrier.
+            let reading = path.stage(Stage::Barrier) + path.stage(Stage::Segments);
+            assert!(reading >= store && path.stage(Stage::Tails).is_zero(), "{path:?}");
+        }
+        for via in world.machines() {
+            let (path, rounds) = world.path_via(via, LONG_PAGE).await;
+            let store = path.wait(Wait::Store);
+            assert!(rounds > 0 && store.abs_diff(READ * rounds) < READ / 3, "{rounds} rounds: {path:?}");
             assert!(path.stage(Stage::Segments) >= store && path.stage(Stage::Tails).is_zero(), "{path:?}");
         }
     });
