@@ -102,10 +102,21 @@ its receipt is lost. And a node that has restarted knows its log to be committed
 
 Three random runs on real processes then judged 53,426 spans, and none was destroyed or stood though refused. One of them kept a deposed leader's log. A fourth ended on an error of the script.
 
-**Limits that remain.** Another model found the last two by reading this change, and they were not tried.
+## A fourth reading
 
-- The journal fails a whole read of 2 MiB for one damaged record, so the sound records just before it are kept raw too.
-- A batch at a lone log's end is taken back even if it can only be kept raw, as when no holder has the memory to read it. Leaving it would let a refused request stand, and a damaged one would stop the team's seals.
-- An import leaves no receipt. So a span that the operator has named is listed again, if a second loss finds that commit unconfirmed.
+The third left three limits, known only from reading. Tried in the simulation on `4701e789`, they undid acknowledged work.
+
+| Fault | Cause | Cure | Test |
+|---|---|---|---|
+| Three requests were acknowledged, and the last one's record rotted. After `accept-loss` the two sound ones were in no search and no list, though the remaining log had their commits | The journal failed a whole read of 2 MiB for one damaged record. So all three were kept raw, and their commits were taken back | A read ends before the record that it can't read | `a_damaged_record_takes_none_…` |
+| An import had replaced a version, as the operator asked. After a second loss the old version stood again | An import leaves no receipt, and nothing else may replace a committed copy | Such an import returns once a checkpoint has it | `a_version_that_the_operator_has_named_…` |
+
+A receipt would mend the second too, but the span would be both saved and still listed. And a repeated request, which finds nothing to import, could not write a receipt that the first had failed to.
+
+**Limits that remain.**
+
+- A batch at a lone log's end is still taken back if it can only be kept raw. Leaving it would let a refused request stand, and a damaged one would stop the team's seals. That takes damage to it, or to an earlier record of its extent, on every remaining holder, so no search could read it either.
+  Too little memory on all of them would do the same, but nodes of 1 GiB have replayed the largest spans.
+- After an import of all, a second loss may list spans that it also saves again. Another import clears them.
 
 Not tried: `--give-up-group`.

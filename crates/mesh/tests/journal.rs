@@ -243,7 +243,8 @@ async fn corruption_costs_only_the_stream_that_it_hits() {
     let at = memchr::memmem::find(&content, b"stream 1 record 2").unwrap();
     content[at] ^= 1;
     disk.overwrite(FIRST_FILE, content);
-    assert_eq!(journal.read(1, 0, MB).await, Err(JournalError::Corrupt));
+    assert_eq!(journal.read(1, 0, MB).await.map(|sound| sound.len()), Ok(2));
+    assert_eq!(journal.read(1, 2, MB).await, Err(JournalError::Corrupt));
 
     let journal = after_power_loss(&disk).await;
     assert_eq!([0, 1, 2].map(|stream| journal.len(stream)), [5, 2, 5]);

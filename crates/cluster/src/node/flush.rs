@@ -177,6 +177,11 @@ impl Parts {
         }
     }
 
+    /// Returns once the bucket has the group's state. No loss then takes back a commit whose spans remain.
+    pub(super) async fn checkpoint(&self, group: u32) -> Outcome<()> {
+        self.while_writable(self.wait_for_checkpoint(group)).await.map(drop)
+    }
+
     /// Keeps a loss from bringing back keys that the group has revoked. They must be revocable in an outage of the bucket
     /// too, so it also succeeds then: the group stores its checkpoint once it can.
     pub(super) async fn checkpoint_revocation(&self, group: u32) -> Outcome<()> {

@@ -130,6 +130,10 @@ impl Node {
             let left = self.0.writing.import(&page.view, &found, spans, revision).await.map_err(overtaken)?;
             (handled.cleared, handled.left) = (handled.cleared + count - left, handled.left + left);
         }
+        // An import has no receipt, so only a checkpoint shows that it replaced a copy. An earlier try may have saved the span.
+        if is_named {
+            self.0.checkpoint(self.0.ledger.group_of(page.view.team)).await?;
+        }
         self.0.lease.may_acknowledge().await?;
         Ok(Handled { next_cursor: page.cursor, ..handled })
     }

@@ -148,7 +148,24 @@ impl Journal {
     }
 
     /// Reads saved records from `from` on: at least one if there is one, and more while they fit in `max_bytes`.
+    ///
+    /// They end before a record that can't be read. It fails only if that is the first.
     pub async fn read(&self, stream: u128, from: u32, max_bytes: usize) -> Result<Vec<Bytes>, JournalError> {
+        let mut records = Vec::new();
+        // The disk fails a whole read for one bad sector, which may be a later record's.
+        if self.read_into(&mut records, stream, from, max_bytes).await.is_err() && records.is_empty() {
+            self.read_into(&mut records, stream, from, 0).await?;
+        }
+        Ok(records)
+    }
+
+    async fn read_into(
+        &self,
+        records: &mut Vec<Bytes>,
+        stream: u128,
+        from: u32,
+        max_bytes: usize,
+    ) -> Result<(), JournalError> {
         let mut places: Vec<Place> = Vec::new();
         let mut bytes = 0;
         for record in self.shared.state.lock().records(stream, from) {
@@ -158,7 +175,7 @@ impl Journal {
             }
             places.extend(record);
         }
-        let (mut records, mut record) = (Vec::new(), Vec::new());
+        let mut record = Vec::new();
         let near = |a: &Place, b: &Place| {
             a.file == b.file
                 && (a.end()..a.end() + READ_GAP).contains(&b.offset)
@@ -185,7 +202,7 @@ impl Journal {
                 }
             }
         }
-        Ok(records)
+        Ok(())
     }
 
     /// How many records of a stream are saved.

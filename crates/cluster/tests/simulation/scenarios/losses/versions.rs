@@ -68,6 +68,27 @@ impl World {
         wait(2_000).await;
         self.accept_loss_via(via, true).await.unwrap();
     }
+
+    /// The last file of each holder's journal, with its length.
+    fn journal_ends(&self, holders: &[Rc<Machine>]) -> Vec<(String, usize)> {
+        let end = |holder: &Rc<Machine>| {
+            let mut files = self.sim.disk(&holder.addr).files().into_iter();
+            files.rfind(|(path, _)| path.starts_with("journal/")).map(|(path, content)| (path, content.len())).unwrap()
+        };
+        holders.iter().map(end).collect()
+    }
+
+    /// Starts the holders, and then damages the records that have those ends.
+    async fn restart_and_rot(&self, holders: &[Rc<Machine>], ends: Vec<(String, usize)>) {
+        holders.iter().for_each(|holder| self.boot(holder));
+        wait(2_000).await;
+        for (holder, (path, end)) in holders.iter().zip(ends) {
+            let disk = self.sim.disk(&holder.addr);
+            let mut content = disk.files().remove(&path).unwrap();
+            content[end - 10] ^= 1;
+            disk.overwrite(&path, content);
+        }
+    }
 }
 
 #[test]
@@ -258,23 +279,78 @@ fn a_version_is_not_dropped_for_one_that_turns_out_to_be_unreadable() {
             world.seal_unnoticed(via).await;
             world.save_via(via, &[span(3)]).await;
             wait(1_000).await;
-            // The record of span 3 ends these files. Once it has rotted, the next tells its spans' keys and not their text.
-            let journals = Vec::from_iter(holders.iter().map(|holder| world.sim.disk(&holder.addr).files()));
+            // Once the record of span 3 has rotted, the next tells its spans' keys and not their text.
+            let ends = world.journal_ends(holders);
             world.save_via(via, &[later]).await;
             wait(1_000).await;
             world.cut_the_power();
-            holders.iter().for_each(|holder| world.boot(holder));
-            wait(2_000).await;
-            for (holder, files) in holders.iter().zip(journals) {
-                let disk = world.sim.disk(&holder.addr);
-                let (path, before) = files.iter().rfind(|(path, _)| path.starts_with("journal/")).unwrap();
-                let mut content = disk.files().remove(path).unwrap();
-                content[before.len() - 10] ^= 1;
-                disk.overwrite(path, content);
-            }
+            world.restart_and_rot(holders, ends).await;
             world.lose_the_voters(&machines).await;
             assert_eq!(world.spans().await, [update], "{later:?}");
             assert!(world.team_statuses().await[TEAM].lost_and_found > 0);
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
+fn a_damaged_record_takes_none_of_the_sound_ones_before_it_along() {
+    // Their commits are taken back from the end of a lone log, or are in no log.
+    for is_logged in [true, false] {
+        play_with_ledger_nodes(async |world, machines| {
+            let (via, holders) = (&machines[3], &machines[3..]);
+            world.seal_each([1]).await;
+            world.checkpoint_no_more().await;
+            for id in [2, 3, 4] {
+                world.save_via(via, &[span(id)]).await;
+            }
+            wait(1_000).await;
+            let ends = world.journal_ends(holders);
+            world.cut_the_power();
+            world.boot(&machines[0]);
+            world.restart_and_rot(holders, ends).await;
+            if is_logged {
+                world.go_on_with_one_voter(&machines, 0, via).await;
+            } else {
+                world.lose_the_voters(&machines).await;
+            }
+            world.bucket.release();
+            for _ in 0..2 {
+                assert_eq!(world.spans().await, [1, 2, 3].map(span), "{is_logged}");
+                assert!(world.team_statuses().await[TEAM].lost_and_found > 0);
+                world.flush().await;
+            }
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
+fn a_version_that_the_operator_has_named_stands_through_a_second_loss() {
+    // The import's commit is at the end of a lone log, or in no log.
+    for is_logged in [true, false] {
+        play_with_ledger_nodes(async |world, machines| {
+            let (via, chosen) = (&machines[3], renamed(span(2), 70));
+            world.save_via(via, &[span(2)]).await;
+            world.checkpoint_no_more().await;
+            world.fail_via(via, &[chosen]).await;
+            world.go_on_without_a_replay(&machines).await;
+            world.let_everything_pass();
+            assert_eq!(world.listed().await, [(chosen, Reason::Conflict)]);
+            // The next checkpoint is then not due for seconds.
+            world.flush().await;
+            assert_eq!(world.import(named(chosen)).await.cleared, 1);
+            world.hold_checkpoints();
+            wait(500).await;
+            if is_logged {
+                world.cut_the_power();
+                [0, 3, 4, 5].into_iter().for_each(|at| world.boot(&machines[at]));
+                world.go_on_with_one_voter(&machines, 0, via).await;
+            } else {
+                world.lose_the_voters(&machines).await;
+            }
+            assert_eq!(world.spans().await, [span(1), chosen], "{is_logged}");
+            assert_eq!(world.listed().await, []);
             world.forget_reads();
         });
     }
