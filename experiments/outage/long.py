@@ -14,10 +14,11 @@ import subprocess
 import sys
 import threading
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import requests
 from opentelemetry.exporter.otlp.proto.http.trace_exporter import OTLPSpanExporter
 from opentelemetry.sdk.trace import ReadableSpan, TracerProvider
 from opentelemetry.sdk.trace.export import SpanExportResult
@@ -32,8 +33,15 @@ TRACER = TracerProvider().get_tracer("outage")
 ready: set[int] = set(NODES)
 times: defaultdict[str, list[float]] = defaultdict(list)
 wrong: list[str] = []
+refusals: list[str] = []
 done = threading.Event()
 exporters = threading.local()
+
+
+def note_refusal(reply: requests.Response, **_: object) -> None:
+    """The SDK tries again in silence, and drops the reason."""
+    if not reply.ok:
+        refusals.append(f"{reply.status_code} {re.sub(rb'[0-9]+', b'N', reply.content)[:300]!r}")
 
 
 class Team:
@@ -60,7 +68,9 @@ class Team:
         for _ in range(2):
             url = f"{self.site.urls(random.choice(list(ready or NODES)))}/v1/traces"
             if url + self.key not in vars(exporters):
-                vars(exporters)[url + self.key] = OTLPSpanExporter(url, headers={"Authorization": f"Bearer {self.key}"})
+                session, headers = requests.Session(), {"Authorization": f"Bearer {self.key}"}
+                session.hooks["response"].append(note_refusal)
+                vars(exporters)[url + self.key] = OTLPSpanExporter(url, headers=headers, session=session)
             if vars(exporters)[url + self.key].export(spans) == SpanExportResult.SUCCESS:
                 self.acknowledged.extend([(span.start_time or 0, span.context.span_id) for span in spans])
                 return times[f"{self.kind} write"].append(now() - began)
@@ -72,7 +82,7 @@ class Team:
         reply = node.search(self.key, q=f'"mark {mark} of"', start=str(start))
         times[f"{self.kind} search" + ("" if reply.ok else f" FAILED {reply.status}")].append(reply.seconds)
         if not reply.ok:
-            return
+            return refusals.append(f"a search: {reply.status} {re.sub(rb'[0-9]+', b'N', reply.data)[:300]!r}")
         hits = [(int(hit["start_time_unix_nano"]), int(hit["span_id"], 16)) for hit in reply.json["hits"]]
         edge = hits[-1][0] if len(hits) == 20 else start
         due = {it for it in self.acknowledged[max(0, known - 10_000) : known] if it[0] > edge}
@@ -112,7 +122,9 @@ def report(site: Site, label: str) -> int:
     """Prints what has happened since the last report, and returns the MiB that are unsealed."""
     unsealed = int(site.admin("GET", "/status")["unsealed_bytes"]) >> 20
     used = int(subprocess.run(["du", "-sm", site.dir], capture_output=True, check=False).stdout.split()[0])
-    print(f"{label}: {unsealed} MiB unsealed, {used} MiB on disk, {len(wrong)} wrong")
+    print(f"{label}: {unsealed} MiB unsealed, {used} MiB on disk, {len(wrong)} wrong, load {os.getloadavg()[0]:.0f}")
+    for reason, count in Counter(refusals.pop() for _ in range(len(refusals))).most_common():
+        print(f"  refused {count}: {reason}")
     assert used < 17_000, "the run takes more room than it should"
     for kind in sorted(times):
         ms = sorted(round(1000 * seconds) for seconds in times.pop(kind))
