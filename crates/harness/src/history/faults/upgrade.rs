@@ -4,7 +4,7 @@ use anyhow::ensure;
 use serde_json::{Value, json};
 
 use super::{Kind, Saboteur};
-use crate::client::Call;
+use crate::client::{Call, Failure};
 
 const VARIABLE: &str = "TIDEWRACK_TEST_MADE_UP_FORMAT";
 const NEXT: u8 = 6;
@@ -19,7 +19,13 @@ impl Saboteur<'_> {
             self.replace(nodes, false).await?;
             self.replace(most, true).await?;
             self.crash(rest, Kind::Kill).await?;
-            ensure!(rest.is_empty() || self.raise().await.is_err(), "the format was raised without a stopped node");
+            if !rest.is_empty() {
+                let early = self.raise().await;
+                let cause = format!("unknown to {} of the nodes", rest.len());
+                let is_refused =
+                    matches!(&early, Err(Failure::Rejected { status: 409, message }) if message.contains(&cause));
+                ensure!(is_refused, "beside a stopped node that lacks the format, the raise got {early:?}");
+            }
             self.stage.recover().await?;
             self.replace(rest, true).await?;
             self.crash(rest, Kind::Kill).await?;
@@ -44,10 +50,9 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    async fn raise(&self) -> anyhow::Result<()> {
+    async fn raise(&self) -> Result<Value, Failure> {
         let cluster = &self.stage.cluster;
         let call = Call::post("/v1/admin/upgrade", cluster.admin_token(), &json!({"format": NEXT}));
-        cluster.client.json::<Value>(&call).await?;
-        Ok(())
+        cluster.client.json(&call).await
     }
 }
