@@ -10,6 +10,7 @@ use axum::{
 use futures::TryStreamExt;
 use http_body::Body as _;
 use serde::de::DeserializeOwned;
+use serde_json::{Map, Value};
 use tidewrack_cluster::{Advance, Caller, Covered, Limit, Node, Scope, Seen};
 use tidewrack_engine::{Class, Work};
 
@@ -159,14 +160,24 @@ pub async fn small_body(body: Body) -> Result<Vec<u8>> {
 }
 
 /// Reads arguments from a JSON object, naming the member at fault.
-pub fn arguments<T: DeserializeOwned>(object: serde_json::Map<String, serde_json::Value>) -> Result<T> {
-    serde_path_to_error::deserialize(serde_json::Value::Object(object)).map_err(Error::invalid)
+pub fn arguments<T: DeserializeOwned>(object: Map<String, Value>) -> Result<T> {
+    serde_path_to_error::deserialize(Value::Object(object)).map_err(Error::invalid)
+}
+
+/// In JSON Schema 20.0 and 1e6 are integers, and clients that hold all numbers as doubles send them so.
+pub fn make_whole(argument: &mut Value) {
+    if let Value::Object(members) = argument {
+        members.values_mut().for_each(make_whole);
+    } else if let Some(whole) = argument.as_f64().filter(|&it| argument.is_f64() && it as u64 as f64 == it) {
+        *argument = (whole as u64).into();
+    }
 }
 
 /// Reads a JSON object from a body, whatever the content type says, since `curl -d` sends a wrong one. No body is `{}`.
 pub fn json_object<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    let object = serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
+    let mut object: Map<_, _> = serde_json::from_slice(if body.is_empty() { b"{}" } else { body })
         .map_err(|error| Error::invalid(format!("the body is not a JSON object: {error}")))?;
+    object.values_mut().for_each(make_whole);
     arguments(object)
 }
 

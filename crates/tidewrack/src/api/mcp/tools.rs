@@ -13,7 +13,7 @@ use super::{
 };
 use crate::api::{
     error::{Error, Result},
-    extract::{Team, arguments, parse},
+    extract::{Team, arguments, make_whole, parse},
     log::clipped,
     matches::Slices,
     reply::json_len,
@@ -143,13 +143,6 @@ pub fn refusal(error: &Error) -> String {
 /// Models fill the optional arguments that they have no use for with these.
 fn is_blank(argument: &Value) -> bool {
     argument.is_null() || argument.as_str().is_some_and(|text| text.trim().is_empty())
-}
-
-/// In JSON Schema 20.0 is an integer, and clients that hold all numbers as doubles send it so.
-fn make_whole(argument: &mut Value) {
-    if let Some(whole) = argument.as_f64().filter(|&number| argument.is_f64() && number as u64 as f64 == number) {
-        *argument = json!(whole as u64);
-    }
 }
 
 fn take<T: DeserializeOwned>(given: &mut JsonObject, name: &str) -> Result<T> {
