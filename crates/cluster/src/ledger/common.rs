@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Done, Ledger, Refusal, TeamId, epoch};
-use crate::{NamedTeam, TeamLimits};
+use crate::{NamedTeam, Scope, TeamLimits};
 
 /// The group that keeps it.
 pub const GROUP: u32 = 0;
@@ -21,8 +21,9 @@ const LOG_CHANGES: usize = 16;
 pub struct Common {
     /// By their hashes.
     keys: Arc<BTreeMap<[u8; 32], Arc<AcrossKey>>>,
-    /// Each with its expiry. Until then a late copy of its creation would bring it back.
-    revoked: Arc<BTreeMap<[u8; 32], u64>>,
+    /// The keys that were revoked or dropped, each with its expiry. Until then a late copy of its creation would bring one back.
+    /// The last [`MOST_KEYS`] to expire stay longer, so that the request log shows who still tries them.
+    ended: Arc<BTreeMap<[u8; 32], u64>>,
     pub controls: Arc<Controls>,
 }
 
@@ -79,6 +80,8 @@ pub enum CommonQuery {
     Controls(Option<u64>),
     /// Any group answers this one, with its own teams.
     Names,
+    /// Whether a key works at this time.
+    Key { hash: [u8; 32], now: u64 },
 }
 
 impl Ledger {
@@ -89,14 +92,19 @@ impl Ledger {
 
     pub(super) fn change_common(&mut self, command: CommonCommand) -> Result<Done, Refusal> {
         let revision = self.revision_of_controls() + 1;
-        let Common { keys, revoked, controls } = &mut self.common;
+        let Common { keys, ended, controls } = &mut self.common;
         let controls = Arc::make_mut(controls);
         controls.changes += 1;
         self.durable += 1;
         match command {
-            CommonCommand::AddKey { hash, key, now } if !revoked.contains_key(&hash) && !keys.contains_key(&hash) => {
-                Arc::make_mut(keys).retain(|_, key| key.expires > now);
-                Arc::make_mut(revoked).retain(|_, expires| *expires > now);
+            CommonCommand::AddKey { hash, key, now } if !ended.contains_key(&hash) && !keys.contains_key(&hash) => {
+                let dropped = Arc::make_mut(keys).extract_if(.., |_, key| key.expires <= now);
+                Arc::make_mut(ended).extend(dropped.map(|(hash, key)| (hash, key.expires)));
+                let mut expired = Vec::from_iter(ended.values().copied().filter(|&expires| expires <= now));
+                expired.sort_unstable();
+                if let Some(last_forgotten) = expired.into_iter().nth_back(MOST_KEYS) {
+                    Arc::make_mut(ended).retain(|_, expires| *expires > last_forgotten);
+                }
                 if keys.len() >= MOST_KEYS {
                     return Err(Refusal::Full);
                 }
@@ -104,7 +112,7 @@ impl Ledger {
             }
             CommonCommand::AddKey { .. } => {}
             CommonCommand::RevokeKey(hash) => {
-                Arc::make_mut(revoked).extend(Arc::make_mut(keys).remove(&hash).map(|key| (hash, key.expires)))
+                Arc::make_mut(ended).extend(Arc::make_mut(keys).remove(&hash).map(|key| (hash, key.expires)))
             }
             CommonCommand::Limit(team, limits) => _ = controls.limits.insert(team, (revision, limits)),
             CommonCommand::Log { team, time } => {
@@ -115,9 +123,13 @@ impl Ledger {
         Ok(Done::Id(revision))
     }
 
-    pub(super) fn answer_common(&self, query: &CommonQuery) -> Answer {
-        let Common { keys, controls, .. } = &self.common;
-        match *query {
+    pub(super) fn answer_common(&self, query: &CommonQuery) -> Result<Answer, Refusal> {
+        let Common { keys, ended, controls } = &self.common;
+        Ok(match *query {
+            CommonQuery::Key { hash, .. } if ended.contains_key(&hash) => Answer::Key(None),
+            CommonQuery::Key { hash, now } => {
+                Answer::Key((keys.get(&hash).ok_or(Refusal::NoKey)?.expires > now).then_some(Scope::Read))
+            }
             CommonQuery::Keys(hash) => {
                 let hashes = hash.map_or([0; 32]..=[u8::MAX; 32], |hash| hash..=hash);
                 Answer::AcrossKeys(keys.range(hashes).map(|(hash, key)| (*hash, key.clone())).collect())
@@ -133,7 +145,7 @@ impl Ledger {
                 ingested_bytes: view.ingested_bytes,
                 sequence: view.sequence,
             }))),
-        }
+        })
     }
 }
 
@@ -160,7 +172,24 @@ mod tests {
         restored.change_common(add(1, 0))?;
         assert_eq!(keys(&restored), [2]);
         restored.change_common(add(3, 10))?;
-        assert_eq!((keys(&restored), restored.common.revoked.len()), (vec![3], 0));
+        assert_eq!(keys(&restored), [3]);
+        Ok(())
+    }
+
+    #[test]
+    fn the_last_keys_to_expire_are_told_from_strangers() -> Result<(), Refusal> {
+        let mut ledger = Ledger::new(GROUP, 1);
+        let (hash, last) = (|now: u64| blake3::hash(&now.to_le_bytes()).into(), MOST_KEYS as u64 + 1);
+        for now in 0..=last {
+            let key = AcrossKey { name: String::new(), teams: None, expires: now + 1 }.into();
+            ledger.change_common(CommonCommand::AddKey { hash: hash(now), key, now })?;
+        }
+        let ask = |made| ledger.answer_common(&CommonQuery::Key { hash: hash(made), now: last });
+        assert!(matches!(
+            [0, 1, last].map(ask),
+            [Err(Refusal::NoKey), Ok(Answer::Key(None)), Ok(Answer::Key(Some(_)))]
+        ));
+        assert_eq!(ledger.common.ended.len(), MOST_KEYS);
         Ok(())
     }
 }

@@ -418,7 +418,8 @@ impl Machine for Ledger {
         let account = |team| self.accounts.get(team).ok_or(Refusal::NoTeam);
         Ok(match query {
             Query::View { team, since } => Answer::View(account(team)?.update_from(*since)),
-            Query::Key { team, key } => Answer::Key(account(team)?.check_key(key)?),
+            Query::Key { team, key } if account(team)?.revoked.contains(key) => Answer::Key(None),
+            Query::Key { team, key } => Answer::Key(Some(account(team)?.check_key(key)?)),
             // A gateway asks after each refusal. What it wrote now would only fill the journals.
             Query::Advice { team }
                 if self.living(*team)?.held() > self.allowance || self.is_full_of_extents_for(*team) =>
@@ -450,7 +451,7 @@ impl Machine for Ledger {
             }
             Query::Strays => Answer::Strays(self.views().flat_map(|(view, _)| view.unsaved_strays()).collect()),
             Query::ToArchive { team, from } => Answer::ToArchive(self.living(*team)?.to_archive(*from)),
-            Query::Common(query) => self.answer_common(query),
+            Query::Common(query) => self.answer_common(query)?,
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),

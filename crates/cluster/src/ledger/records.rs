@@ -443,7 +443,8 @@ pub enum Query {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Answer {
     View(Update),
-    Key(Scope),
+    /// Without a scope if the key has been revoked or has expired.
+    Key(Option<Scope>),
     RoomForKey(bool),
     Advice(Advice),
     Find(TeamId),

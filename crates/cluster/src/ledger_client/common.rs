@@ -41,4 +41,9 @@ impl LedgerClient {
         keys.retain(|(_, key)| key.expires > now);
         Ok(keys)
     }
+
+    /// Like [`Query::Key`], for a key across teams.
+    pub async fn look_up_across(&self, hash: [u8; 32]) -> Outcome<Answer> {
+        self.query(GROUP, Query::Common(CommonQuery::Key { hash, now: (self.cx.wall_clock)() })).await
+    }
 }

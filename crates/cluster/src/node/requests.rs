@@ -33,6 +33,11 @@ impl Node {
         self.0.views.recognize(api_key, needs)
     }
 
+    /// Whose key this is or was, if this node has looked it up. It grants nothing: it may be revoked or expired.
+    pub fn identify(&self, api_key: &str) -> Option<Caller> {
+        self.0.views.identify(api_key)
+    }
+
     /// Passes the door for a write.
     pub async fn admit_write(&self, caller: &Caller) -> Result<Work, Overloaded> {
         self.0.cx.admit_write(caller).await

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::Views;
+use super::{Views, keys::ended};
 use crate::{
     Access, Caller, Covered, Error, NamedTeam,
     base::fault::Outcome,
@@ -40,7 +40,7 @@ impl Views {
     pub async fn across_key(&self, caller: &Caller) -> Outcome<Arc<AcrossKey>> {
         let Some((_, key)) = self.ledger.across_keys(Some(caller.key)).await?.pop() else {
             self.keys.revoked(caller);
-            return Err(Error::Unauthorized("unknown API key; it may have expired".into()).into());
+            return Err(ended().into());
         };
         Ok(key)
     }

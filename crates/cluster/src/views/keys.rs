@@ -14,25 +14,30 @@ use crate::{
     ledger::{Answer, Query, Refusal, TeamId, common::OPERATOR},
 };
 
-/// The keys that this node has seen the ledger accept. It only saves asking twice: every use is checked there.
+/// The keys that this node has found in the ledger, each with its scope unless it no longer worked. It only saves asking twice:
+/// every use is checked there.
 #[derive(Default)]
-pub struct KnownKeys(Mutex<BTreeMap<[u8; 32], Scope>>);
+pub struct KnownKeys(Mutex<BTreeMap<[u8; 32], Option<Scope>>>);
 
 impl KnownKeys {
     pub fn revoked(&self, caller: &Caller) -> Fault {
         if let Access::Through(_) | Access::Part(_) = caller.access {
             return Error::NotFound("the team has just been deleted".into()).into();
         }
-        self.0.lock().remove(&caller.key);
+        self.0.lock().entry(caller.key).and_modify(|scope| *scope = None);
         Refusal::NoKey.into()
     }
 
-    /// Forgets the key if it is why a request failed, on whichever node.
+    /// Has the key looked up again if it is why a request failed, on whichever node.
     pub fn heed(&self, caller: &Caller, error: &Error) {
         if matches!(error, Error::Unauthorized(_)) {
             self.revoked(caller);
         }
     }
+}
+
+pub(super) fn ended() -> Error {
+    Error::Unauthorized("unknown API key; it has been revoked or has expired".into())
 }
 
 /// Keys are long and random, so a plain hash is enough to store them by.
@@ -97,8 +102,13 @@ impl Caller {
 impl Views {
     /// Like [`Self::authenticate`], but `None` if the ledger would have to be asked.
     pub fn recognize(&self, api_key: &str, needs: Scope) -> Option<Result<Caller, Error>> {
-        let known = |caller: Caller| self.keys.0.lock().get(&caller.key).map(|scope| caller.allowed(*scope, needs));
+        let known = |caller: Caller| self.keys.0.lock().get(&caller.key)?.map(|scope| caller.allowed(scope, needs));
         Caller::claimed_by(api_key).map_or_else(|refusal| Some(Err(refusal)), known)
+    }
+
+    /// See [`Node::identify`](crate::Node::identify).
+    pub fn identify(&self, api_key: &str) -> Option<Caller> {
+        Caller::claimed_by(api_key).ok().filter(|caller| self.keys.0.lock().contains_key(&caller.key))
     }
 
     /// Finds whose key this is, and checks that its scope covers the request.
@@ -108,11 +118,12 @@ impl Views {
         }
         let (caller @ Caller { team, key, .. }, began) = (Caller::claimed_by(api_key)?, Instant::now());
         let answer = match caller.is_across() {
-            true => self.across_key(&caller).await.map(|_| Answer::Key(Scope::Read)),
+            true => self.ledger.look_up_across(key).await,
             false => self.ledger.query(self.ledger.group_of(team), Query::Key { team, key }).await,
         };
         let Answer::Key(scope) = answer? else { return Err(Fault::garbled().into()) };
         self.keys.0.lock().insert(key, scope);
+        let scope = scope.ok_or_else(ended)?;
         Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope, needs)
     }
 

@@ -1,7 +1,7 @@
 //! The request log, and the refusals of limits. `faults/test_operators.py` checks the limits' rates.
 
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     client::*,
@@ -59,11 +59,44 @@ fn each_request_of_a_known_key_is_logged_while_the_log_is_on() {
 }
 
 #[test]
+fn keys_that_no_longer_work_are_logged_by_every_node_each_time() {
+    let cluster = Cluster::start(&[]);
+    let (admin, (ops_name, ops), (name, _)) = (cluster.admin(), cluster.named_team(), cluster.named_team());
+    let client = |key: &Value| cluster.client(key["api_key"].as_str().unwrap());
+    let across = |seconds| json!({"name": "all", "teams": "*", "expires_in_s": seconds});
+    let expired = admin.post("/v1/admin/keys", across(1)).ok();
+    eventually("its end", || (client(&expired).on(0).get("/v1/fields").status == 401).then_some(()));
+    let revoked = [("/v1/admin/keys", across(1000)), (&format!("/v1/admin/teams/{name}/keys"), json!({}))];
+    let revoked = revoked.map(|(path, body)| {
+        let key = admin.post(path, body).ok();
+        client(&key).on(0).get("/v1/fields").ok();
+        admin.delete(&format!("{path}/{}", key["id"].as_str().unwrap())).ok();
+        key
+    });
+    admin.put("/v1/admin/log", json!({"team": ops_name})).ok();
+
+    let keys = Vec::from_iter(revoked.into_iter().chain([expired]));
+    for (key, node) in keys.iter().flat_map(|key| [0, 0, 1, 1, 2, 2].map(|node| (key, node))) {
+        cluster.client(&format!("{}0", client(key).key)).on(node).post("/v1/search", json!({})).refused(401, "key");
+        client(key).on(node).post("/v1/search", json!({})).refused(401, "key");
+    }
+    let refused = "@http.route:=\"/v1/search\" @http.response.status_code:=401";
+    for key in &keys {
+        let entry = format!("{refused} @tidewrack.key_id:={}", key["id"]);
+        eventually(&entry, || (ops.count(&entry) == 6).then_some(()));
+    }
+    assert_eq!(ops.count(refused), 18, "keys that were never made are logged");
+}
+
+#[test]
 fn a_limit_holds_on_every_node_and_names_itself() {
     let (admin, (name, team)) = (SHARED.admin(), SHARED.named_team());
     let path = format!("/v1/admin/teams/{name}/limits");
     (0..3).for_each(|node| _ = team.on(node).count(""));
-    admin.put(&path, json!({"ingest_bytes_per_s": -1})).refused(400, "ingest_bytes_per_s");
+    for wrong in [json!(-1), json!(0.5), json!(1e30)] {
+        admin.put(&path, json!({"ingest_bytes_per_s": wrong})).refused(400, "ingest_bytes_per_s");
+    }
+    assert_eq!(admin.put(&path, json!({"ingest_bytes_per_s": 1e6})).ok()["ingest_bytes_per_s"], 1_000_000);
     admin.put(&path, json!({"ingest_bytes_per_s": 0, "search_cpu_ms_per_s": 0})).ok();
     let spans = document("agent", [span(1, 1, "")]).to_string();
     let requests =

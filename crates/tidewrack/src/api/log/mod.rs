@@ -15,7 +15,7 @@ use axum::{
     response::Response,
 };
 use parking_lot::{Mutex, MutexGuard};
-use tidewrack_cluster::{Caller, Scope};
+use tidewrack_cluster::Caller;
 use tidewrack_spans::query;
 use tokio::{sync::Notify, time::Instant};
 
@@ -156,12 +156,14 @@ impl Log {
 }
 
 impl Api {
-    /// Whose token this is, whatever it allows, if the node knows.
+    /// Whose token this is, whatever it allows and even if it no longer works, if the node knows.
     fn sender(&self, authorization: &str) -> Option<Sender> {
         let token = token(authorization)?;
-        let known = [Scope::Read, Scope::Write].into_iter().find_map(|scope| self.node.recognize(token, scope)?.ok());
         let of_key = |it: Caller| Sender { key_id: it.key_id(), team: (!it.is_across()).then_some(it.team) };
-        known.map(of_key).or_else(|| self.is_admin(token).then(|| Sender { key_id: "admin".into(), team: None }))
+        self.node
+            .identify(token)
+            .map(of_key)
+            .or_else(|| self.is_admin(token).then(|| Sender { key_id: "admin".into(), team: None }))
     }
 
     /// Logs a search that was refused before it reached the router.
@@ -179,13 +181,12 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let Some(authorization) = request.headers().get(header::AUTHORIZATION).filter(|_| is_logged).cloned() else {
         return next.run(request).await;
     };
-    // A key may be looked up during the request, or be forgotten for having been revoked.
-    let sender = || api.sender(authorization.to_str().ok()?);
-    let (known, began, notes) = (sender(), Moment::now(), Notes::default());
+    let (began, notes) = (Moment::now(), Notes::default());
     let (method, route, path) = (request.method().to_string(), route.to_owned(), clipped(request.uri().path()));
     let mut status = scopeguard::guard(ABANDONED, |status| {
         let details = Details { path, ..std::mem::take(&mut *notes.edit()) };
-        if let Some(sender) = known.or_else(sender) {
+        // By now the handler has looked the key up, if it was new to this node.
+        if let Some(sender) = authorization.to_str().ok().and_then(|it| api.sender(it)) {
             api.log.add(Kind { sender, method, route, status }, began, details);
         }
     });
