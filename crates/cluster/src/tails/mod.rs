@@ -15,7 +15,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -63,12 +63,20 @@ pub struct SharedTail {
     memory: Charge,
     /// Whether its replay is waiting for a turn, or to index a giant text.
     waiting: AtomicBool,
-    /// Whether a search has asked for it. A seal then rebuilds it at a search's priority.
-    wanted: AtomicBool,
+    /// Each search that waits for it holds a clone.
+    searches: Arc<()>,
+    /// The text in the last round of a replay, which may have been dropped before it had indexed all of that.
+    round_text: AtomicUsize,
     /// Whether it is kept for another node, which answers for it while it can.
     is_standby: AtomicBool,
     /// How often a replay that failed has emptied it. This changes only under its write lock.
     emptied: AtomicU32,
+}
+
+impl SharedTail {
+    fn is_wanted(&self) -> bool {
+        Arc::strong_count(&self.searches) > 1
+    }
 }
 
 struct Entry {
@@ -127,7 +135,8 @@ impl Tails {
             tail: Arc::default(),
             memory: self.engine.charge(Share::Tails, 0),
             waiting: false.into(),
-            wanted: false.into(),
+            searches: Arc::default(),
+            round_text: 0.into(),
             is_standby: false.into(),
             emptied: 0.into(),
         };

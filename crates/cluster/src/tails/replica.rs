@@ -1,13 +1,20 @@
 //! This node's copies of extents: their records in the journal, and the tails that it builds from those on demand.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    future::poll_fn,
+    sync::{Arc, atomic::Ordering},
+    task::Poll,
+};
 
 use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use scopeguard::ScopeGuard;
 use tidewrack_engine::{Class, Share, Work};
 use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
-use tokio::time::timeout;
+use tokio::{sync::OwnedRwLockWriteGuard, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{GIANT_PATIENCE, InUse, NAMES_PER_BYTE, Pinned, SharedTail, Tails, Turn, stream};
 use crate::base::{
@@ -39,100 +46,106 @@ impl Replica {
 
     /// The same as [`Self::pin_tail`], for a seal.
     pub async fn tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<InUse> {
-        Ok(self.pin(work, extent, batches, false).await?.hold().await?)
+        Ok(self.pin_tail(work, extent, batches).await?.hold().await?)
     }
 
     /// An extent's tail with at least its first `batches`, or an error: never just what this node happens to have.
     pub async fn pin_tail(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
-        self.pin(work, extent, batches, true).await
-    }
-
-    async fn pin(self: &Arc<Self>, work: &Work, extent: u64, batches: u32, is_search: bool) -> Outcome<Pinned> {
         let stream = stream(work.team(), extent);
         let held = self.tails.entry(stream, false);
-        held.wanted.fetch_or(is_search, Ordering::Relaxed);
+        let _waits = (work.class() == Class::Search).then(|| held.searches.clone());
         if held.read().await.indexed_batches() < batches {
             if self.journal.len(stream) < batches {
                 return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.cx.me)));
             }
-            let urgent = if is_search { work.without_place() } else { self.cx.engine.work(work.team(), Class::Search) };
-            // A task of its own, because a tail can't be left halfway through a record.
-            let replay = self.clone().replay([work.without_place(), urgent], stream, held.clone(), batches);
-            tokio::spawn(replay).await.map_err(Fault::elsewhere)??;
+            // A task of its own, which needs no turn on the pool to take the lock and the turns that it is given.
+            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
+            AbortOnDropHandle::new(tokio::spawn(replay)).await.map_err(Fault::elsewhere)??;
         }
         Ok(Pinned::new(held, batches, self.tails.released.clone()))
     }
 
-    /// It runs as the first of `works`, and as the second once a search wants the tail.
+    /// It may be dropped at any time. The next one goes on from there.
     pub(super) async fn replay(
         self: Arc<Self>,
-        works: [Work; 2],
+        work: Work,
         stream: u128,
         held: Arc<SharedTail>,
         batches: u32,
     ) -> Outcome<()> {
-        let work = || &works[usize::from(held.wanted.load(Ordering::Relaxed))];
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
             return Ok(());
         }
         self.cx.metrics.tail_replays.inc();
+        scopeguard::defer!(held.waiting.store(false, Ordering::Relaxed));
         // Records are compressed, so their text may turn out to call for another turn.
         let stored = self.journal.record_lengths(stream, tail.batches());
-        let longest = stored.iter().copied().max().unwrap_or(0);
-        let mut size = self.tails.size_of_replay(stored.iter().sum(), longest);
-        // Records and their text are held several times over until the tail is weighed. Giant ones take turns instead.
-        let copies = |bytes: usize| (3 * bytes).min(self.tails.growth.giant_memory() / 2);
+        let mut size = self.tails.size_of_replay(stored.iter().sum(), stored.iter().copied().max().unwrap_or(0));
         let (mut turn, mut read, mut text) = (None, Vec::new(), 0);
         while tail.indexed_batches() < batches {
             if turn.is_none() {
                 held.waiting.store(true, Ordering::Relaxed);
-                turn = Some(self.tails.turn_to_rebuild(work().team(), size).await);
+                turn = Some(self.tails.turn_to_rebuild(work.team(), size).await);
                 held.waiting.store(false, Ordering::Relaxed);
             }
-            let memory = self.cx.engine.charge(Share::Indexing, copies(longest));
-            if tail.batches() < batches && read.is_empty() {
-                read = self.journal.read(stream, tail.batches(), REPLAY_BYTES).await?;
-                if read.is_empty() {
-                    return Err(Fault::elsewhere("the extent has left the journal"));
-                }
+            if tail.is_indexed() && read.is_empty() {
+                read = self.read_records(stream, tail.batches()).await?;
             }
-            let (records, more) = self.next_round(&mut read);
+            let (records, more) = match tail.is_indexed() {
+                true => self.next_round(&mut read),
+                false => (Vec::new(), held.round_text.load(Ordering::Relaxed)),
+            };
             if self.tails.size_of_replay(text + more, more) > size {
                 (size, turn, read) = (self.tails.size_of_replay(text + more, more), None, Vec::new());
                 continue;
             }
             text += more;
-            memory.set(copies(longest + more));
-            let names = records.iter().map(|record| Tail::entry_bytes(record)).sum::<usize>() / NAMES_PER_BYTE;
-            let unpacking = self.turn_to_replay(&held, names).await;
-            let (known, shared) = (tail.text_bytes(), held.clone());
-            let replayed = work().run(async move {
-                for record in &records {
-                    if let Err(error) = tail.replay(record).await {
-                        // It was only read ahead.
-                        if tail.batches() >= batches {
-                            break;
-                        }
-                        *tail = Tail::new();
-                        shared.emptied.fetch_add(1, Ordering::Relaxed);
-                        return Err(Fault::elsewhere(error));
-                    }
-                }
-                Ok(tail)
-            });
-            tail = replayed.await?;
-            self.tails.weigh(&held, &tail);
-            drop((unpacking, memory));
-            let _turn = self.turn_to_replay(&held, tail.text_bytes() - known).await;
-            let indexed = work().run(async move {
-                tail.index().await;
-                tail
-            });
-            tail = indexed.await;
-            self.tails.weigh(&held, &tail);
+            held.round_text.store(more, Ordering::Relaxed);
+            let growth = self.turn_to_replay(&held, more).await;
+            let round = self.tails.clone().add_round(held.clone(), (tail, growth), records, batches);
+            tail = self.at_due_priority(&work, &held, round.boxed()).await?;
         }
         Ok(())
+    }
+
+    /// Reads at least one. Each is charged for as long as it is held.
+    async fn read_records(&self, stream: u128, from: u32) -> Outcome<Vec<Bytes>> {
+        let charge = |bytes| self.cx.engine.charge(Share::Calls, bytes);
+        let first = self.journal.record_lengths(stream, from).first().copied().unwrap_or(0);
+        let _being_read = charge(first + REPLAY_BYTES);
+        let records = self.journal.read(stream, from, REPLAY_BYTES).await?;
+        if records.is_empty() {
+            return Err(Fault::elsewhere("the extent has left the journal"));
+        }
+        Ok(records.into_iter().map(|record| charge(record.len()).cover(record)).collect())
+    }
+
+    /// Runs a round as `work`. If that is upkeep, it runs as a search during the slices in which one waits for the tail.
+    async fn at_due_priority<T: Send + 'static>(
+        &self,
+        work: &Work,
+        held: &Arc<SharedTail>,
+        mut round: BoxFuture<'static, T>,
+    ) -> T {
+        if work.class() != Class::Upkeep {
+            return work.run(round).await;
+        }
+        let works = [work.clone(), self.cx.engine.work(work.team(), Class::Search)];
+        loop {
+            let (is_wanted, held) = (held.is_wanted(), held.clone());
+            let part = works[usize::from(is_wanted)].run(async move {
+                let unless_changed = poll_fn(|context| match held.is_wanted() == is_wanted {
+                    true => round.poll_unpin(context).map(Some),
+                    false => Poll::Ready(None),
+                });
+                unless_changed.await.ok_or(round)
+            });
+            match part.await {
+                Ok(outcome) => return outcome,
+                Err(rest) => round = rest,
+            }
+        }
     }
 
     /// Takes the first records, and says how much text they have. Only a single record is ever giant.
@@ -156,5 +169,32 @@ impl Replica {
             held.waiting.store(false, Ordering::Relaxed);
         }
         turn
+    }
+}
+
+impl Tails {
+    /// Adds records to a tail, and indexes all that it has. Only its first `batches` are needed.
+    async fn add_round(
+        self: Arc<Self>,
+        held: Arc<SharedTail>,
+        (tail, _turn): (OwnedRwLockWriteGuard<Tail>, Turn),
+        records: Vec<Bytes>,
+        batches: u32,
+    ) -> Outcome<OwnedRwLockWriteGuard<Tail>> {
+        let mut tail = scopeguard::guard(tail, |tail| self.weigh(&held, &tail));
+        for record in records {
+            if let Err(error) = tail.replay(&record).await {
+                if tail.batches() >= batches {
+                    break;
+                }
+                **tail = Tail::new();
+                held.emptied.fetch_add(1, Ordering::Relaxed);
+                return Err(Fault::elsewhere(error));
+            }
+        }
+        self.weigh(&held, &tail);
+        tail.index().await;
+        self.weigh(&held, &tail);
+        Ok(ScopeGuard::into_inner(tail))
     }
 }

@@ -11,7 +11,6 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewrack_engine::Class;
 use tidewrack_mesh::Addr;
 use tokio::{sync::Notify, time::Instant};
 
@@ -90,14 +89,13 @@ impl Replica {
         if !has_room || behind() < if next == 0 { LAG.0 } else { LAG.1 } {
             return false;
         }
-        let works = [self.cx.engine.sealing(team_of(stream)), self.cx.engine.work(team_of(stream), Class::Search)];
-        if !works[0].may_hedge() {
+        let work = self.cx.engine.sealing(team_of(stream));
+        if !work.may_hedge() {
             return false;
         }
         begun.insert(stream);
         held.is_standby.store(true, Ordering::Relaxed);
-        held.wanted.store(false, Ordering::Relaxed);
-        self.clone().replay(works, stream, held, next + 1).await.is_ok()
+        self.clone().replay(work, stream, held, next + 1).await.is_ok()
     }
 }
 
