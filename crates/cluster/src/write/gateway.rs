@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::{note::is_note, otlp::Span};
 use tokio::{
     sync::{RwLock, Semaphore},
     time::{Instant, sleep},
@@ -347,8 +347,10 @@ impl Attempt {
                 }
                 // An open connection doesn't show that this client is still waiting. Sending it again does.
                 Done::Overtaken(_) if self.caller.seen.is_some() => {
-                    // A single span leaves its place in line to the client's next try.
-                    self.is_in_line = parts.iter().map(|part| part.spans.len()).sum::<usize>() != 1;
+                    // A single span leaves its place in line to the client's next try. That of a note has a new time,
+                    // so it would be taken for another request, and wait behind this one.
+                    let first = Vec::from_iter(parts.iter().flat_map(|part| part.spans.iter().copied()).take(2));
+                    self.is_in_line = !matches!(first[..], [(key, version)] if !is_note(key.start, version.end));
                     self.withdraw();
                     self.write_refusal().await?;
                     // Others have committed meanwhile, and would overtake a next try that did not name their revision.

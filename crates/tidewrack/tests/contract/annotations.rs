@@ -1,5 +1,6 @@
 //! Annotations, and the fields `@note.*`.
 
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::{
@@ -22,6 +23,23 @@ pub fn annotate(team: &Client, notes: impl IntoIterator<Item = Value>) -> Value 
 
 fn listed(team: &Client, trace: u64) -> Vec<Value> {
     team.get(&(trace_path(trace) + "/annotations")).ok()["annotations"].as_array().unwrap().clone()
+}
+
+#[test]
+fn a_changed_annotation_does_not_wait_behind_its_own_refused_tries() {
+    let (team, mut revision) = (SHARED.team(), "0".to_owned());
+    annotate(&team, [note(1, 0, "verdict", json!("fine"))]);
+    let body = json!({"annotations": [note(1, 0, "verdict", json!("bad"))]}).to_string();
+    let refusals = (0..8).position(|_| {
+        let request = team.request(Method::POST, PATH).header("tidewrack-revision", &revision);
+        let reply = Reply::of(request.header("content-type", JSON).body(body.clone()));
+        if let Some(newer) = reply.headers.get("tidewrack-revision") {
+            revision = newer.to_str().unwrap().into();
+        }
+        reply.status == 200
+    });
+    assert!(matches!(refusals, Some(1..)), "{refusals:?}");
+    assert_eq!(listed(&team, 1)[0]["value"], "bad");
 }
 
 #[test]
