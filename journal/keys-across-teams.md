@@ -41,3 +41,14 @@ A team's own key is checked in the very view that is read. So these are now chec
 | 10,000 hits | 711-1,245 | 1,099-1,659 |
 
 Nearly all reads were cached. On nodes that got under a third of a core each, the common word took 4 to 5 s, and once got a 429.
+
+A release build of `4701e789` without LTO was no faster, beside other programs on the machine. The goal is a second.
+
+| ms, in three runs | Sealed | With the unsealed |
+|---|---|---|
+| Top 20s, counts and `TRACE` | 131-566 | 175-932 |
+| `p95` and `traces` by name | 838-996 | **1,302-1,479** |
+| 10,000 hits | 744-901 | **1,008-1,459** |
+
+**So those two miss it by up to half.** One node coordinates all 900 searches, at about 1 ms of CPU each, and its profile is flat: the largest item is the allocator, with an eighth. The pool takes 4%, and ranking ends at once.
+Other nodes could coordinate small teams and send their groups to the pool. By an estimate that saves two fifths on three nodes. It was not built, since it needs a second path for teams whose groups are too large to send.

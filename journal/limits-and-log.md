@@ -25,6 +25,9 @@ searches, and an answer that would still pass the bound is withheld.
 | | **A busy node asks every few seconds, and a new limit is also sent to all** | Linear, and an idle node asks nothing |
 | What about a request just after the log is turned on? | Tell every node first | The call would fail while one is down |
 | | **Always make the entry, and decide when it is saved** | The ledger has the time of the change |
+| Which refused keys are logged? | Those that the node has seen work | It logged one of six tries of a revoked key |
+| | Anything shaped like a key | A stranger could fill the log, with a new id each time |
+| | **Those that the ledger knows as revoked or expired** | It has a team's revoked keys anyway, and now keeps the last 2,000 keys across teams to expire |
 | How are entries saved? | A write for each request | Doubles a burst's requests |
 | | **One write for each node every few seconds** | Bounded in memory; past that, requests are only counted |
 

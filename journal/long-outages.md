@@ -68,7 +68,24 @@ It was repeated twice with these three, both times on an overloaded machine. **N
 
 The sender had fallen behind, and caught up at about twice its rate during the seals. Slow writes spent nearly all their time, up to 1.9 s, waiting for their lane or for room.
 The second run also refused 7,185 writes during the outage itself. None fell in the machine's calm minutes, but the cause is not shown. All its 1,016,580 acknowledged spans were found.
-The first run's audit did not start, because the script waited too briefly. Repeat the run on an idle machine.
+The first run's audit did not start, because the script waited too briefly.
+
+### With the reasons recorded
+
+The script now prints the reason of every refusal, also of those that the SDK retries in silence. It ran once on a release build of `4701e789`, without LTO. The machine of 32 cores was shared again, and its load went from 1 to 43.
+
+| Minute of the outage | before | 10 | 20 | 30 | the worst 20 s of the seals |
+|---|---|---|---|---|---|
+| The machine's load | 3 | 4 | 19 | 28 | 38 |
+| The busy team's writes, median and p99 in ms | 30, 66 | 40, 70 | 44, 94 | 102, 1,090 | 871, 3,580 |
+| Its searches | 11, 28 | 10, 41 | 16, 58 | 62, 869 | 490, 2,356 |
+
+- **No write was refused,** during the outage or the seals. Eleven tries went to the dead node. All 962,260 acknowledged spans were found, and no answer was wrong.
+- Eleven searches of quiet teams got a 503 in the first minute, because they needed the bucket. The kill cut two more.
+- 15.4 GiB were sealed in 84 s, and memory peaked at 1,282 MiB. For 40 s of that the sender got through only about half its rate.
+- Writes are slower than in the first run even before the outage. They now wait for [the tick](write-tick.md).
+
+The refusals of the run before did not come back, so their cause is still unknown, and nothing was changed for them. No run has shown what the seals cost searches on an idle machine.
 
 ## Left
 

@@ -10,6 +10,7 @@ import { chromium } from "playwright-core";
 import { chromiumPath } from "./cluster.js";
 
 const SEARCH = { hits: ".hit", counts: ".facet" };
+const TABLE = { ...SEARCH, table: ".measures td" };
 const TRACE = { "first rows": ".row", "a span": ".span", "all rows": ".about:text-matches('spans?( [(].*[)])?,')" };
 
 const [url = "", ...links] = process.argv.slice(2);
@@ -29,7 +30,8 @@ for (const [number, link] of links.entries()) {
     }
     return `${name} ${Math.round(performance.now() - began)} ms`;
   };
-  const times = await Promise.all(Object.entries(link.includes("trace=") ? TRACE : SEARCH).map(time));
+  const parts = link.includes("trace=") ? TRACE : link.includes("measures=") ? TABLE : SEARCH;
+  const times = await Promise.all(Object.entries(parts).map(time));
   console.log(`${link}: ${times.join(", ")} (${await page.locator(".about, .summary strong").textContent()})`);
   if (process.env.SCREENSHOTS) await page.screenshot({ path: `${process.env.SCREENSHOTS}/timing-${number}.png` });
   await page.close();
