@@ -123,6 +123,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [scaling](scaling.md) | The bottlenecks on the way to a hundred machines, in order |
 | [upgrade](upgrade.md) | Replay format 1 by its own rules, and index its spans anew |
 | [upgrade-from-2](upgrade-from-2.md) | Records only gain fields, and a released command keeps its effect |
+| [upgrade-from-4](upgrade-from-4.md) | The upgrade from the real 0.2.0 with kills, and where the code for earlier formats is |
 | [rolling-upgrades](rolling-upgrades.md) | Each message says its format, and the operator raises the cluster's |
 | [lost-and-found](lost-and-found.md) | After a loss, only proof moves a version, and what is not saved is listed |
 | [lost-and-found-check](lost-and-found-check.md) | What an independent model tester tried on it, and found |
@@ -148,6 +149,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` |
 | [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the bugs below cost in speed |
+| [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left |
 

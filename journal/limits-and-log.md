@@ -37,3 +37,12 @@ Six nodes of a debug build answered 16 bursts of 600 top 20s on the small rig, w
 |---|---|---|---|
 | Off | 13.34 s | 127 ms | 438 ms |
 | On | 13.61 s | 132 ms | 431 ms |
+
+A release build of `4701e789` then got 80 such bursts, in the order off, on, on, off. The machine had over twice as much work as cores, and the nodes answered only two thirds of the searches.
+
+| Means of 40, with their standard errors | The nodes' CPU | Median | p99 |
+|---|---|---|---|
+| Off | 8.74 ± 0.26 s | 1,050 ± 74 ms | 2,683 ± 91 ms |
+| On | 9.02 ± 0.24 s | 1,123 ± 77 ms | 2,782 ± 98 ms |
+
+The log may make a burst 3% worse. Both runs put its CPU at 2 to 3%, but their noise is as large as that. **So the budget is not shown to be kept,** which would take an idle machine.
