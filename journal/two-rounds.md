@@ -19,8 +19,8 @@ This entry sorts that run's 2,707 top 20s by the figures in their replies. **No 
 - **Rare phrases and passages are 78 of the 97 searches over 300 ms.** Most of the slowest first wait 80-130 ms for directories, and then two rounds for segments.
 - **Directories are read even for single words.** An absent word should be answered from its keepers' caches. It took 0.7 rounds and 5.1 requests in the mean, and 85 ms at the median.
 - **One read in nine had no second copy,** and some slow searches had none at all. A reply does not say which rule withheld them.
-- **Snippets took a last round** in 11 of the 38 searches over 330 ms.
-- **A sixth of all requests belong to searches that waited for none.** The tails' head start is 5 ms, and such a search took 26 at the median.
+- **Snippets took a last round** in 12 of the 38 searches over 330 ms.
+- **A sixth of all requests belong to searches that report no round.** The tails' head start is 5 ms, and such a search took 26 at the median.
 
 A wrong guess: that the p99 was made of searches with more than three rounds. Two thirds of those over 300 ms have three. Links and queues add some 50 ms to the floor of 269-284,
 so the goal needs many phrases to take two.
