@@ -36,6 +36,7 @@ pub use same_bucket::compare_buckets;
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{sync::watch, time::Instant};
 pub use twins::Run;
+pub use weights::LATE;
 
 use crate::{
     base::{

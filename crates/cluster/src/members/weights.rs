@@ -18,7 +18,7 @@ use crate::ledger::{
 /// A node with less leads no group, since each of its commits and barriers would wait for it.
 pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
 /// A node is late if its delay is over this, and over twice the median.
-const LATE: Duration = Duration::from_millis(10);
+pub const LATE: Duration = Duration::from_millis(10);
 /// It is slow under this part of the median speed. Healthy nodes differ by about a tenth.
 const SLOW: f64 = 0.8;
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.

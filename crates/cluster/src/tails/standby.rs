@@ -1,4 +1,4 @@
-//! A second tail for each open extent of a team that is being searched hard, so that its writer's failure costs no whole rebuild.
+//! A second tail for each open extent of a team that is being searched, so that its writer's failure costs no whole rebuild.
 //!
 //! The writer sees the searches, and marks the records that it sends to the first holder in its succession. That holder then replays
 //! them as upkeep, many at a time. It is a cache like any rebuilt tail: a search has it catch up from the journal, or is
@@ -15,10 +15,13 @@ use tidewrack_mesh::Addr;
 use tokio::{sync::Notify, time::Instant};
 
 use super::{Replica, team_of};
-use crate::{ledger::TeamId, members::Placement};
+use crate::{
+    ledger::TeamId,
+    members::{LATE, Placement},
+};
 
-/// A team is searched hard once its searches are so many ahead of one in each such time.
-const HARD: (u32, Duration) = (4, Duration::from_millis(500));
+/// A team gets standbys once two of its searches come within this time. A burst has only three for a team whose tail takes a second to rebuild.
+const AGAIN: Duration = Duration::from_secs(3);
 /// It keeps its standbys for so long afterwards, since an incident has many bursts.
 const KEPT: Duration = Duration::from_secs(60);
 
@@ -33,7 +36,7 @@ pub fn succession(placement: &Placement, (extent, holders): (u64, &[Addr]), hold
 
 #[derive(Default)]
 pub struct Standbys {
-    /// On a writer: when each team's searches would have ended at the steady pace, and when its standbys do.
+    /// On a writer: until when each team's next search earns standbys, and when those end.
     searched: Mutex<BTreeMap<TeamId, [Instant; 2]>>,
     /// On a holder: the extents that may have a round to replay, each with its last marked batch.
     due: Mutex<BTreeMap<u128, u32>>,
@@ -43,10 +46,9 @@ pub struct Standbys {
 impl Standbys {
     pub(super) fn note_search(&self, team: TeamId) {
         let (mut searched, now) = (self.searched.lock(), Instant::now());
-        let [paced, wanted] = searched.entry(team).or_insert([now; 2]);
-        match now.max(*paced) + HARD.1 {
-            next if next > now + HARD.0 * HARD.1 => *wanted = now + KEPT,
-            next => *paced = next,
+        let [earns, wanted] = searched.entry(team).or_insert([now; 2]);
+        if std::mem::replace(earns, now + AGAIN) > now {
+            *wanted = now + KEPT;
         }
     }
 
@@ -89,13 +91,12 @@ impl Replica {
         if !has_room || behind() < if next == 0 { LAG.0 } else { LAG.1 } {
             return false;
         }
-        let work = self.cx.engine.sealing(team_of(stream));
-        if !work.may_hedge() {
+        if self.cx.engine.pace().delay > LATE {
             return false;
         }
         begun.insert(stream);
         held.is_standby.store(true, Ordering::Relaxed);
-        self.clone().replay(work, stream, held, next + 1).await.is_ok()
+        self.clone().replay(self.cx.engine.sealing(team_of(stream)), stream, held, next + 1).await.is_ok()
     }
 }
 
@@ -106,12 +107,14 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_burst_earns_standbys_for_a_minute_and_steady_searches_none() {
+    async fn two_searches_earn_standbys_for_a_minute_and_lone_ones_none() {
         let standbys = Standbys::default();
-        (0..1_000).for_each(|_| standbys.note_search(1));
+        (0..2).for_each(|_| standbys.note_search(1));
         let mut seconds = [0; 2];
-        for _ in 0..100 {
-            (0..2).for_each(|_| standbys.note_search(2));
+        for second in 0..100 {
+            if second % 4 == 0 {
+                standbys.note_search(2);
+            }
             (1..).zip(&mut seconds).for_each(|(team, seconds)| *seconds += u32::from(standbys.are_wanted_by(team)));
             sleep(Duration::from_secs(1)).await;
         }

@@ -87,9 +87,9 @@ fn a_burst_gives_a_large_tail_a_standby_in_another_zone_which_catches_up_when_it
             world.save(TEAM, &[span((1 << 20) + 2 * searches + 1)]).await;
             wait(500).await;
         };
+        burst(1).await;
+        let [writer] = &with_tails()[..] else { panic!("one search has earned a standby") };
         burst(2).await;
-        let [writer] = &with_tails()[..] else { panic!("a few searches have earned a standby") };
-        burst(20).await;
         let mut standbys = with_tails();
         standbys.retain(|machine| machine.addr != writer.addr);
         assert!(matches!(&standbys[..], [standby] if standby.zone != writer.zone));
