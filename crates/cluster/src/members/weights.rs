@@ -123,12 +123,13 @@ impl Members {
     }
 
     /// Why clients should go to other nodes, if this one is still late with no other work than theirs, and most are not.
-    /// One with a quota is prompt in some seconds, so that lasts until it has been so for a while, or has weight again.
+    /// In some seconds it is prompt or the others are late, so that lasts for a while, or until it has weight again.
     pub(super) fn starvation(&self) -> Option<String> {
         let is_idle = self.placement().weight(&self.cx.me) == 0;
-        let (is_judged, is_late) = (is_idle && self.delays.lock().1 <= LATE, self.is_late());
+        let are_most_prompt = self.delays.lock().1 <= LATE;
+        let is_late = are_most_prompt && self.is_late();
         let mut starved = self.starved.lock();
-        *starved = is_late.then(Instant::now).or(*starved).filter(|at| is_judged && at.elapsed() < HOLD.0);
+        *starved = is_late.then(Instant::now).or(*starved).filter(|at| is_idle && at.elapsed() < HOLD.0);
         starved.is_some().then(|| format!("{} is starved of CPU, though other nodes are not", self.cx.me))
     }
 }
