@@ -56,11 +56,13 @@ pub(super) enum Kind {
     Pong,
     /// The length of a request or a reply, which will be sent once there is room.
     Offer,
+    /// I have too many connections: close this one, unless you have a call on it.
+    Leave,
 }
 
-const KINDS: [Kind; 11] = {
+const KINDS: [Kind; 12] = {
     use Kind::*;
-    [Call, Reply, More, Refuse, Crashed, Cancel, Wait, Go, Ping, Pong, Offer]
+    [Call, Reply, More, Refuse, Crashed, Cancel, Wait, Go, Ping, Pong, Offer, Leave]
 };
 
 #[derive(Debug, Clone, Copy)]

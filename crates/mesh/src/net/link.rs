@@ -135,8 +135,8 @@ impl Link {
         self.closing.notify_one();
     }
 
-    /// Handles what the peer sends, until the connection breaks.
-    pub async fn listen(&self, input: ReadHalf) -> io::Result<()> {
+    /// Handles what the peer sends, until the connection breaks. `leave` is called when the peer would like it closed.
+    pub async fn listen(&self, input: ReadHalf, leave: impl Fn()) -> io::Result<()> {
         let mut reader = FrameReader::new(input, |_| self.heard.store(true, Ordering::Relaxed));
         loop {
             let header = reader.header().await?;
@@ -163,6 +163,7 @@ impl Link {
                     offered.into_iter().for_each(|offered| _ = offered.send(header.body_len));
                 }
                 Kind::Pong => {}
+                Kind::Leave => leave(),
                 Kind::Call | Kind::Cancel | Kind::Ping => return Err(bad_frame()),
             }
         }

@@ -130,7 +130,7 @@ pub(super) async fn probe(to: &Addr, credentials: &Credentials, service: u32, bo
     let ticket = link.start(service, body)?;
     let talk = async {
         let (input, output) = credentials.dial(connect(to).await?, Lane::Probe).await?;
-        exchange(&link.outbox, output, link.listen(input)).await
+        exchange(&link.outbox, output, link.listen(input, || {})).await
     };
     tokio::select! {
         biased;
@@ -190,7 +190,14 @@ impl Peer {
             if std::mem::take(&mut self.state.lock().suspect) {
                 tracing::info!(peer = %self.addr, "a peer is reachable again");
             }
-            exchange(&link.outbox, output, link.listen(input)).await
+            let leave = || {
+                // No call starts while this is held.
+                let _state = self.state.lock();
+                if !link.is_busy() {
+                    link.close(NetError::unreachable(&self.addr, "the connection was idle"));
+                }
+            };
+            exchange(&link.outbox, output, link.listen(input, leave)).await
         };
         let error = tokio::select! {
             biased;

@@ -40,6 +40,9 @@ const SILENT_CALLER: Duration = Duration::from_secs(5);
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
 const HANDSHAKE: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 1_024;
+/// So many idle connections are kept, which is three lanes from each node of the largest home. The dialers of others are asked to
+/// close them: only they can do that without failing a call that is on its way.
+const MAX_IDLE: usize = 384;
 
 const _: () = {
     assert!(2 * REMINDER.as_millis() < SILENT_CALLER.as_millis(), "a caller may miss a reminder");
@@ -52,6 +55,7 @@ pub(super) struct Services {
     pub local: Addr,
     pub withdrawn: watch::Sender<bool>,
     pub meter: OnceLock<Meter>,
+    idle: Semaphore,
     by_number: RwLock<HashMap<u32, Arc<Service>>>,
 }
 
@@ -63,7 +67,13 @@ pub(super) struct Service {
 
 impl Services {
     pub fn new(local: Addr) -> Services {
-        Services { local, meter: OnceLock::new(), withdrawn: Default::default(), by_number: RwLock::default() }
+        Services {
+            local,
+            idle: Semaphore::new(MAX_IDLE),
+            meter: OnceLock::new(),
+            withdrawn: Default::default(),
+            by_number: RwLock::default(),
+        }
     }
 
     pub fn add(&self, number: u32, handler: Handler) {
@@ -183,6 +193,10 @@ impl Connection {
                 () = &mut silence => {
                     if !self.calls.lock().is_empty() {
                         return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    let place = self.services.idle.try_acquire();
+                    if place.is_err() {
+                        self.outbox.tell(Kind::Leave, 0);
                     }
                     // The dialer closes an idle connection. The limit here is for one that has vanished.
                     timeout(IDLE * 3, reader.readable()).await??;
