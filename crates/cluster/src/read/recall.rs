@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -57,6 +58,8 @@ struct Asked {
     digest: u128,
     /// The deleted traces, and then those that the query names. They matter to a segment only as far as it holds them.
     sets: Vec<Set>,
+    /// As in its filter. Only a search for notes finds any.
+    notes: Option<RangeInclusive<u64>>,
     bytes: usize,
 }
 
@@ -99,7 +102,7 @@ impl Recalling<'_> {
             for_each_set(&mut search.query, &mut |set| sets.push(std::mem::take(set)));
             let distinct = BTreeSet::from_iter(sets.iter().map(|set| (set.as_ptr(), size_of_val(&**set))));
             let bytes = size_of_val(&*sets) + distinct.iter().map(|(_, bytes)| bytes).sum::<usize>();
-            Arc::new(Asked { digest: xxh3_128(&encoded(&search)), sets, bytes })
+            Arc::new(Asked { digest: xxh3_128(&encoded(&search)), sets, notes: search.filter.notes, bytes })
         });
         Some((xxh3_128(&encoded(&(asked.digest, shown))), asked, search.until))
     }
@@ -114,7 +117,7 @@ impl Recalling<'_> {
         (earlier.until.is_none() || earlier.until == until).then_some(earlier)
     }
 
-    /// Asks for a span of the traces that are in a set now and were not then, or the reverse, if there are any.
+    /// Asks for a span or a note of the traces that are in a set now and were not then, or the reverse, if there are any.
     pub fn doubt(&self, earlier: &Earlier) -> Doubt {
         let mut last = self.doubt.lock();
         if let Some((_, doubt)) = last.as_ref().filter(|(asked, _)| Arc::ptr_eq(asked, &earlier.asked)) {
@@ -130,7 +133,9 @@ impl Recalling<'_> {
         traces.sort_unstable();
         traces.dedup();
         let doubt = (!traces.is_empty()).then(|| {
-            let operation = Operation::Search(Search::new(Query::InTraces(Traces::Among(traces.into())), 1));
+            let mut search = Search::new(Query::InTraces(Traces::Among(traces.into())), 1);
+            search.filter.notes = now.notes.clone();
+            let operation = Operation::Search(search);
             Arc::new(Question { deleted: Arc::default(), operation, ..*self.question })
         });
         last.insert((earlier.asked.clone(), doubt)).1.clone()
@@ -245,16 +250,18 @@ mod tests {
 
         /// If it recalls that count, the traces that the segment must lack for it to hold.
         fn recalls(&self, case: Case) -> Option<Set> {
-            let (question, target) = case.asked();
+            let (notes, (question, target)) = (case.search.filter.notes.clone(), case.asked());
             let recalling = self.recall.of(&self.engine, &self.work, &question);
             let earlier = recalling.earlier(&target)?;
             assert_eq!(earlier.response(&target).unwrap().total, 7);
             let Some(doubt) = recalling.doubt(&earlier) else { return Some(traces(&[])) };
-            let Operation::Search(Search { query: Query::InTraces(Traces::Among(doubted)), .. }) = &doubt.operation
+            let Operation::Search(Search { query: Query::InTraces(Traces::Among(doubted)), filter, .. }) =
+                &doubt.operation
             else {
                 panic!("a doubt asks for traces")
             };
             assert!(doubt.deleted.is_empty(), "it could not find a trace that was deleted since");
+            assert_eq!(filter.notes, notes, "it could not find what the search does");
             Some(doubted.clone())
         }
     }
@@ -304,6 +311,13 @@ mod tests {
         assert_eq!(request.recalls(Case::new().with(|it| it.deleted = traces(&[1, 5]))), Some(traces(&[5])));
         let both = Case::new().with(|it| (it.deleted, it.among) = (traces(&[]), traces(&[3, 4])));
         assert_eq!(request.recalls(both), Some(traces(&[1, 2, 4])));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_search_for_notes_is_doubted_by_looking_for_notes() {
+        let notes = Case::new().with(|it| it.search.filter.notes = Some(100..=200));
+        let request = Request::after(2 * LONG, notes.clone());
+        assert_eq!(request.recalls(notes.with(|it| it.among = traces(&[2, 3, 4]))), Some(traces(&[4])));
     }
 
     #[tokio::test(start_paused = true)]
