@@ -127,6 +127,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [rolling-upgrades](rolling-upgrades.md) | Each message says its format, and the operator raises the cluster's |
 | [lost-and-found](lost-and-found.md) | After a loss, only proof moves a version, and what is not saved is listed |
 | [lost-and-found-check](lost-and-found-check.md) | What an independent model tester tried on it, and found |
+| [shrunk-check](shrunk-check.md) | A whole cluster checked with small thresholds: a wrong answer for annotations, and three tests that passed by luck |
 | [two-failing-seeds](two-failing-seeds.md) | An old receipt proves nothing, and a lagging cutoff refuses only spans that most clocks doubt |
 
 ## The code, and how it is checked and measured
