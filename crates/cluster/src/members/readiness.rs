@@ -91,7 +91,7 @@ impl Members {
             2 * voters.iter().filter(|voter| silent.contains(&voter.as_str())).count() < voters.len()
         };
         let way_on =
-            if placement.roster.voters.iter().all(is_spared) { REPLACE } else { "docs/failures.md says how to go on" };
+            if placement.roster.voters.iter().all(is_spared) { REPLACE } else { "docs/recovery.md says how to go on" };
         Some(match silent.join(", ") {
             none if none.is_empty() => LOST.into(),
             silent => format!("start or reconnect {silent}. If that can't be done, {way_on}"),
