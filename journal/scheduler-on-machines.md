@@ -57,3 +57,7 @@ The same two runs with `5544f678`, on other machines. [Scale](../docs/scale.md#s
 - **Standbys did not help with a zone.** Its slowest searches still waited 1.6 s for CPU in their tails. We don't know whether those teams had no standby yet, or theirs was behind.
 - They did no visible harm near saturation.
 - In the burst of 3,600 on a hundred, the slowest spent 252 ms in transit and 163 on calls that were tried again. One node lost a whole core to its host in that run.
+
+## Release 0.3.0
+
+5. No fault has ever been run on a hundred machines. There the largest team has twenty writers, so a frozen zone takes seven of them at once, and 1.5 GB/s must move to the rest. Thirty-two cores can't ingest that. What do a lost node and a lost zone cost, and does ingest keep its rate?
