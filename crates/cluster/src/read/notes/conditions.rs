@@ -1,6 +1,6 @@
 //! The matches of a query that has conditions on annotations.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use tidewrack_index::{Breakdown, Facets, Search};
@@ -27,19 +27,24 @@ pub struct Noted<'a> {
     parts: Parts,
 }
 
-fn wanted(OnNotes { name, query }: OnNotes) -> Wanted {
-    Wanted { query, with_values: false, ..Wanted::values(&name) }
+/// A search's query with something else for each condition. Only those inside `TRACE` see notes that have expired since an earlier page.
+fn replaced(snapshot: &Snapshot, search: &Search, by: impl FnMut(Wanted) -> Query) -> Query {
+    let by = RefCell::new(by);
+    let replace = |query: &Query, start| {
+        query.with_notes(|OnNotes { name, query }| {
+            by.borrow_mut()(Wanted { query, with_values: false, ..Wanted::values(&name) }.unexpired(snapshot, start))
+        })
+    };
+    replace(&search.query.map_conditions(&|inner| replace(inner, 0)), search.filter.start)
 }
 
 impl<'a> Noted<'a> {
     /// See [`Matches::new`].
     pub async fn matches(snapshot: &'a Arc<Snapshot>, search: &'a Search, is_counted: bool) -> Outcome<Matches<'a>> {
         let (mut distinct, mut all) = (Vec::new(), 0);
-        search.query.with_notes(|condition| {
+        replaced(snapshot, search, |wanted| {
             all += 1;
-            distinct.extend(
-                Some(wanted(condition).unexpired(snapshot, search.filter.start)).filter(|it| !distinct.contains(it)),
-            );
+            distinct.extend(Some(wanted).filter(|it| !distinct.contains(it)));
             Query::And(Vec::new())
         });
         let mut parts = Parts::new(distinct, &search.query);
@@ -59,8 +64,7 @@ impl<'a> Noted<'a> {
     /// The search for the matches in one part, with spans in the place of the conditions.
     fn search_of(&self, part: &Part) -> Search {
         let spans = Vec::from_iter(part.found.iter().map(Found::spans));
-        let query = self.search.query.with_notes(|condition| {
-            let condition = wanted(condition).unexpired(self.snapshot, self.search.filter.start);
+        let query = replaced(self.snapshot, self.search, |condition| {
             spans[self.parts.wanted.iter().position(|it| *it == condition).expect("it is this query's")].clone()
         });
         Search { query: self.parts.confined(part, query), ..self.search.clone() }

@@ -1,6 +1,7 @@
 //! No one clock decides what expires, and a span is judged by the retention in force when it arrives.
 
 mod cursors;
+mod notes;
 mod skew;
 
 use std::sync::{Arc, atomic::Ordering};

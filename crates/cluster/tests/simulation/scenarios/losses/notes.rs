@@ -9,13 +9,17 @@ use super::*;
 use crate::spans::trace;
 
 impl World {
-    async fn annotate(&self, id: u64, value: u64) {
+    pub async fn annotate(&self, id: u64, value: u64) {
+        self.annotate_via(|| self.any(), id, value).await;
+    }
+
+    pub async fn annotate_via(&self, via: impl Fn() -> Rc<Machine>, id: u64, value: u64) {
         let (span, comment, key_id, time) = Default::default();
         let note = Annotation { trace: trace(id), span, name: "n".into(), value: value.into(), comment, key_id, time };
         let attempt = async || {
             let notes = vec![note.clone()];
             let annotate = async |node: Node, caller, work| node.annotate(&caller, &work, notes).await;
-            self.request((TEAM, &self.any()), Class::Ingest, annotate).await
+            self.request((TEAM, &via()), Class::Ingest, annotate).await
         };
         self.until("an annotation is saved", attempt).await.unwrap();
     }
@@ -32,7 +36,7 @@ impl World {
         Ok((reply.hits.iter().filter(|(hit, _)| !Version::is_marker(&hit.key)).count(), reply.snapshot))
     }
 
-    async fn noted(&self, value: u64) -> usize {
+    pub async fn noted(&self, value: u64) -> usize {
         self.matching(&format!("@note.n:={value}"), None).await.unwrap().0
     }
 }

@@ -12,7 +12,7 @@ const SEND: u64 = 8;
 
 impl World {
     /// Only the keys of the hits are real.
-    async fn page_of(&self, query: &str, cursor: Option<String>) -> Result<(Vec<Version>, Option<String>), Error> {
+    pub async fn page_of(&self, query: &str, cursor: Option<String>) -> Result<(Vec<Version>, Option<String>), Error> {
         let request = SearchRequest {
             query: Query::parse(query).unwrap(),
             filter: Default::default(),
