@@ -1,6 +1,7 @@
 //! What some rows have in a field that a source can tell without reading their spans.
 
 use foldhash::HashMap;
+use tidewrack_spans::SpanKey;
 use tidewrack_spans::query::{CallField, Fields, SpanField};
 use tidewrack_spans::text::Number;
 
@@ -58,9 +59,11 @@ impl Column {
         field: Intrinsic,
         claim: &mut Claim<'_, R::Io>,
     ) -> Result<Column> {
+        if field == Intrinsic::Span(SpanField::TraceId) {
+            return Column::of_traces(reader, rows, claim).await;
+        }
         let (mut items, mut durations, mut texts) = (Vec::new(), Vec::new(), Names::default());
         let (mut pace, mut covered, mut last) = (Pace::default(), Ok(()), None);
-        let mut traces = HashMap::default();
         for rows in rows.chunks(STEP) {
             let mut nanos = 100 * rows.len();
             let mut item = |text: &str| {
@@ -86,9 +89,6 @@ impl Column {
                     Intrinsic::Span(SpanField::Duration) => {
                         return durations.push(row.end.saturating_sub(row.key.start));
                     }
-                    Intrinsic::Span(SpanField::TraceId) => {
-                        *traces.entry(row.key.trace).or_insert_with(|| item(&row.key.trace.to_string()))
-                    }
                     Intrinsic::Span(field) => item(&field.of(row.header()).value().to_text()),
                     Intrinsic::Call(CallField::Model) => named(false).map_or(0, |call| item(call.name)),
                     Intrinsic::Call(CallField::Tool) => named(true).map_or(0, |call| item(call.name)),
@@ -105,6 +105,24 @@ impl Column {
             Intrinsic::Call(CallField::InputTokens | CallField::OutputTokens) => Column::Tokens(items),
             _ => Column::Texts(items, texts.list),
         })
+    }
+
+    async fn of_traces<R: Reader + ?Sized>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Column> {
+        let (mut items, mut texts) = (Vec::with_capacity(rows.len()), NameList::default());
+        let (mut known, mut pace) = (HashMap::default(), Pace::default());
+        for rows in rows.chunks(STEP) {
+            let before = known.len();
+            let add = |_, key: &SpanKey| {
+                items.push(*known.entry(key.trace).or_insert_with(|| {
+                    texts.push(&key.trace.to_string());
+                    texts.len()
+                }));
+            };
+            reader.visit_keys(rows, add).await?;
+            claim.grow(176 * (known.len() - before))?;
+            pace.spent(30 * rows.len() + 200 * (known.len() - before)).await;
+        }
+        Ok(Column::Texts(items, texts))
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-use crate::{GroupKey, Grouping, Groups, Sighting, Sightings};
+use crate::{GroupKey, Grouping, Groups, ListedNote, NoteListing, Sighting, Sightings};
 
 /// So many keys are gathered in a map before they are sorted in with the rest.
 const RECENT: usize = 1 << 13;
@@ -30,7 +30,7 @@ impl Key for String {
 }
 
 /// What is added up for a key: a number of spans, and perhaps more.
-pub trait Amount: Default {
+pub trait Amount: Default + Clone {
     /// Adds that of other spans.
     fn add(&mut self, other: Self);
 
@@ -85,7 +85,7 @@ impl<K, V> Default for Counts<K, V> {
     }
 }
 
-fn weight<K: Key, V: Amount>(key: &K, amount: &V) -> usize {
+pub(crate) fn weight<K: Key, V: Amount>(key: &K, amount: &V) -> usize {
     size_of::<(K, V)>() + key.heap() + amount.heap()
 }
 
@@ -94,6 +94,13 @@ fn spans<K, V: Amount>(entries: &[(K, V)]) -> u64 {
 }
 
 impl<K: Key, V: Amount> Counts<K, V> {
+    /// As many of some counts as fit in `room` bytes.
+    pub(crate) fn of(entries: Vec<(K, V)>, room: usize) -> Self {
+        let mut counts = Counts { entries, room, ..Counts::default() };
+        counts.settle();
+        counts
+    }
+
     /// Adds the counts of another source, and keeps to the room of those.
     pub fn add(&mut self, other: Counts<K, V>) {
         self.room = self.room.min(other.room);
@@ -259,6 +266,8 @@ pub struct Breakdown {
     pub trace: Option<TraceId>,
     /// When each trace's matches start.
     pub sightings: Option<Sightings>,
+    /// The matches themselves, which are notes.
+    pub notes: Option<NoteListing>,
     /// The most bytes that each of the counts keeps.
     pub room: usize,
     /// Whether fewer spans can't be asked for. Otherwise a page is empty if the numbers that its first group lists don't fit.
@@ -282,6 +291,8 @@ pub struct Facets {
     pub trace: Counts<TraceId>,
     /// What was seen of each trace. Only the keys matter.
     pub sightings: Counts<Sighting>,
+    /// The notes that were found. Only the keys matter.
+    pub notes: Counts<ListedNote>,
 }
 
 impl Facets {
@@ -291,11 +302,15 @@ impl Facets {
         self.groups.iter_mut().zip(other.groups).for_each(|(groups, more)| groups.add(more));
         self.trace.add(other.trace);
         self.sightings.add(other.sightings);
+        self.notes.add(other.notes);
     }
 
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
-        self.groups.iter().map(Counts::memory).sum::<usize>() + self.trace.memory() + self.sightings.memory()
+        self.groups.iter().map(Counts::memory).sum::<usize>()
+            + self.trace.memory()
+            + self.sightings.memory()
+            + self.notes.memory()
     }
 }
 

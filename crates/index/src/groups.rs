@@ -64,7 +64,20 @@ impl Grouping {
 ///
 /// A text has each of its bytes raised by one, which UTF-8 has room for, and ends with a zero.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GroupKey(Vec<u8>);
+pub struct GroupKey(#[serde(with = "at_once")] Vec<u8>);
+
+/// Serializes bytes in one step. A `Vec` would give the same form, a byte at a time.
+mod at_once {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    pub fn serialize<S: Serializer>(bytes: &[u8], out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_bytes(bytes)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u8>, D::Error> {
+        <&[u8]>::deserialize(from).map(Vec::from)
+    }
+}
 
 const NONE: u8 = u8::MAX;
 

@@ -4,6 +4,33 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
+use crate::Key;
+
+/// What a join needs of a note.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ListedNote {
+    /// Its identity.
+    pub key: SpanKey,
+    /// As JSON, if that was asked for.
+    pub value: Box<str>,
+}
+
+impl Key for ListedNote {
+    fn heap(&self) -> usize {
+        self.value.len().next_multiple_of(16)
+    }
+}
+
+/// Asks for the first notes that match, without removals. The search must be for the oldest first. A source stops once it has filled
+/// the room, so its other counts mean nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoteListing {
+    /// The least that is wanted.
+    pub first: SpanKey,
+    /// Whether they come with their values.
+    pub with_values: bool,
+}
+
 /// Some annotations of one name.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NoteTable {
@@ -32,8 +59,7 @@ impl NoteTable {
     /// The number of a span's value: its own, or else its trace's.
     #[inline]
     pub fn number_of(&self, key: &SpanKey) -> Option<u32> {
-        let wanted = u128::from_be_bytes(key.trace.0);
-        let from = &self.notes[self.notes.partition_point(|(trace, ..)| u128::from_be_bytes(trace.0) < wanted)..];
+        let from = &self.notes[key.trace.place_in(&self.notes, |note| note.0)..];
         let has_several = from.get(1).is_some_and(|&(trace, ..)| trace == key.trace);
         let find = || from.binary_search_by_key(&(key.trace, key.span), |&(trace, span, _)| (trace, span)).ok();
         let &(trace, span, number) = from.get(has_several.then(find).flatten().unwrap_or(0))?;

@@ -50,7 +50,6 @@ pub struct NumberList {
 
 /// Serializes words as bytes. As varints they would be longer, and take most of a percentile's time.
 mod words {
-    use bytes::Bytes;
     use serde::{Deserialize, Deserializer, Serializer};
 
     pub fn serialize<S: Serializer>(words: &[u64], out: S) -> Result<S::Ok, S::Error> {
@@ -58,7 +57,7 @@ mod words {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<u64>, D::Error> {
-        Ok(Bytes::deserialize(from)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+        Ok(<&[u8]>::deserialize(from)?.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
     }
 }
 
@@ -104,6 +103,20 @@ impl Default for Numbers {
 }
 
 impl Numbers {
+    /// Those of a column's items. `number` must rise with its item, and give only numbers that a double holds exactly.
+    pub(crate) fn of_column<T: Ord + Copy>(items: &[T], number: impl Fn(T) -> Number, is_listed: bool) -> Numbers {
+        let sortable = |item: T| Sortable::of(number(item)).expect("a column has no NaN");
+        let Some(&first) = items.first() else { return Numbers::default() };
+        let (mut sum, mut least, mut most) = (Sum::default(), first, first);
+        for &item in items {
+            sum.push(number(item));
+            (least, most) = (least.min(item), most.max(item));
+        }
+        let nearest = if is_listed { items.iter().map(|&item| sortable(item).nearest).collect() } else { Vec::new() };
+        let list = NumberList { nearest, inexact: Vec::new() };
+        Numbers { count: items.len() as u64, sum, least: sortable(least), most: sortable(most), list }
+    }
+
     /// Adds a number.
     #[inline(always)]
     pub fn push(&mut self, number: Number, is_listed: bool) {

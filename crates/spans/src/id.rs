@@ -1,6 +1,6 @@
 //! The identity of a span, which is also the order of search results.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -13,10 +13,25 @@ pub struct BadId {
 }
 
 macro_rules! hex_id {
-    ($name:ident, $bytes:literal, $kind:literal) => {
+    ($name:ident, $bytes:literal, $number:ty, $kind:literal) => {
         #[doc = concat!("An OTLP ", $kind, ", written as lower-case hex.")]
-        #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
         pub struct $name(pub [u8; $bytes]);
+
+        /// That of its bytes. Comparing them as an array would be a call of `memcmp`.
+        impl Ord for $name {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                <$number>::from_be_bytes(self.0).cmp(&<$number>::from_be_bytes(other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -40,8 +55,25 @@ macro_rules! hex_id {
     };
 }
 
-hex_id!(TraceId, 16, "trace id");
-hex_id!(SpanId, 8, "span id");
+hex_id!(TraceId, 16, u128, "trace id");
+hex_id!(SpanId, 8, u64, "span id");
+
+impl TraceId {
+    /// How many of some items, which are sorted by trace, have a lesser one. Most ids are random, so a guess from their first bits
+    /// spares a long list's cache misses.
+    #[inline]
+    pub fn place_in<T>(self, sorted: &[T], trace_of: impl Fn(&T) -> TraceId) -> usize {
+        let (head, len) = (|id: TraceId| (u128::from_be_bytes(id.0) >> 96) as i64, sorted.len() as i64);
+        let nearer = |at: i64, found: i64| (at + (((head(self) - found) * len) >> 32)).min(len - 1).max(0);
+        let step = |at: i64| sorted.get(at as usize).map_or(0, |item| nearer(at, head(trace_of(item))));
+        let (guess, is_before) = (step(step(nearer(0, 0))) as usize, |item: &T| trace_of(item) < self);
+        let (first, end) = (guess.saturating_sub(16), sorted.len().min(guess + 16));
+        match first + sorted[first..end].partition_point(is_before) {
+            at if (at > first || at == 0) && (at < end || at == sorted.len()) => at,
+            _ => sorted.partition_point(is_before),
+        }
+    }
+}
 
 /// What identifies a span within its team. Results are ordered by it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -74,6 +106,25 @@ impl Status {
             Status::Unset => "unset",
             Status::Ok => "ok",
             Status::Error => "error",
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guessed_place_is_that_of_a_binary_search_however_the_ids_are_spread() {
+        let spreads: [fn(u128) -> u128; 5] =
+            [|n| n, |n| !n, |n| xxhash_rust::xxh3::xxh3_128(&n.to_be_bytes()), |n| (n % 7) << 125, |n| (n * n) << 104];
+        for (spread, len) in spreads.into_iter().flat_map(|spread| [0, 1, 33, 3_000].map(|len| (spread, len))) {
+            let id = |number| TraceId(spread(number).to_be_bytes());
+            let mut sorted = Vec::from_iter((0..len).map(id));
+            sorted.sort_by_key(|id| id.0);
+            for wanted in (0..len + 500).map(id) {
+                assert_eq!(wanted.place_in(&sorted, |id| *id), sorted.partition_point(|id| id.0 < wanted.0));
+            }
         }
     }
 }

@@ -1,11 +1,11 @@
 //! Which fields a team's spans have: all of them in pages, and those that a search names.
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Weak},
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use tidewrack_engine::Work;
@@ -91,9 +91,9 @@ impl Reading {
 
 impl SearchRequest {
     /// Those that spans may lack, so no alias or computed one.
-    pub(super) fn named_fields(&self) -> BTreeSet<&str> {
+    pub(super) fn named_fields(&self) -> BTreeMap<&str, &Fields> {
         let fields = self.query.fields().into_iter().chain(&self.fields).chain(self.count_by.fields());
-        fields.map(Fields::base).filter(|fields| !fields.is_alias()).map(|fields| fields.name()).collect()
+        fields.map(Fields::base).filter(|it| !it.is_alias() || it.note().is_some()).map(|it| (it.name(), it)).collect()
     }
 }
 
@@ -122,6 +122,9 @@ impl Snapshot {
         let (witnesses, team) = (&self.reading.witnesses.0, self.current.view.team);
         let names = request.named_fields();
         let check = async |name: &str| {
+            if let Some(note) = names[name].note() {
+                return Ok((!self.has_note(note).boxed().await?).then(|| name.to_owned()));
+            }
             let field = (team, xxh3_128(name.as_bytes()));
             let witness = witnesses.lock().get(&field).cloned();
             if witness.is_some_and(|witness| self.has(&witness)) {
@@ -140,7 +143,7 @@ impl Snapshot {
             Ok(self.step(is_unused).await?.then(|| name.to_owned()))
         };
         let mut unknown = Vec::new();
-        for names in Vec::from_iter(names).chunks(FIELDS_AT_ONCE) {
+        for names in Vec::from_iter(names.keys().copied()).chunks(FIELDS_AT_ONCE) {
             unknown.extend(try_join_all(names.iter().copied().map(&check)).await?.into_iter().flatten());
         }
         Ok(unknown)

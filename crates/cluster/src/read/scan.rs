@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
+use tidewrack_engine::Work;
 use tidewrack_index::{
     Amount, Breakdown, Counts, Dimension, Facets, Filter, Group, GroupKey, Grouping, Key, Search, Sighting, Sightings,
 };
@@ -64,17 +65,23 @@ impl<'a> Keyed<'a> {
         }
     }
 
-    /// Takes these counts out of the answer to a step, and returns what is still to be asked of its window.
-    async fn take(&self, window: Window, asked: &Breakdown, spans: u64, facets: &mut Facets) -> Outcome<Option<Rest>> {
+    /// Takes these counts out of the answer to a step, and returns what is still to be asked of its window. Groups may stay in memory
+    /// if there is a request `to_charge` for that.
+    async fn take(
+        &self,
+        (window, asked): (Window, &Breakdown),
+        (spans, facets): (u64, &mut Facets),
+        to_charge: Option<&Work>,
+    ) -> Outcome<Option<Rest>> {
         let (mut rest, mut pages) = (Breakdown::default(), 0.0);
-        rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages).await?;
-        let first = take_page(&self.sightings, &mut facets.sightings, &mut pages).await?;
+        rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages, None).await?;
+        let first = take_page(&self.sightings, &mut facets.sightings, &mut pages, None).await?;
         rest.sightings = first.zip(asked.sightings).map(|(first, asked)| Sightings { first, ..asked });
         for (grouping, groups) in asked.groups.keys().zip(&mut facets.groups) {
             if self.histogram.as_ref() == Some(grouping) {
                 check_buckets(groups.keys())?;
             }
-            let first = take_page(&self.groups[grouping], groups, &mut pages).await?;
+            let first = take_page(&self.groups[grouping], groups, &mut pages, to_charge).await?;
             rest.groups.extend(first.map(|first| (grouping.clone(), first)));
         }
         Ok((rest != Breakdown::default()).then_some(Rest { window, spans, asked: rest, pages }))
@@ -82,18 +89,26 @@ impl<'a> Keyed<'a> {
 }
 
 /// Returns the first key that was left out, and raises `pages` to what the rest would take.
-async fn take_page<K, V>(spill: &Spill<'_, K, V>, counts: &mut Counts<K, V>, pages: &mut f64) -> Outcome<Option<K>>
+async fn take_page<K, V>(
+    spill: &Spill<'_, K, V>,
+    counts: &mut Counts<K, V>,
+    pages: &mut f64,
+    to_charge: Option<&Work>,
+) -> Outcome<Option<K>>
 where
     K: Key + Serialize + DeserializeOwned,
     V: Amount + Serialize + DeserializeOwned,
 {
     *pages = pages.max(counts.pages_left());
-    let (page, cut) = std::mem::take(counts).into_page();
+    let (memory, (page, cut)) = (counts.memory(), std::mem::take(counts).into_page());
     if page.is_empty() && cut.is_some() {
         // Only a shorter window gets any further.
         *pages = pages.max(FEW_PAGES + 1.0);
     }
-    spill.add(page).await?;
+    match to_charge.filter(|_| cut.is_none()) {
+        Some(work) => spill.keep(page, work.charge(memory)).await?,
+        None => spill.add(page).await?,
+    }
     Ok(cut)
 }
 
@@ -123,7 +138,9 @@ impl Scan<'_> {
             }
         };
         let (spans, mut facets) = self.snapshot.step(first).await?;
-        if let Some(rest) = self.into.take(0..=u64::MAX, asked, spans, &mut facets).await? {
+        if let Some(rest) =
+            self.into.take((0..=u64::MAX, asked), (spans, &mut facets), Some(&self.snapshot.work)).await?
+        {
             self.finish(rest).boxed().await?;
         }
         Ok((spans, facets))
@@ -155,7 +172,7 @@ impl Scan<'_> {
         let mut steps = vec![(window, asked.clone())];
         while let Some((window, asked)) = steps.pop() {
             let (spans, mut facets) = self.step(&window, self.with_room(&asked, ways)).await?;
-            if let Some(rest) = self.into.take(window, &asked, spans, &mut facets).await? {
+            if let Some(rest) = self.into.take((window, &asked), (spans, &mut facets), None).await? {
                 steps.extend(self.cut(&rest, 1).await?.into_iter().map(|window| (window, rest.asked.clone())));
             }
         }

@@ -6,7 +6,7 @@ use std::{
     io::{self, Read, Seek, SeekFrom, Write},
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
 };
@@ -14,7 +14,8 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tempfile::SpooledTempFile;
-use tidewrack_index::{Amount, pause};
+use tidewrack_engine::Charge;
+use tidewrack_index::{Amount, Key, pause};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
@@ -101,21 +102,36 @@ pub type Runs = Vec<Vec<Block>>;
 pub struct Spill<'a, K, V = u64> {
     scratch: &'a Scratch,
     runs: Mutex<Runs>,
-    key: std::marker::PhantomData<fn(K) -> V>,
+    /// A page that is not among the runs, with the charge for its memory.
+    kept: OnceLock<(Page<K, V>, Charge)>,
 }
 
-impl<'a, K: Ord + Serialize + DeserializeOwned, V: Amount + Serialize + DeserializeOwned> Spill<'a, K, V> {
+type Page<K, V> = Arc<Vec<(K, V)>>;
+
+impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + DeserializeOwned> Spill<'a, K, V> {
     pub fn new(scratch: &'a Scratch) -> Self {
         Self::with_runs(scratch, Runs::new())
     }
 
     /// One that goes on from [`Self::into_runs`] of another in the same file.
     pub fn with_runs(scratch: &'a Scratch, runs: Runs) -> Self {
-        Self { scratch, runs: Mutex::new(runs), key: Default::default() }
+        Self { scratch, runs: Mutex::new(runs), kept: OnceLock::new() }
     }
 
+    /// Those of one that has [kept](Self::keep) nothing.
     pub fn into_runs(self) -> Runs {
+        assert!(self.kept.get().is_none(), "a page would be lost");
         self.runs.into_inner()
+    }
+
+    /// Like [`Self::add`], but the first such page stays in memory. Most counts have no other, and writing a percentile's numbers and
+    /// reading them back would take a third of their time. An amount that is too large for one step is still written, in parts.
+    pub async fn keep(&self, page: Vec<(K, V)>, charge: Charge) -> Outcome<()> {
+        let (is_light, mut page) = (page.iter().all(|(_, amount)| amount.listed() <= IN_MEMORY), page);
+        if is_light {
+            self.kept.get_or_init(|| (Arc::new(std::mem::take(&mut page)), charge));
+        }
+        self.add(page).await
     }
 
     /// Adds counts that are in order of key. A large amount is written in parts.
@@ -143,20 +159,23 @@ impl<'a, K: Ord + Serialize + DeserializeOwned, V: Amount + Serialize + Deserial
         let run = |blocks: &Vec<Block>| Run {
             blocks: blocks.clone().into_iter(),
             bytes: Vec::new(),
+            page: None,
             read: 0,
             amount: V::default(),
         };
-        let runs = Vec::from_iter(self.runs.lock().iter().map(run));
+        let mut runs = Vec::from_iter(self.runs.lock().iter().map(run));
+        runs.extend(self.kept.get().map(|(page, _)| Run { page: Some(page.clone()), ..run(&Vec::new()) }));
         let mut merged = Merged { scratch: self.scratch, runs, heads: BinaryHeap::new(), unpaused: 0 };
         (0..merged.runs.len()).try_for_each(|run| merged.advance(run))?;
         Ok(merged)
     }
 }
 
-struct Run<V> {
+struct Run<K, V> {
     blocks: std::vec::IntoIter<Block>,
-    /// The current block, and how much of it has been read.
+    /// The current block, or else the page that it is, and how much of that has been read.
     bytes: Vec<u8>,
+    page: Option<Page<K, V>>,
     read: usize,
     /// That of its key among the heads.
     amount: V,
@@ -165,14 +184,14 @@ struct Run<V> {
 /// Each key once and in order, with the sum of its counts.
 pub struct Merged<'a, K, V = u64> {
     scratch: &'a Scratch,
-    runs: Vec<Run<V>>,
+    runs: Vec<Run<K, V>>,
     /// The next key of each run, with the run's index.
     heads: BinaryHeap<Reverse<(K, usize)>>,
-    /// The blocks that were read since the last pause.
+    /// The bytes that were read since the last pause.
     unpaused: usize,
 }
 
-impl<K: Ord + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
+impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
     /// The key that comes next.
     pub fn peek(&self) -> Option<&K> {
         self.heads.peek().map(|Reverse((key, ..))| key)
@@ -188,7 +207,7 @@ impl<K: Ord + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
 
     /// The next key with only a part of its amount, for amounts that may be too large to add up in memory.
     pub async fn next_part(&mut self) -> Outcome<Option<(K, V)>> {
-        if self.unpaused >= BLOCKS_A_SLICE {
+        if self.unpaused >= BLOCKS_A_SLICE * BLOCK {
             self.unpaused = 0;
             pause().await;
         }
@@ -204,11 +223,20 @@ impl<K: Ord + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
 
     fn advance(&mut self, index: usize) -> Outcome<()> {
         let run = &mut self.runs[index];
+        if let Some(page) = &run.page {
+            if let Some((key, amount)) = page.get(run.read).cloned() {
+                // Numbers are only copied, which is much quicker than decoding.
+                self.unpaused += size_of::<K>() + key.heap() + amount.heap() / 8;
+                (run.read, run.amount) = (run.read + 1, amount);
+                self.heads.push(Reverse((key, index)));
+            }
+            return Ok(());
+        }
         if run.read == run.bytes.len() {
             (run.bytes, run.read) = (Vec::new(), 0);
             let Some(block) = run.blocks.next() else { return Ok(()) };
             run.bytes = self.scratch.read(block)?;
-            self.unpaused += 1;
+            self.unpaused += BLOCK;
         }
         let ((key, amount), rest) = postcard::take_from_bytes(&run.bytes[run.read..]).map_err(Fault::elsewhere)?;
         (run.read, run.amount) = (run.bytes.len() - rest.len(), amount);
@@ -249,10 +277,11 @@ mod tests {
     async fn runs_on_disk_add_up_and_damage_is_noticed() {
         let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default(), &Arc::default());
         let (spill, mut expected) = (Spill::new(&scratch), BTreeMap::<String, u64>::new());
+        let work = crate::test_engine().work(1, tidewrack_engine::Class::Search);
         for step in 1..=7 {
             let page = Vec::from_iter((0..(step - 1) * 5_000).map(|at| (format!("{:020}", at * step), step)));
             page.iter().for_each(|(key, count)| *expected.entry(key.clone()).or_default() += count);
-            spill.add(page).await.unwrap();
+            if step % 3 == 0 { spill.keep(page, work.charge(0)).await } else { spill.add(page).await }.unwrap();
         }
         assert!(scratch.file.lock().is_rolled());
         let (mut merged, mut found) = (spill.merged().unwrap(), Vec::new());

@@ -8,7 +8,6 @@ use tidewrack_spans::query::Fields;
 use super::Reader;
 use super::by_field::Goal;
 use crate::budget::{Claim, Pace};
-use crate::row::Row;
 use crate::{Error, NoteTable, Numbers, Result, scalar};
 
 /// So many rows are visited between two chances to pause.
@@ -34,7 +33,7 @@ impl NoteValues {
         let mut pace = Pace::default();
         for rows in rows.chunks(STEP) {
             let mut numbers = Vec::with_capacity(rows.len());
-            reader.visit_rows(rows, |_, row: &Row| numbers.push(table.number_of(&row.key))).await?;
+            reader.visit_keys(rows, |_, key| numbers.push(table.number_of(key))).await?;
             pace.spent(150 * rows.len()).await;
             for number in numbers {
                 let item = *known.entry(number).or_insert(read.distinct.len() as u32);

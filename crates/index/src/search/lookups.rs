@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use tidewrack_spans::SpanKey;
 use tidewrack_spans::query::{Fields, Inspection, Query, Traces};
 
 use super::selection::Selections;
 use super::{Bits, Gate, List, Reader, Sifted, by_column, union};
 use crate::budget::{Claim, Pace, together};
 use crate::column::Intrinsic;
-use crate::row::Row;
 use crate::term::TermRange;
 use crate::threshold::Threshold;
 use crate::{Error, Io, Result};
@@ -35,14 +35,19 @@ impl<'a, I: Io> Lookups<'a, I> {
     ) -> Result<Self> {
         let mut lookups = Lookups { unions: Vec::new(), rows: Vec::new(), sifted: Vec::new(), claims: Vec::new() };
         let (mut ranges, is_here) = (Vec::new(), |fields: &Fields| !selections.of(fields).is_empty());
-        let mut pace = Pace::default();
+        // No row outside `confined` matches, whatever the later sets say of it.
+        let (mut pace, mut confined) = (Pace::default(), None::<Arc<Bits>>);
         for leaf in query.leaves() {
             let range = match leaf {
                 Query::Phrase(phrase) if phrase.fields.as_ref().is_none_or(is_here) => TermRange::of_prefix(phrase),
                 Query::Compares(comparison) if is_here(&comparison.fields) => Some(selections.terms_of(comparison)),
                 Query::InTraces(traces) if lookups.known(traces).is_none() => {
                     lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
-                    lookups.rows.push((traces, Arc::new(Box::pin(rows_of(reader, gate, traces)).await?)));
+                    let rows = Arc::new(Box::pin(rows_of(reader, gate, traces, confined.as_deref())).await?);
+                    if query.confines().into_iter().any(|confining| std::ptr::eq(confining, traces)) {
+                        confined = Some(rows.clone());
+                    }
+                    lookups.rows.push((traces, rows));
                     None
                 }
                 Query::Inspects(it) if Intrinsic::of(&it.fields).is_some() && lookups.sifted(it).is_none() => {
@@ -100,9 +105,10 @@ impl<'a, I: Io> Lookups<'a, I> {
     }
 }
 
-async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces) -> Result<Bits> {
+async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces, among: Option<&Bits>) -> Result<Bits> {
     let all: Range<u32> = 0..reader.rows();
     let mut wanted = Bits::of_ranges(&reader.scope(gate).await?, all.end);
+    among.into_iter().for_each(|rows| wanted.keep(rows));
     let listed = match traces {
         Traces::Among(traces) => Some(traces.clone()),
         Traces::Spans(spans) => Some(spans.chunk_by(|a, b| a.0 == b.0).map(|own| own[0].0).collect()),
@@ -118,8 +124,13 @@ async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces) -> Resu
     while let rows = Vec::from_iter(wanted.by_ref().take(ROWS.get()))
         && !rows.is_empty()
     {
-        let note = |number, row: &Row| _ = traces.contains(&row.key) && found.insert(number);
-        reader.visit_rows(&rows, note).await?;
+        // A trace's spans are often neighbours.
+        let (mut last, is_by_trace) = (None, !matches!(traces, Traces::Spans(_)));
+        let note = |number, key: &SpanKey| {
+            let known = last.filter(|&(trace, _)| is_by_trace && trace == key.trace);
+            _ = last.insert(known.unwrap_or_else(|| (key.trace, traces.contains(key)))).1 && found.insert(number);
+        };
+        reader.visit_keys(&rows, note).await?;
         pace.spent(100 * rows.len()).await;
     }
     Ok(found)

@@ -215,7 +215,7 @@ impl<'a, I: Io> Tally<'a, I> {
         let runs = self.by.iter().find_map(of_time).unwrap_or(&all);
         let (most, each) = (OPEN_GROUPS.get(), size_of::<Group>() + self.numbers.len() * size_of::<Numbers>());
         let listed = self.numbers.iter().filter(|(_, is_listed)| *is_listed).count();
-        claim.grow(8 * size + 2 * size.min(most) * each + 16 * listed * rows)?;
+        claim.grow(8 * size + 2 * size.min(most) * each + (8 * self.numbers.len().min(1) + 16 * listed) * rows)?;
         let (mut spans, mut places, mut next) = (vec![0u32; size], vec![0u32; size], 0);
         for &(start, count) in runs {
             let (time, end) = (GroupKey::part_for_time(start), next + count);
@@ -288,21 +288,14 @@ impl<'a, I: Io> Tally<'a, I> {
             let mut numbers = vec![Numbers::default(); open.len()];
             match &values[input] {
                 Values::Column(Column::Tokens(all)) => {
-                    // Which rows have tokens can't be predicted, so those are found without a branch for each.
-                    for (all, items) in all[rows.clone()].chunks(64).zip(items.chunks(64)) {
-                        let mut left = all.iter().rev().fold(0, |word, &item| word << 1 | u64::from(item > 0));
-                        while let row = left.trailing_zeros() as usize
-                            && let Some(number) = all.get(row).copied().and_then(tokens)
-                        {
-                            numbers[places[items[row] as usize] as usize].push(number, is_listed);
-                            left &= left - 1;
-                        }
-                    }
+                    numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
+                        Numbers::of_column(present(own), |tokens| Number::Int(tokens.into()), is_listed)
+                    });
                 }
                 Values::Column(Column::Durations(all)) => {
-                    for (&duration, &item) in all[rows.clone()].iter().zip(items) {
-                        numbers[places[item as usize] as usize].push(milliseconds(duration), is_listed);
-                    }
+                    numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
+                        Numbers::of_column(own, milliseconds, is_listed)
+                    });
                 }
                 Values::Fields(fields) => {
                     for (row, &item) in rows.clone().zip(items) {
@@ -361,6 +354,37 @@ impl<'a, I: Io> Tally<'a, I> {
         }
         Ok(())
     }
+}
+
+/// Sorts the cells of a column by their rows' groups, so that `measure` can keep one group's numbers in registers.
+fn of_each_group<T: Copy>(
+    cells: &[T],
+    (items, places): (&[u32], &[u32]),
+    groups: &[Group],
+    measure: impl Fn(&mut [T]) -> Numbers,
+) -> Vec<Numbers> {
+    let sizes = groups.iter().map(|group| group.spans as usize);
+    let starts = Vec::from_iter(sizes.clone().scan(0, |next, size| Some(std::mem::replace(next, *next + size))));
+    let (mut sorted, mut ends) = (cells.to_vec(), starts.clone());
+    if groups.len() > 1 {
+        for (&cell, &item) in cells.iter().zip(items) {
+            let end = &mut ends[places[item as usize] as usize];
+            sorted[*end] = cell;
+            *end += 1;
+        }
+    }
+    starts.into_iter().zip(sizes).map(|(start, size)| measure(&mut sorted[start..][..size])).collect()
+}
+
+/// The numbers of [`tokens`] in those of some cells that have any. Which do can't be predicted, so it takes no branch.
+fn present(cells: &mut [u32]) -> &[u32] {
+    let mut kept = 0;
+    for at in 0..cells.len() {
+        let cell = cells[at];
+        cells[kept] = cell.wrapping_sub(1);
+        kept += usize::from(cell > 0);
+    }
+    &cells[..kept]
 }
 
 /// Counts items until `is_new`, which gets the index of each that had not been counted, returns false. Returns how many it counted.

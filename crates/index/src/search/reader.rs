@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use tidewrack_spans::TraceId;
 use tidewrack_spans::text::{Mode, Tokenizer, strings};
+use tidewrack_spans::{SpanKey, TraceId};
 
 use super::{Bits, Findings, Gate, Judge, NumberTerms, Sifted, Union};
 use crate::budget::Claim;
@@ -277,6 +277,15 @@ pub(crate) trait Reader: Sync {
 
     /// Calls `each` with these rows, which are in either order of key, in that order.
     fn visit_rows(&self, rows: &[u32], each: impl FnMut(u32, &Row) + Send) -> impl Future<Output = Result<()>> + Send;
+
+    /// The same for rising rows, with only their keys, which may be several times quicker.
+    fn visit_keys(
+        &self,
+        rows: &[u32],
+        mut each: impl FnMut(u32, &SpanKey) + Send,
+    ) -> impl Future<Output = Result<()>> + Send {
+        self.visit_rows(rows, move |number, row| each(number, &row.key))
+    }
 
     /// Calls `each` with each part of these owners' recipes: the owner's index, the number of the part's first run, and
     /// its runs. The owners come in any order, and the parts of each in theirs.

@@ -67,7 +67,8 @@ impl<'a, R: Reader> Walk<'a, R> {
     }
 
     pub fn wants_more(&self) -> bool {
-        self.needs_every_row() || self.tally.missing() > 0
+        let is_full = self.tally.sighter.as_ref().is_some_and(Sighter::is_full);
+        (self.needs_every_row() && !is_full) || self.tally.missing() > 0
     }
 
     /// How many more hits are wanted.

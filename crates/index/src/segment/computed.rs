@@ -198,7 +198,7 @@ impl<I: Io> SegmentReader<'_, I> {
             };
             return self.visit_column(Table::Durations, rows, open).await.map(|()| Column::Durations(items));
         }
-        let (mut items, mut texts) = (Vec::with_capacity(rows.len()), NameList::default());
+        let (mut items, mut texts) = (Vec::with_capacity(rows.len()), Names::default());
         if let Intrinsic::Call(field @ (CallField::InputTokens | CallField::OutputTokens)) = field {
             let column = usize::from(field == CallField::OutputTokens);
             let open = |bytes: &Bytes, first, rows: &[u32]| {
@@ -208,22 +208,22 @@ impl<I: Io> SegmentReader<'_, I> {
             return self.visit_column(Table::Tokens, rows, open).await.map(|()| Column::Tokens(items));
         }
         let is_root = field == Intrinsic::Span(SpanField::Root);
-        ["false", "true"].into_iter().filter(|_| is_root).for_each(|text| texts.push(text));
-        let kind = u32::from(field == Intrinsic::Call(CallField::Tool));
+        ["false", "true"].into_iter().filter(|_| is_root).for_each(|text| _ = texts.push(text));
+        let kind = usize::from(field == Intrinsic::Call(CallField::Tool));
         let open = |bytes: &Bytes, first, rows: &[u32]| {
-            let ((names, grid), known) = (open_calls(bytes)?, texts.len());
+            let (names, grid) = open_calls(bytes)?;
             if is_root {
                 return grid.gather(bytes, 0, (first, rows), &mut items, |item| 1 + item as u32 % 2);
             }
-            claim.grow(2 * names.memory())?;
+            claim.grow(4 * names.memory())?;
             // Which rows have a value can't be predicted, so it is looked up without a branch.
-            let of_code = |code: u32| if code >= 2 && code % 2 == kind { known + code / 2 } else { 0 };
-            let of_codes = Vec::from_iter((0..2 + 2 * names.len()).map(of_code));
-            texts.append(names);
-            let of_item = |item| of_codes.get(code_of(item) as usize).copied().unwrap_or(0);
+            let mut of_codes = vec![[0; 2]; 1 + names.len() as usize];
+            of_codes[1..].iter_mut().zip(names.iter()).for_each(|(pair, name)| pair[kind] = 1 + texts.id(name));
+            let of_codes = of_codes.as_flattened();
+            let of_item = move |item| of_codes.get(code_of(item) as usize).copied().unwrap_or(0);
             grid.gather(bytes, 0, (first, rows), &mut items, of_item)
         };
         self.visit_column(Table::Calls, rows, open).await?;
-        Ok(Column::Texts(items, texts))
+        Ok(Column::Texts(items, texts.list))
     }
 }

@@ -92,11 +92,16 @@ impl<const N: usize> Grid<N> {
         if [rows.first(), rows.last()].into_iter().flatten().any(|&row| row < first || row - first >= self.rows) {
             return Err(corrupt("a row is missing"));
         }
-        match self.as_bytes(all, column) {
-            Some((base, bytes)) => {
-                out.extend(rows.iter().map(|row| item(base.wrapping_add(bytes[(row - first) as usize].into()))));
-            }
-            None => out.extend(rows.iter().map(|row| item(self.get(all, row - first, column)))),
+        let Column { base, at, width, .. } = self.columns[column];
+        let bytes = &all[at..at + self.rows as usize * width];
+        match width {
+            0 => out.extend(rows.iter().map(|_| item(base))),
+            1 => gather::<1, T>((bytes, base), (first, rows), out, item),
+            2 => gather::<2, T>((bytes, base), (first, rows), out, item),
+            3 => gather::<3, T>((bytes, base), (first, rows), out, item),
+            4 => gather::<4, T>((bytes, base), (first, rows), out, item),
+            5 => gather::<5, T>((bytes, base), (first, rows), out, item),
+            _ => out.extend(rows.iter().map(|row| item(self.get(all, row - first, column)))),
         }
         Ok(())
     }
@@ -111,6 +116,25 @@ impl<const N: usize> Grid<N> {
             None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
         };
         base.wrapping_add(word & mask)
+    }
+}
+
+/// [`Grid::gather`] for a column of a common width. Rows without gaps, as a count of everything has, are not looked at.
+fn gather<const WIDTH: usize, T>(
+    (bytes, base): (&[u8], u64),
+    (first, rows): (u32, &[u32]),
+    out: &mut Vec<T>,
+    item: impl Fn(u64) -> T,
+) {
+    let cells = bytes.as_chunks::<WIDTH>().0;
+    let of_cell = move |cell: &[u8; WIDTH]| {
+        item(base.wrapping_add(cell.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte))))
+    };
+    match *rows {
+        [low, .., high] if (high - low) as usize == rows.len() - 1 => {
+            out.extend(cells[(low - first) as usize..][..rows.len()].iter().map(of_cell));
+        }
+        _ => out.extend(rows.iter().map(move |row| of_cell(&cells[(row - first) as usize]))),
     }
 }
 

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewrack_spans::TraceId;
 use tidewrack_spans::query::SpanField;
+use tidewrack_spans::{SpanKey, TraceId};
 
 use super::ahead::BULKY_BLOCK;
 use super::grid::{Grid, partition_point};
-use super::rows::trace_hash;
+use super::rows::{RowKeys, trace_hash};
 use super::terms::decode_term;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, Pace};
@@ -345,6 +345,14 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.visit(Table::Rows, &blocks, open).await?;
         drop(claim);
         if rows.is_empty() { Ok(()) } else { Box::pin(self.visit_far_rows(rows, each)).await }
+    }
+
+    async fn visit_keys(&self, rows: &[u32], mut each: impl FnMut(u32, &SpanKey) + Send) -> Result<()> {
+        let open = |bytes: &Bytes, first, rows: &[u32]| {
+            let keys = RowKeys::read(bytes, &mut Cursor(bytes))?;
+            rows.iter().try_for_each(|&row| keys.get(bytes, row - first).map(|key| each(row, &key)))
+        };
+        self.visit_column(Table::Rows, rows, open).await
     }
 
     async fn visit_recipes(

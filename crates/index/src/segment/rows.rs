@@ -26,7 +26,7 @@ use crate::names::{NameList, Names};
 use crate::row::{Row, parent_of, status_code, status_of};
 use crate::search::Bits;
 use crate::threshold::Threshold;
-use crate::{Io, Output, Result};
+use crate::{Error, Io, Output, Result};
 
 const START: usize = 0;
 const DURATION: usize = 1;
@@ -245,14 +245,47 @@ impl<I: Io> SegmentReader<'_, I> {
     }
 }
 
+/// Where a rows block has all but its names. Its methods must be given the block again.
+#[derive(Debug)]
+pub(super) struct RowKeys {
+    grid: Grid<COLUMNS>,
+    traces: Range<usize>,
+    ids_at: usize,
+}
+
+impl RowKeys {
+    /// Leaves `rest` at the names.
+    pub fn read(all: &[u8], rest: &mut Cursor) -> Result<Self> {
+        let grid = Grid::read(all, rest)?;
+        let traces_len = rest.bytes()?.len();
+        let traces_end = all.len() - rest.0.len();
+        let names_len = rest.0.len().checked_sub(grid.rows() as usize * IDS).ok_or_else(wrong_length)?;
+        Ok(RowKeys { grid, traces: traces_end - traces_len..traces_end, ids_at: traces_end + names_len })
+    }
+
+    #[inline]
+    fn ids<'a>(&self, all: &'a [u8], row: u32) -> Cursor<'a> {
+        Cursor(all.get(self.ids_at + row as usize * IDS..).unwrap_or_default())
+    }
+
+    #[inline(always)]
+    pub fn get(&self, all: &[u8], row: u32) -> Result<SpanKey> {
+        let trace = all[self.traces.clone()].as_chunks().0.get(self.grid.get(all, row, TRACE) as usize);
+        let trace = TraceId(*trace.ok_or_else(|| corrupt("unknown trace"))?);
+        Ok(SpanKey { start: self.grid.get(all, row, START), trace, span: SpanId(self.ids(all, row).array()?) })
+    }
+}
+
+fn wrong_length() -> Error {
+    corrupt("a block of rows has the wrong length")
+}
+
 /// A rows block, opened.
 #[derive(Debug)]
 pub(crate) struct RowBlock<B> {
     bytes: B,
-    grid: Grid<COLUMNS>,
-    traces: Range<usize>,
+    keys: RowKeys,
     labels: NameList,
-    ids_at: usize,
     /// Its part of the segment's dead rows.
     dead: Vec<(u32, u64)>,
 }
@@ -261,19 +294,15 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
     fn read(bytes: B) -> Result<Self> {
         let all = bytes.as_ref();
         let mut rest = Cursor(all);
-        let grid = Grid::read(all, &mut rest)?;
-        let traces_len = rest.bytes()?.len();
-        let traces_end = all.len() - rest.0.len();
-        let labels = NameList::read(&mut rest)?;
-        if rest.0.len() != grid.rows() as usize * IDS {
-            return Err(corrupt("a block of rows has the wrong length"));
+        let (keys, labels) = (RowKeys::read(all, &mut rest)?, NameList::read(&mut rest)?);
+        if keys.ids_at + rest.0.len() != all.len() {
+            return Err(wrong_length());
         }
-        let ids_at = all.len() - rest.0.len();
-        Ok(RowBlock { bytes, grid, traces: traces_end - traces_len..traces_end, labels, ids_at, dead: Vec::new() })
+        Ok(RowBlock { bytes, keys, labels, dead: Vec::new() })
     }
 
     pub fn rows(&self) -> u32 {
-        self.grid.rows()
+        self.keys.grid.rows()
     }
 
     pub(super) fn labels_of(bytes: B) -> Result<NameList> {
@@ -283,17 +312,15 @@ impl<B: AsRef<[u8]>> RowBlock<B> {
     /// Where a row's service is, if not here. [`Self::row`] then gives an empty one.
     #[inline]
     pub fn far_service(&self, row: u32) -> Option<Place> {
-        Place::of_column(self.grid.get(self.bytes.as_ref(), row, SERVICE))
+        Place::of_column(self.keys.grid.get(self.bytes.as_ref(), row, SERVICE))
     }
 
     #[inline]
     pub fn row(&self, row: u32) -> Result<Row<'_>> {
         let all = self.bytes.as_ref();
-        let get = |column| self.grid.get(all, row, column);
-        let mut ids = Cursor(all.get(self.ids_at + row as usize * IDS..).unwrap_or_default());
-        let trace =
-            all[self.traces.clone()].as_chunks().0.get(get(TRACE) as usize).ok_or_else(|| corrupt("unknown trace"))?;
-        let key = SpanKey { start: get(START), trace: TraceId(*trace), span: SpanId(ids.array()?) };
+        let get = |column| self.keys.grid.get(all, row, column);
+        let (key, mut ids) = (self.keys.get(all, row)?, self.keys.ids(all, row));
+        ids.take(size_of::<SpanId>())?;
         let (saved, stood) = (get(SAVED), get(STOOD));
         let stored = (stood != 0).then(|| saved.saturating_add(stood));
         let later = self.dead.binary_search_by_key(&row, |&(row, _)| row).ok().map(|at| self.dead[at].1.max(saved));

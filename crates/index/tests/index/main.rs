@@ -12,6 +12,7 @@ mod fingerprints;
 mod grams;
 mod heritage;
 mod narrowing;
+mod notes;
 mod oracle;
 mod paths;
 mod pauses;

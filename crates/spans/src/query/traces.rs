@@ -54,7 +54,7 @@ impl Traces {
     #[inline]
     pub fn contains(&self, SpanKey { trace, span, .. }: &SpanKey) -> bool {
         match self {
-            Traces::Among(traces) => traces.binary_search(trace).is_ok(),
+            Traces::Among(traces) => traces.get(trace.place_in(traces, |id| *id)) == Some(trace),
             Traces::Between(first, end) => trace >= first && end.is_none_or(|end| *trace < end),
             Traces::At(positions) => positions.contains(&note::position(trace)),
             Traces::Spans(spans) => spans.binary_search(&(*trace, *span)).is_ok(),

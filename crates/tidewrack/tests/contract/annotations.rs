@@ -86,6 +86,8 @@ fn a_note_is_a_field_of_its_spans_or_of_all_of_its_trace() {
         assert_eq!(reply["sums"]["@note.score"], 7.5);
         assert_eq!(reply["aggregate"]["rows"][0], json!({"by": [null], "values": [3, 7.0]}));
         assert_eq!(reply["unknown_fields"], json!([]));
+        let misspelt = json!({"q": "@note.verdcit:fine OR @note.seen:true", "count_by": ["@note.scor"]});
+        assert_eq!(team.search(misspelt)["unknown_fields"], json!(["note.scor", "note.verdcit"]));
         let by_trace = team.search(json!({"q": "a", "aggregate": {"by": ["TRACE(@note.score)"]}}));
         assert_eq!(by_trace["aggregate"]["groups"], 3);
     });

@@ -19,10 +19,7 @@ use std::{
 use futures::FutureExt;
 use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Hit, Order, Snippet, Values};
-use tidewrack_spans::{
-    SpanId, SpanKey, TraceId,
-    query::{Fields, Query},
-};
+use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 
 use self::{
     fan_out::{LEAST_COST, fan_out},
@@ -102,7 +99,7 @@ impl Reading {
         let _memory = work.reserve(under_way * PART_MEMORY + request.limit * HIT_MEMORY).await?;
         for probes in [true, false] {
             let (after, parts) = self.start_across(covered, &request, self.parts_of(covered, &request)?)?;
-            let unknown = request.named_fields().into_iter().map(|name| (name, BTreeSet::new())).collect();
+            let unknown = request.named_fields().into_keys().map(|name| (name, BTreeSet::new())).collect();
             let search =
                 Across { reading: self, covered, work, request: &request, after, parts, page: Vec::new(), unknown };
             if let Some(reply) = search.run(probes).boxed().await? {
@@ -212,7 +209,7 @@ impl Across<'_> {
                 parts.remove(&team);
                 return Ok(());
             };
-            for name in &named {
+            for name in named.keys() {
                 match reply.unknown_fields.iter().any(|lacking| lacking == name) {
                     true => unknown.get_mut(*name).into_iter().for_each(|teams| _ = teams.insert(team)),
                     false => _ = unknown.remove(*name),
@@ -251,7 +248,7 @@ impl Across<'_> {
 
     /// Whether any of the teams that were not asked about a field has it.
     async fn is_in_use(&self, name: &str, lacking: &BTreeSet<usize>) -> Outcome<bool> {
-        let (mut is_in_use, fields) = (false, vec![Fields::new(name)]);
+        let (mut is_in_use, fields) = (false, vec![self.request.named_fields()[name].clone()]);
         let request = SearchRequest {
             query: Query::Or(Vec::new()),
             count: false,

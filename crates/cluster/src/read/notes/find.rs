@@ -3,19 +3,19 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::FutureExt;
-use tidewrack_index::{Filter, NoteTable, Order, Search};
+use tidewrack_index::{Breakdown, Counts, Filter, ListedNote, NoteListing, NoteTable, Order};
 use tidewrack_spans::{
-    SpanId, TraceId,
-    note::{Keys, position},
+    SpanId, SpanKey, TraceId,
+    note::{Keys, POSITIONS, position},
     query::{Query, Traces},
 };
 
 use crate::{
-    base::fault::{Fault, Outcome},
-    read::{coordinator::plain_search, gathered::Room, matches::Hits, snapshot::Snapshot},
+    base::fault::Outcome,
+    read::{coordinator::plain_search, gathered::Room, matches::AT_ONCE, plan::Plan, snapshot::Snapshot},
 };
 
-/// The most notes that are asked for at a time.
+/// The most notes that are asked for while each source may have as many.
 pub const PAGE: usize = 8_192;
 /// What a note takes beside its value.
 pub const NOTE_BYTES: usize = size_of::<Note>();
@@ -83,41 +83,50 @@ impl Snapshot {
         (mut left, most): (Range<u64>, usize),
         keeps: &(dyn Fn(&Note) -> bool + Sync),
     ) -> Outcome<(Vec<Note>, u64)> {
-        *self.has_read_notes.lock() = true;
         let (keys, mut room) = (Keys::of(&wanted.name), Room::new(&self.reading.cx.engine, &self.work, 0));
-        let filter = Filter { service: Some(wanted.name.clone()), ..wanted.filter.clone() };
-        let mut search = plain_search(wanted.query.clone(), filter, Order::Oldest, (most / NOTE_BYTES + 1).min(PAGE));
-        let (mut notes, mut bytes, mut width) = (Vec::<Note>::new(), 0, u64::MAX);
+        let least = (most / NOTE_BYTES + 1).min(PAGE) * size_of::<(ListedNote, u64)>();
+        let (mut notes, mut bytes) = (Vec::<Note>::new(), 0);
+        let (mut first, mut width, mut size) = (SpanKey::default(), u64::MAX, least);
         while !left.is_empty() && (bytes <= most || position(&notes[0].trace) == left.start) {
             // Every source would give a whole page. So positions are asked for in windows that have most of one in all.
             let window = left.start..left.start.saturating_add(width).min(left.end);
-            search.filter.notes = Some(keys.starts(&window));
-            let (asked, hits);
-            asked = &search;
-            let page = move |snapshot: Arc<Self>| async move { snapshot.fitting_page(asked.clone()).boxed().await };
-            (hits, search.limit) = self.step(page).await?;
-            search.after = hits.last().filter(|_| hits.len() == search.limit).map(|(_, hit)| hit.key);
-            left.start = search.after.map_or(window.end, |last| position(&last.trace));
-            width = ((left.start - window.start) * (3 * search.limit) as u64 / (4 * hits.len()).max(1) as u64).max(1);
-            for (_, hit) in hits.into_iter().filter(|(_, hit)| hit.name != "null") {
-                let value = if wanted.with_values { hit.name.into() } else { Box::default() };
-                let note = Note { trace: hit.key.trace, span: keys.mixed(hit.key.span), value };
+            let page = self.list_notes(wanted, (&window, first), size).await?;
+            let (filled, (page, cut)) = (page.memory(), page.into_page());
+            (first, left.start) = cut.map_or((first, window.end), |next| (next.key, position(&next.key.trace)));
+            for (ListedNote { key, value }, _) in page {
+                let note = Note { trace: key.trace, span: keys.mixed(key.span), value };
                 notes.extend(Some(note).filter(keeps).inspect(|note| bytes += note.bytes()));
             }
             room.cover(2 * bytes)?;
+            size = most.saturating_sub(bytes).min(self.room_for_keys() / AT_ONCE).max(least);
+            width = (((left.start - window.start) as f64 * 0.75 * size as f64 / filled.max(1) as f64) as u64).max(1);
         }
         notes.truncate(notes.partition_point(|note| position(&note.trace) < left.start));
         notes.sort_unstable();
         Ok((notes, left.start))
     }
 
-    /// A page and its limit, which is lower than the search's if the values are too long for that.
-    pub(super) async fn fitting_page(&self, mut search: Search) -> Outcome<(Hits, usize)> {
-        loop {
-            match self.page(search.clone()).await {
-                Err(Fault::Final(error)) if error.may_be_for_size() && search.limit > PAGE / 64 => search.limit /= 8,
-                hits => return Ok((hits?, search.limit)),
-            }
-        }
+    /// Whether any trace or span has an annotation of this name.
+    pub(in crate::read) async fn has_note(self: &Arc<Self>, name: &str) -> Outcome<bool> {
+        Ok(self.list_notes(&Wanted::values(name), (&POSITIONS, SpanKey::default()), 0).await?.keys() > 0)
+    }
+
+    /// The notes at some positions, from a key on, as far as `room` bytes allow. The first always fits.
+    async fn list_notes(
+        self: &Arc<Self>,
+        wanted: &Wanted,
+        (positions, first): (&Range<u64>, SpanKey),
+        room: usize,
+    ) -> Outcome<Counts<ListedNote>> {
+        *self.has_read_notes.lock() = true;
+        let (service, notes) = (Some(wanted.name.clone()), Some(Keys::of(&wanted.name).starts(positions)));
+        let filter = Filter { service, notes, ..wanted.filter.clone() };
+        let search = &plain_search(wanted.query.clone(), filter, Order::Oldest, 0);
+        let notes = Some(NoteListing { first, with_values: wanted.with_values });
+        let list = move |snapshot: Arc<Self>| async move {
+            let asked = Breakdown { notes, room, ..Breakdown::default() };
+            Plan::new(&snapshot, search.clone()).tally(Some(asked)).boxed().await
+        };
+        Ok(self.step(list).await?.1.notes)
     }
 }

@@ -15,7 +15,7 @@ use super::find::{PAGE, among};
 use crate::{
     Caller, Result,
     base::fault::{Fault, Outcome},
-    read::{Reading, coordinator::plain_search, searcher::Operation, snapshot::Snapshot},
+    read::{Reading, coordinator::plain_search, matches::Hits, searcher::Operation, snapshot::Snapshot},
 };
 
 /// A page ends once its notes are so long.
@@ -44,6 +44,18 @@ impl Reading {
         let query = among(&traces.map(Traces::Among), Query::And(Vec::new()));
         let search = plain_search(query, Filter { notes: Some(STARTS), ..Filter::default() }, Order::Oldest, PAGE);
         Ok(NoteReader { snapshot: Arc::new(work.within(snapshot).await??), search: Some(search) })
+    }
+}
+
+impl Snapshot {
+    /// A page and its limit, which is lower than the search's if the values are too long for that.
+    async fn fitting_page(&self, mut search: Search) -> Outcome<(Hits, usize)> {
+        loop {
+            match self.page(search.clone()).await {
+                Err(Fault::Final(error)) if error.may_be_for_size() && search.limit > PAGE / 64 => search.limit /= 8,
+                hits => return Ok((hits?, search.limit)),
+            }
+        }
     }
 }
 

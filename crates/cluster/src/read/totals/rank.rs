@@ -58,15 +58,19 @@ impl<'a> Ranked<'a> {
                 (nearest, count) = (nearest | (digit as u64) << unknown, counts[digit]);
                 continue;
             }
-            let mut few = Vec::with_capacity(self.rest.nearest.len());
-            self.visit(|list| few.extend(list.nearest.iter().filter(is_candidate).copied())).await?;
+            let mut few = Vec::<u64>::with_capacity(self.rest.nearest.len());
+            self.visit(|list| match unknown {
+                u64::BITS => few.extend_from_slice(&list.nearest),
+                _ => few.extend(list.nearest.iter().filter(is_candidate)),
+            })
+            .await?;
             let index = Some(before as usize).filter(|&index| index < few.len()).ok_or_else(Fault::garbled)?;
             (nearest, unknown) = (*few.select_nth_unstable(index).1, 0);
+            if self.written.is_empty() && self.rest.inexact.is_empty() {
+                return Ok(Sortable { nearest, rest: 0 });
+            }
             before -= few[..index].iter().filter(|&&number| number < nearest).count() as u64;
             count = few.iter().filter(|&&number| number == nearest).count() as u64;
-        }
-        if self.written.is_empty() && self.rest.inexact.is_empty() {
-            return Ok(Sortable { nearest, rest: 0 });
         }
         let exact = Sortable::MOST_REST as usize;
         let mut counts = vec![0; 2 * exact + 1];
