@@ -1,22 +1,23 @@
 """Times grouped measures on generated agent runs, beside ClickHouse, which also checks each answer.
 
-usage: compare.py TIDEWRACK SPANS DIR PORT [SEED]     (it needs `pip install chdb`; DIR is made and removed)
+It needs `pip install chdb`. The first run on a folder loads the spans. Later ones, with any build, search what is there.
 """
 
+import argparse
+import contextlib
 import functools
 import json
 import math
 import multiprocessing
 import random
-import shutil
+import re
 import statistics
 import struct
 import subprocess
-import sys
 import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -53,6 +54,14 @@ QUESTIONS: list[tuple[str, dict[str, Any], str]] = [
         "count() v FROM t JOIN (SELECT trace, max(model) m FROM t GROUP BY trace) u USING trace GROUP BY tool, m",
     ),
     ("a group for each span", table(["@id"], "max(@span.duration_ms)"), "max(duration) / 1e6 v FROM t GROUP BY id"),
+    ("notes: count of all", {"q": "@note.score:*", "count": True}, "count() v FROM t WHERE trace IN (SELECT trace FROM notes)"),
+    (
+        "notes: count of a tenth",
+        {"q": "@note.score:=3", "count": True},
+        "count() v FROM t WHERE trace IN (SELECT trace FROM notes WHERE score = 3)",
+    ),
+    ("notes: count_by", {"count_by": ["@note.score"]}, "count() v FROM t JOIN notes USING trace GROUP BY score"),
+    ("notes: mean by model", table(["@call.model"], "avg(@note.score)"), "avg(score) v FROM t JOIN notes USING trace GROUP BY model"),
 ]
 
 
@@ -84,12 +93,12 @@ def post(url: str, key: str, body: Any) -> Any:
             time.sleep(0.3)
 
 
-def send(url: str, key: str, spans: int, folder: Path, seed: int, first: int) -> None:
+def send(url: str, key: str, options: argparse.Namespace, first: int) -> None:
     """Sends runs of 20 spans: an agent's, nine calls of one of 30 models, and ten of 50 tools. A million take a day."""
-    rng, sent, rows = random.Random(seed * spans + first), [], []
+    rng, sent, rows = random.Random(options.seed * options.spans + first), [], []
     words = [f"word{rank}" for rank in range(3000)]
     for number in range(first, first + CHUNK):
-        if number % 20 == 0:
+        if number % options.trace_spans == 0:
             trace, root, own = rng.randbytes(16), rng.randbytes(8), f"model-{int(31 ** rng.random())}"
         start, duration = FIRST + number * (DAY // 10**6) + rng.randrange(10**7), int(rng.lognormvariate(20.5, 1.2))
         model, tool, tokens, own_id = "", "", "\\N", rng.randbytes(6).hex()
@@ -103,11 +112,11 @@ def send(url: str, key: str, spans: int, folder: Path, seed: int, first: int) ->
             tool = f"tool{int(51 ** rng.random())}"
             values += attribute("gen_ai.tool.name", tool)
         values += attribute("input.value", " ".join(rng.choices(words, k=40)))
-        ids = field(2, rng.randbytes(8)) + field(4, root) if number % 20 else field(2, root)
+        ids = field(2, rng.randbytes(8)) + field(4, root) if number % options.trace_spans else field(2, root)
         times = struct.pack("<BQBQ", 7 << 3 | 1, start, 8 << 3 | 1, start + duration)
         sent.append(field(2, field(1, trace) + ids + field(5, kind.encode()) + times + values))
         rows.append(f"{trace.hex()}\t{start}\t{duration}\t{model}\t{tool}\t{tokens}\t{own_id}\n")
-    (folder / f"{first}.tsv").write_text("".join(rows))
+    (options.folder / f"{first}.tsv").write_text("".join(rows))
     for at in range(0, CHUNK, 2000):
         post(f"{url}/v1/traces", key, field(1, field(2, b"".join(sent[at : at + 2000]))))
 
@@ -133,28 +142,51 @@ def timed(ask: Callable[[], Any], cpu: Callable[[], float], spans: int) -> tuple
     return answer, f"{statistics.median(times) * 1e3:8.1f} ms {(cpu() - before) / len(times) / spans * 1e9:7.1f} ns a span"
 
 
-def measure(cluster: dict[str, Any], spans: int, folder: Path, seed: int) -> None:
-    url, admin = cluster["nodes"][0]["url"], cluster["admin_token"]
+def cpu_of(node: dict[str, Any]) -> float:
+    """Reads Linux's clock for the CPU time of another process."""
+    return time.clock_gettime(~node["pid"] << 3 | 2)
 
-    def cpu() -> float:
-        # That is Linux's clock for the CPU time of another process.
-        return sum(time.clock_gettime(~node["pid"] << 3 | 2) for node in cluster["nodes"])
 
-    key = post(f"{url}/v1/admin/teams", admin, {"name": "runs"})["api_key"]
-    with multiprocessing.Pool(4) as pool:
-        pool.map(functools.partial(send, url, key, spans, folder, seed), range(0, spans, CHUNK), 1)
+def settled(url: str, admin: str) -> dict[str, int]:
     post(f"{url}/v1/admin/flush", admin, {})
     while (status := post(f"{url}/v1/admin/status", admin, None))["compactions_pending"]:
         time.sleep(0.5)
-    print(f"ingest: {cpu():.1f} CPU-s", {name: status["teams"]["runs"][name] for name in ("spans", "segments", "stored_bytes")})
+    return {name: status["teams"]["runs"][name] for name in ("spans", "segments", "stored_bytes")}
+
+
+def annotate(url: str, key: str, peer: Any) -> None:
+    """Gives each trace a score from 0 to 9."""
+    peer.query("CREATE OR REPLACE TABLE notes ORDER BY trace AS SELECT DISTINCT trace, toUInt8(cityHash64(trace) % 10) score FROM t")
+    rows = str(peer.query("SELECT * FROM notes ORDER BY cityHash64(trace)", "TSV")).splitlines()
+    for at in range(0, len(rows), CHUNK):
+        notes = [{"trace_id": trace, "name": "score", "value": int(score)} for trace, score in map(str.split, rows[at : at + CHUNK])]
+        post(f"{url}/v1/annotations", key, {"annotations": notes})
+
+
+def measure(cluster: dict[str, Any], options: argparse.Namespace) -> None:
+    url, admin, spans, folder = cluster["nodes"][0]["url"], cluster["admin_token"], options.spans, options.folder
+
+    def cpu() -> float:
+        return sum(map(cpu_of, cluster["nodes"]))
+
+    if is_new := not (folder / "key").exists():
+        key = post(f"{url}/v1/admin/teams", admin, {"name": "runs"})["api_key"]
+        with multiprocessing.Pool(4) as pool:
+            pool.map(functools.partial(send, url, key, options), range(0, spans, CHUNK), 1)
+        print(settled(url, admin), f"took {cpu():.1f} CPU-s", flush=True)
+        (folder / "key").write_text(key)
 
     from chdb import session
 
-    peer = session.Session(str(folder / "clickhouse"))
-    stored = COLUMNS.replace("l String", "l LowCardinality(String)")
-    peer.query(f"CREATE TABLE t ({stored}) ORDER BY start AS SELECT * FROM file('{folder}/*.tsv', TSV, '{COLUMNS}')")
-    peer.query("OPTIMIZE TABLE t FINAL")
-    for name, search, sql in QUESTIONS:
+    key, peer = (folder / "key").read_text(), session.Session(str(folder / "clickhouse"))
+    if is_new:
+        stored = COLUMNS.replace("l String", "l LowCardinality(String)")
+        peer.query(f"CREATE TABLE t ({stored}) ORDER BY start AS SELECT * FROM file('{folder}/*.tsv', TSV, '{COLUMNS}')")
+        peer.query("OPTIMIZE TABLE t FINAL")
+    for name, search, sql in (it for it in QUESTIONS if re.search(options.only, it[0])):
+        if name.startswith("notes") and not (folder / "annotated").exists():
+            annotate(url, key, peer)
+            (folder / "annotated").write_text(str(settled(url, admin)))
         sql = f"SELECT {sql} ORDER BY v DESC LIMIT 100 SETTINGS max_threads = 5, use_query_condition_cache = 0"
         try:
             reply, ours = timed(functools.partial(post, f"{url}/v1/search", key, {"limit": 0, "hint": False, **search}), cpu, spans)
@@ -169,19 +201,36 @@ def measure(cluster: dict[str, Any], spans: int, folder: Path, seed: int) -> Non
     print("peak memory in KiB:", *peaks)
 
 
-def main() -> None:
-    binary, spans, folder, port = sys.argv[1], int(sys.argv[2]), Path(sys.argv[3]), sys.argv[4]
-    folder.mkdir()
-    command = [binary, "up", "--dir", str(folder / "up"), "--base-port", port, "--latency-ms", "30-100"]
+@contextlib.contextmanager
+def running(tidewrack: str, folder: Path, port: str) -> Iterator[dict[str, Any]]:
+    """Starts three nodes, or resumes them in the format of this build."""
+    listing = folder / "cluster.json"
+    folder.mkdir(parents=True, exist_ok=True)
+    before = listing.exists() and listing.read_text()
+    command = [tidewrack, "up", "--dir", str(folder), "--base-port", port, "--latency-ms", "30-100"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as up:
         try:
-            while not (folder / "up/cluster.json").exists() and up.poll() is None:
+            while (listing.exists() and listing.read_text()) in (False, before) and up.poll() is None:
                 time.sleep(0.2)
-            measure(json.loads((folder / "up/cluster.json").read_text()), spans, folder, int([*sys.argv, 0][5]))
+            # 0.2.0 has no such command.
+            subprocess.run([tidewrack, "upgrade", "--dir", folder], check=False, capture_output=True)
+            yield json.loads(listing.read_text())
         finally:
             up.terminate()
-            up.wait()
-            shutil.rmtree(folder)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("tidewrack")
+    parser.add_argument("spans", type=int)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("--port", default="4318")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--trace-spans", type=int, default=20)
+    parser.add_argument("--only", default="", help="a pattern for the names of the searches")
+    options = parser.parse_args()
+    with running(options.tidewrack, options.folder / "up", options.port) as cluster:
+        measure(cluster, options)
 
 
 if __name__ == "__main__":
