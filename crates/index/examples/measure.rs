@@ -23,7 +23,7 @@ use std::time::Duration;
 use shelf::{Cost, Shelf, cpu_time};
 use tidewrack_index::directory::Directory;
 use tidewrack_index::{
-    Filter, Keep, Object, Order, Output, Search, Segment, Source, Tail, Visible, merge, merge_memory,
+    Filter, Io, Keep, Object, Order, Output, Reuse, Search, Segment, Source, Tail, Visible, merge, merge_memory,
     merge_memory_within, seal, seal_memory,
 };
 use tidewrack_spans::otlp::{self, Span, Value};
@@ -183,6 +183,14 @@ impl Run {
         let (hot, distinct) =
             (sum(|segment| segment.hot().end - segment.hot().start), sum(|segment| segment.text_bytes));
         println!(" filters {:.2}; hot {:.2}%, distinct {:.1}%", share(filters), share(hot), share(distinct));
+        // Two builds that store the same bytes print the same.
+        let mut digest = xxhash_rust::xxh3::Xxh3::new();
+        let filters = self.filters.iter().map(|(_, filter)| filter.object);
+        for object in self.segments.iter().map(|segment| segment.object).chain(filters) {
+            let whole = 0..object.len;
+            digest.update(&self.shelf.run(self.shelf.read(object, &[whole], Reuse::Never)).unwrap()[0]);
+        }
+        println!("digest {:016x}", digest.digest());
     }
 
     fn queries(&self, count: usize) -> Vec<(&'static str, Vec<Query>)> {

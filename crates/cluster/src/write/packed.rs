@@ -3,7 +3,7 @@
 //! Only the writer then inflates and parses it. That is a short cut for the ordinary request: the writer turns down any
 //! other before it has written anything, and the gateway decodes that itself, with all the limits and messages.
 
-use std::{io::Read, sync::Arc};
+use std::{cell::RefCell, io::Read, sync::Arc};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,11 @@ use crate::{Error, base::fault::Outcome};
 const LONGEST_PACKED: usize = 512 << 10;
 /// The first span is looked for in so many bytes, and those in so many of gzip or zstd, whose blocks inflate only whole.
 const HEAD: (usize, usize, usize) = (8 << 10, 16 << 10, 129 << 10);
+
+thread_local! {
+    // A new context asks the CPU for its features, which in a virtual machine is a trip to the host.
+    static ZSTD: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
 
 /// How a client compressed a request.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -90,7 +95,7 @@ impl Packed {
     /// Inflates it in one step. `None` unless it is sound, and as long as it says.
     pub fn inflate(&self) -> Option<Vec<u8>> {
         let protobuf = match self.codec {
-            Codec::Zstd => zstd::bulk::decompress(&self.bytes, self.inflated).ok(),
+            Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress(&self.bytes, self.inflated)).ok(),
             Codec::Gzip => {
                 // The byte to spare shows if there is more, and otherwise has the checksum read.
                 let mut protobuf = Vec::with_capacity(self.inflated + 1);
