@@ -26,6 +26,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [merging](merging.md) | One streaming merge for every size, with tiers that follow the cap |
 | [merge-cost](merge-cost.md) | Find repeats across a whole merge, and inherit the inputs' filters |
 | [indexer](indexer.md) | Work in batches that fit the cache, and let a deletion copy its grams and sets; keep the format and both merges |
+| [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs |
 
 ## Searching
 
