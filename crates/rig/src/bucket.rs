@@ -66,7 +66,7 @@ pub struct Running {
 
 impl Running {
     pub async fn start(options: &Options) -> anyhow::Result<Running> {
-        let (given, began, folder) = (&options.setup, Instant::now(), Folder(options.rig.clone()));
+        let (given, began, folder) = (&options.setup, Instant::now(), Folder::new(options.rig.clone()));
         let is_own = given.urls.is_empty() && !given.attach && !given.real_links;
         ensure!(is_own, "the rig starts its own nodes, so it takes neither --urls, --attach nor --real-links");
         ensure!(given.store_cores.is_none(), "the rig's store runs in this process, on --load-cores");

@@ -41,7 +41,7 @@ pub struct Options {
 }
 
 pub async fn run(options: &Options) -> anyhow::Result<()> {
-    let folder = Folder(options.rig.clone());
+    let folder = Folder::new(options.rig.clone());
     if folder.load::<Originals>(Originals::NAME)?.is_none() {
         folder.save(Originals::NAME, &load(options, &folder).await?)?;
     }

@@ -8,14 +8,17 @@
 //! directories/   the plans of the directories that runs have needed
 //! ```
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use bytes::Bytes;
+use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_engine::{PAGE, STORED_PAGE};
 use tidewrack_index::{self as index, Io, Object, Output, Reuse, stored::in_format};
@@ -35,10 +38,15 @@ pub fn object_path(store: &Path, id: u128) -> PathBuf {
     store.join(BUCKET).join(key(id).replace('/', "%2F"))
 }
 
-#[derive(Debug, Clone)]
-pub struct Folder(pub PathBuf);
+/// It keeps the files of the objects and filters that it has read open.
+#[derive(Debug)]
+pub struct Folder(pub PathBuf, RwLock<HashMap<u128, Arc<File>>>);
 
 impl Folder {
+    pub fn new(path: PathBuf) -> Folder {
+        Folder(path, RwLock::default())
+    }
+
     pub fn real(&self) -> PathBuf {
         self.0.join("real")
     }
@@ -82,14 +90,24 @@ impl Folder {
 
     /// A range of an object of the real load as it is stored, with its checksums.
     pub fn stored(&self, id: u128, range: Range<u64>) -> io::Result<Vec<u8>> {
-        read(&object_path(&self.real_store(), id), range)
+        self.read_file(id, || object_path(&self.real_store(), id), range)
+    }
+
+    fn read_file(&self, id: u128, path: impl FnOnce() -> PathBuf, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let known = self.1.read().get(&id).cloned();
+        let file = match known {
+            Some(file) => file,
+            None => self.1.write().entry(id).or_insert(Arc::new(File::open(path())?)).clone(),
+        };
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
     }
 
     /// A range of a filter, or of the bytes of such an object.
     pub fn bytes(&self, id: u128, range: &Range<u64>) -> io::Result<Vec<u8>> {
         // A node's ids begin with a team's number.
         if id >> u64::BITS == 0 {
-            return read(&self.filter(id), range.clone());
+            return self.read_file(id, || self.filter(id), range.clone());
         }
         let skipped = range.start % PAGE as u64;
         let stored = self.stored(id, stored_at(range.start - skipped)..stored_at(range.end))?;
@@ -102,11 +120,6 @@ impl Folder {
 /// Where one of an object's bytes is stored.
 pub fn stored_at(offset: u64) -> u64 {
     offset + offset / PAGE as u64 * (STORED_PAGE - PAGE) as u64
-}
-
-fn read(path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
-    let mut bytes = vec![0; (range.end - range.start) as usize];
-    File::open(path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes)
 }
 
 fn unavailable(error: io::Error) -> index::Error {

@@ -14,6 +14,9 @@ mod layout;
 mod originals;
 mod report;
 
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+
 /// Serves a few real segments under many names, so that nodes can search hundreds of TB on one machine.
 #[derive(Debug, clap::Parser)]
 #[command(name = "tidewrack-rig")]
@@ -22,7 +25,7 @@ pub enum Command {
     Build(build::Options),
     /// Time incident bursts, cold and warm, beside real ingest, and check every answer.
     Burst(burst::Options),
-    /// Run a cluster on the aliases until Ctrl-C.
+    /// Run a cluster on the aliases until Ctrl-C or SIGTERM.
     Up(bucket::Options),
 }
 
@@ -31,12 +34,24 @@ impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Build(options) => build::run(&options).await,
-            Command::Burst(options) => burst::run(&options).await,
-            Command::Up(options) => {
-                let running = bucket::Running::start(&options).await?;
-                println!("serving; see {}", running.cluster.dir().join("cluster.json").display());
-                Ok(tokio::signal::ctrl_c().await?)
-            }
+            Command::Burst(options) => unless_stopped(burst::run(&options)).await?.context("the run was stopped"),
+            Command::Up(options) => unless_stopped(serve(&options)).await.map(drop),
         }
+    }
+}
+
+async fn serve(options: &bucket::Options) -> anyhow::Result<()> {
+    let running = bucket::Running::start(options).await?;
+    println!("serving; see {}", running.cluster.dir().join("cluster.json").display());
+    std::future::pending().await
+}
+
+/// Drops a run on SIGINT or SIGTERM, which stops its nodes and removes its data.
+async fn unless_stopped(run: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<Option<()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        outcome = run => outcome.map(Some),
+        _ = interrupt.recv() => Ok(None),
+        _ = terminate.recv() => Ok(None),
     }
 }

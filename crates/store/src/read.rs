@@ -22,7 +22,7 @@ use crate::{
 
 const MAX_PAGE: usize = 1000;
 
-/// Computes a range of an object. It may block.
+/// Computes a range of an object. It is called on the runtime, so it must be quick.
 pub type Content = Arc<dyn Fn(Range<u64>) -> io::Result<Bytes> + Send + Sync>;
 
 /// Objects whose bytes are computed, by key. Each also needs a file of its length, which may be one hole, and is gone once that is.
@@ -59,17 +59,16 @@ pub fn get(path: &Path, content: Option<Content>, head: &Head, chunked: bool) ->
     if asked_head {
         return Ok((found, 0));
     }
-    let file = Arc::new(file);
-    let pieces = stream::iter(range.clone().step_by(BUFFER as usize)).then(move |start| {
-        let (file, content, end) = (file.clone(), content.clone(), range.end.min(start + BUFFER));
-        async move {
-            match content {
-                Some(content) => Ok(Frame::data(tokio::task::spawn_blocking(move || content(start..end)).await??)),
-                None => read_at(file, start, (end - start) as usize).await,
-            }
-        }
-    });
-    *found.body_mut() = StreamBody::new(pieces).boxed_unsync();
+    let pieces = range.clone().step_by(BUFFER as usize).map(move |start| start..range.end.min(start + BUFFER));
+    *found.body_mut() = if let Some(content) = content {
+        let mut pieces = pieces.map(move |piece| content(piece).map(Frame::data));
+        // The first is made now, so that its time is part of the delay.
+        StreamBody::new(stream::iter(pieces.next().into_iter().chain(pieces))).boxed_unsync()
+    } else {
+        let file = Arc::new(file);
+        let read = move |Range { start, end }| read_at(file.clone(), start, (end - start) as usize);
+        StreamBody::new(stream::iter(pieces).then(read)).boxed_unsync()
+    };
     Ok((found, len))
 }
 

@@ -167,7 +167,11 @@ impl Store {
             fate.fault = Some(Fault::SlowDown);
         }
         // A write takes effect midway, so that others can see it before its own client hears of it.
-        let (due, before) = (Instant::now() + fate.delay, if reads { fate.delay } else { fate.delay / 2 });
+        let (due, mut before) = (Instant::now() + fate.delay, if reads { fate.delay } else { fate.delay / 2 });
+        if reads && !self.contents.is_empty() {
+            // Making an object's bytes must not add to the delay.
+            before = Duration::ZERO;
+        }
         if !before.is_zero() {
             sleep(before).await;
         }
