@@ -66,7 +66,8 @@ pub trait Io: Send + Sync {
     /// Whether reading a range would take a round trip.
     fn lacks(&self, object: Object, range: &Range<u64>) -> bool;
 
-    /// A short range, if it is in memory. That costs far less than a [read](Io::read).
+    /// A short range, if it is in memory. That costs far less than a [read](Io::read). A [whole](Reuse::Whole) one may be
+    /// long, and is given only if it is shared with the cache, so it needs no claim.
     fn in_memory(&self, _: Object, _: &Range<u64>, _: Reuse) -> Option<Bytes> {
         None
     }

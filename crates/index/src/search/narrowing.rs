@@ -87,7 +87,7 @@ impl<'a, I: Io> Findings<'a, I> {
             let (clues, most) = (&mut self.leaves[leaf].clues, guards.len() + MOST_GUARDS.get());
             let disputed = clues.disputed.len();
             for (tokens, is_disputed) in clues.guards(phrase).into_iter().zip((0..).map(|at| at < disputed)) {
-                let Some(guard) = PhrasePlan::new(&phrase.lists[tokens.clone()], phrase.context) else { continue };
+                let Some(guard) = PhrasePlan::new(reader, &phrase.lists[tokens.clone()]) else { continue };
                 let cost = guard.probes.len() as u64
                     + guard.positions() / READ_POSITIONS
                     + u64::from(guard.probes[0].list.count) / HELD_POSITIONS;

@@ -11,7 +11,7 @@ use super::by_row::RowPlan;
 use super::equality::TextPlan;
 use super::inspect::InspectPlan;
 use super::lookups::Lookups;
-use super::probes::{self, Lists, Probe, SHORT_PHRASE, rarest_window};
+use super::probes::{self, Probe, SHORT_PHRASE, rarest_window};
 use super::selection::{Selection, Selections};
 use super::slots::RowSet;
 use super::unlisted::NumberPlan;
@@ -82,16 +82,21 @@ pub(super) struct PhrasePlan {
     /// The number of the set of its rows, if the source has one.
     pub set: Option<u32>,
     /// The lists of all its tokens, if it is too long to be found by one window.
-    pub lists: Arc<[Lists]>,
+    pub lists: Arc<[List]>,
 }
 
 impl PhrasePlan {
     /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
-    pub fn new(lists: &[Lists], context: u32) -> Option<PhrasePlan> {
-        let (anchor, probes) = probes::choose(lists, context as usize + 1)?;
+    pub fn new(reader: &impl Reader, lists: &[List]) -> Option<PhrasePlan> {
+        let gram = |words: &[List]| words.iter().all(|list| list.union.is_none()).then(|| reader.gram(words))?;
+        PhrasePlan::with_grams(lists, gram, reader.context())
+    }
+
+    pub fn with_grams(lists: &[List], gram: impl Fn(&[List]) -> Option<List>, context: u32) -> Option<PhrasePlan> {
+        let (anchor, probes) = probes::choose(lists, gram, context as usize + 1)?;
         let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
-        let terms = lists.iter().map(|lists| lists.word.term).collect();
-        let last = lists.last().map(|lists| &lists.word).filter(|list| list.union.is_some()).cloned();
+        let terms = lists.iter().map(|list| list.term).collect();
+        let last = lists.last().filter(|list| list.union.is_some()).cloned();
         let lists = if lists.len() > context as usize + 1 { lists.into() } else { Arc::default() };
         Some(PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None, set: None, lists })
     }
@@ -136,6 +141,7 @@ struct Planner<'a, 'l, R: Reader> {
     lookups: &'a Lookups<'l, R::Io>,
     shown: Vec<&'a Phrase>,
     shown_inspections: Vec<&'a Inspection>,
+    is_only_counted: bool,
     leaves: Vec<Leaf>,
     /// A phrase that comes twice, and is shown both times or neither, is looked for once.
     known: HashMap<(Phrase, bool), Option<Node>>,
@@ -150,6 +156,7 @@ impl Plan {
             lookups,
             shown,
             shown_inspections: if search.limit > 0 { search.query.shown_inspections() } else { Vec::new() },
+            is_only_counted: search.limit == 0,
             leaves: Vec::new(),
             known: HashMap::default(),
         };
@@ -164,7 +171,7 @@ impl Plan {
     /// About how much the lookups and the plan of a query take: mostly its tokens' lists and probes, and a few leaves for each of its own.
     pub fn memory(query: &Query) -> usize {
         let tokens = |leaf: &Query| if let Query::Phrase(phrase) = leaf { phrase.tokens.len() } else { 1 };
-        let memory = |leaf| tokens(leaf) * (size_of::<Lists>() + size_of::<Probe>()) + 6 * size_of::<Leaf>();
+        let memory = |leaf| tokens(leaf) * (size_of::<List>() + size_of::<Probe>()) + 6 * size_of::<Leaf>();
         query.leaves().map(memory).sum()
     }
 
@@ -380,7 +387,7 @@ impl<R: Reader> Planner<'_, '_, R> {
     fn comparison(&mut self, comparison: &Comparison) -> Node {
         let (fields, keys) = (&comparison.fields, comparison.keys());
         let listed = self.lookups.union(&self.fields.terms_of(comparison)).and_then(|list| {
-            let plan = PhrasePlan::new(&Lists::of(&[list], |_| None), self.reader.context())?;
+            let plan = PhrasePlan::new(self.reader, &[list])?;
             let fields = Some(self.fields.of(fields)).filter(|fields| !fields.is_empty())?;
             Some(self.leaf(Leaf::Phrase(PhrasePlan { fields: Some(fields), ..plan })))
         });
@@ -444,20 +451,19 @@ impl<R: Reader> Planner<'_, '_, R> {
         if let Some(set) = set.filter(|_| shown.is_none()) {
             return Some(self.leaf(Leaf::Set(set)));
         }
-        let gram = |words: &[List]| words.iter().all(|list| list.union.is_none()).then(|| self.reader.gram(words))?;
-        let (lists, context) = (Lists::of(&words, gram), self.reader.context());
-        let plan = PhrasePlan { fields, shown, set, ..PhrasePlan::new(&lists, context)? };
+        let plan = PhrasePlan { fields, shown, set, ..PhrasePlan::new(self.reader, &words)? };
         let anchor = plan.before as usize;
         let whole = self.leaf(Leaf::Phrase(plan));
-        if lists.len() <= SHORT_PHRASE {
+        if words.len() <= SHORT_PHRASE || self.is_only_counted {
             return Some(whole);
         }
 
         // The window may lie in boilerplate that many spans hold without the rest of the passage. Asking also for a
-        // pair of words from near each end changes no answer, and spares checking many of those spans.
-        let (mut parts, third) = (vec![whole], lists.len() / 3);
-        for end in [0..third, lists.len() - third..lists.len()].into_iter().filter(|end| !end.contains(&anchor)) {
-            let guard = PhrasePlan::new(&lists[end.clone()][rarest_window(&lists[end], 2)?], context)?;
+        // pair of words from near each end changes no answer, and spares checking many of those spans. A count
+        // reads the text first, and [asks for such words](super::narrowing) only if many spans are still unsure.
+        let (mut parts, third) = (vec![whole], words.len() / 3);
+        for end in [0..third, words.len() - third..words.len()].into_iter().filter(|end| !end.contains(&anchor)) {
+            let guard = PhrasePlan::new(self.reader, &words[end.clone()][rarest_window(&words[end], 2)?])?;
             if guard.probes.iter().all(|probe| probe.list.count <= CHEAP_GUARD.get()) {
                 parts.push(self.leaf(Leaf::Phrase(guard)));
             }

@@ -26,32 +26,21 @@ pub(super) struct Probe {
     pub in_window: bool,
 }
 
-/// The lists that a source has of one token of a phrase.
-#[derive(Debug, Clone)]
-pub(super) struct Lists {
-    pub word: List,
-    /// Of the pair and the triple that end in it.
-    pub grams: [Option<List>; grams::LONGEST - 1],
-}
-
 /// A list, and the tokens that it vouches for.
-type Vouching<'a> = (&'a List, RangeInclusive<usize>);
-
-impl Lists {
-    pub fn of(words: &[List], gram: impl Fn(&[List]) -> Option<List>) -> Vec<Lists> {
-        let grams = |last: usize| std::array::from_fn(|at| gram(&words[last.checked_sub(at + 1)?..=last]));
-        words.iter().enumerate().map(|(last, word)| Lists { word: word.clone(), grams: grams(last) }).collect()
-    }
-}
+type Vouching = (List, RangeInclusive<usize>);
 
 /// Returns a phrase's anchor and its probes: those in the window, shortest first, and then the others likewise. The window
-/// has at most `width` tokens.
-pub(super) fn choose(lists: &[Lists], width: usize) -> Option<(usize, Vec<Probe>)> {
+/// has at most `width` tokens. `gram` gives the list of some neighbouring words, if they have one.
+pub(super) fn choose(
+    lists: &[List],
+    gram: impl Fn(&[List]) -> Option<List>,
+    width: usize,
+) -> Option<(usize, Vec<Probe>)> {
     let is_in = |window: &Range<usize>, tokens: &RangeInclusive<usize>| {
         window.contains(tokens.start()) && window.contains(tokens.end())
     };
     let (window, chosen) = if lists.len() <= SHORT_PHRASE {
-        let (chosen, width) = (cover(lists, 0..lists.len()), width.min(lists.len()));
+        let (chosen, width) = (cover(lists, gram, 0..lists.len()), width.min(lists.len()));
         let counts = |window: Range<usize>| {
             chosen.iter().filter(move |(_, tokens)| is_in(&window, tokens)).map(|(list, _)| list.count)
         };
@@ -63,15 +52,15 @@ pub(super) fn choose(lists: &[Lists], width: usize) -> Option<(usize, Vec<Probe>
     } else {
         let window = rarest_window(lists, PASSAGE_WINDOW)?;
         // A token that is far from the anchor is often in another run, where it says nothing.
-        let cost = |&at: &usize| lists[at].word.count.ilog2() + at.abs_diff(window.end - 1).max(4).ilog2();
+        let cost = |&at: &usize| lists[at].count.ilog2() + at.abs_diff(window.end - 1).max(4).ilog2();
         let other = (0..lists.len()).filter(|at| !window.contains(at)).min_by_key(cost)?;
-        (window.clone(), [cover(lists, window), vec![(&lists[other].word, other..=other)]].concat())
+        (window.clone(), [cover(lists, gram, window), vec![(lists[other].clone(), other..=other)]].concat())
     };
     let anchor = window.end.checked_sub(1)?;
     let probe = |(list, tokens): Vouching| {
         let [first, shift] = [tokens.start(), tokens.end()].map(|&at| at as i32 - anchor as i32);
         let furthest = if *tokens.start() < window.start { first } else { shift };
-        Probe { list: list.clone(), shift, furthest, in_window: is_in(&window, &tokens) }
+        Probe { list, shift, furthest, in_window: is_in(&window, &tokens) }
     };
     let mut probes: Vec<Probe> = chosen.into_iter().map(probe).collect();
     probes.sort_by_key(|probe| (!probe.in_window, probe.list.count, probe.shift));
@@ -79,28 +68,28 @@ pub(super) fn choose(lists: &[Lists], width: usize) -> Option<(usize, Vec<Probe>
 }
 
 /// The cheapest lists that together vouch for some tokens, and for no others.
-fn cover(lists: &[Lists], tokens: Range<usize>) -> Vec<Vouching<'_>> {
+fn cover(lists: &[List], gram: impl Fn(&[List]) -> Option<List>, tokens: Range<usize>) -> Vec<Vouching> {
     // For each number of tokens, the cheapest cover of which the last list ends just there.
     let mut covers: Vec<(u64, Vec<Vouching>)> = vec![(0, Vec::new())];
     for (done, last) in tokens.enumerate() {
-        let Lists { word, grams } = &lists[last];
-        let ending = std::iter::once(Some(word)).chain(grams.iter().map(Option::as_ref)).take(done + 1).enumerate();
-        let ways = ending.filter_map(|(more, list)| {
+        let ways = (0..grams::LONGEST.min(done + 1)).filter_map(|more| {
+            let list = if more == 0 { lists[last].clone() } else { gram(&lists[last - more..=last])? };
             let (cost, before) = covers[done - more..].iter().min_by_key(|(cost, _)| cost)?;
-            Some((cost + u64::from(list?.count) + LIST_COST, [&before[..], &[(list?, last - more..=last)]].concat()))
+            Some((cost + u64::from(list.count) + LIST_COST, before, (list, last - more..=last)))
         });
-        covers.extend(ways.min_by_key(|(cost, _)| *cost));
+        let cheapest = ways.min_by_key(|(cost, ..)| *cost);
+        covers.extend(cheapest.map(|(cost, before, own)| (cost, before.iter().cloned().chain([own]).collect())));
     }
     covers.pop().unwrap_or_default().1
 }
 
 /// The neighbouring words of a passage that are likeliest to tell it from other text. Boilerplate has short lists of grams
 /// too, so only words count.
-pub(super) fn rarest_window(lists: &[Lists], width: usize) -> Option<Range<usize>> {
+pub(super) fn rarest_window(lists: &[List], width: usize) -> Option<Range<usize>> {
     let width = width.min(lists.len()).max(1);
     // The rarest token bounds the work, so it counts most.
-    let commonness = |window: &[Lists]| {
-        let logs = window.iter().map(|lists| lists.word.count.ilog2());
+    let commonness = |window: &[List]| {
+        let logs = window.iter().map(|list| list.count.ilog2());
         logs.clone().sum::<u32>() + 4 * logs.min().unwrap_or(0)
     };
     let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;

@@ -102,18 +102,15 @@ pub(super) fn candidate_bytes(phrase: &PhrasePlan) -> usize {
 mod tests {
     use super::*;
     use crate::search::List;
-    use crate::search::probes::Lists;
     use crate::term::Term;
 
     const LENGTH: u32 = 1 << 29;
 
     /// A phrase of words with lists of these lengths.
     fn phrase(counts: &[u32]) -> PhrasePlan {
-        let list = |&count: &u32| Lists {
-            word: List { term: Term::of_token(b"word"), count, at: (count, count), is_exact: true, union: None },
-            grams: Default::default(),
-        };
-        PhrasePlan::new(&counts.iter().map(list).collect::<Vec<_>>(), 3).unwrap()
+        let term = Term::of_token(b"word");
+        let list = |&count: &u32| List { term, count, at: (count, count), is_exact: true, union: None };
+        PhrasePlan::with_grams(&counts.iter().map(list).collect::<Vec<_>>(), |_| None, 3).unwrap()
     }
 
     fn schedule(counts: &[u32]) -> Schedule {

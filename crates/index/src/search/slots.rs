@@ -189,6 +189,12 @@ impl Slots {
         }
     }
 
+    /// Adds a set of all of a source's `rows`, which goes on with its origins.
+    pub fn add_owners(&mut self, owners: &Bits, rows: u32) {
+        self.rows.unite(|word| owners.word(word));
+        owners.each_in(rows..u32::MAX, |owner| _ = self.origins.insert(owner - rows));
+    }
+
     pub fn keep(&mut self, other: &Slots) {
         self.rows.keep(|word| other.rows.word(word));
         self.origins.keep(&other.origins);

@@ -60,8 +60,14 @@ impl<'a, I: Io> SegmentReader<'a, I> {
     pub async fn open_with(io: &'a I, segment: &'a Segment, len: u64, reuse: Reuse) -> Result<Self> {
         let (object, footer_len) = (segment.object, segment.layout.footer_len);
         let range = object.len.saturating_sub(len.max(footer_len.into()))..object.len;
-        let claim = Claim::new(io, (range.end - range.start) as usize + segment.dead.memory())?;
-        let resident = io.read(object, &[range], reuse).await?.pop().unwrap_or_default();
+        let mut claim = Claim::new(io, segment.dead.memory())?;
+        let resident = match (reuse == Reuse::Whole).then(|| io.in_memory(object, &range, reuse)).flatten() {
+            Some(shared) => shared,
+            None => {
+                claim.grow((range.end - range.start) as usize)?;
+                io.read(object, &[range], reuse).await?.pop().unwrap_or_default()
+            }
+        };
         let footer = Footer::read(resident.slice(resident.len().saturating_sub(footer_len as usize)..), object.len)?;
         if footer.origins > segment.spans {
             return Err(corrupt("a segment has more origins than spans"));

@@ -6,7 +6,7 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Findings, Judge, Reader, Slot};
+use crate::search::{Bits, Findings, Judge, Reader, Slot};
 use crate::threshold::Threshold;
 use crate::{Io, Result};
 
@@ -66,11 +66,13 @@ impl<I: Io> SegmentReader<'_, I> {
                 _ => others.push(*judge),
             }
         }
-        let _claim = Claim::new(self.io, (mapped.len() + 1) * findings.slots() / 8)?;
+        let _claim =
+            Claim::new(self.io, (mapped.len() + 1) * (findings.slots() + (self.rows() + self.origins()) as usize) / 8)?;
         let (none, rows) = (findings.no_slots(), self.rows());
         let map = async |(leaf, matches)| {
-            let mut found = none.clone();
-            self.visit_owners(matches, |owner| _ = found.insert(slot(owner, rows))).await?;
+            let (mut found, mut owners) = (none.clone(), Bits::with_size(rows + self.origins()));
+            self.visit_owners(matches, |owner| _ = owners.insert(owner)).await?;
+            found.add_owners(&owners, rows);
             Ok((leaf, found))
         };
         let mapping = together(self.io, mapped.into_iter().map(map));

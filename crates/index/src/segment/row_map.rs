@@ -16,12 +16,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::footer::Footer;
 use super::grid::{Grid, partition_point, write_grid};
 use super::holders::owners_after;
-use super::{SegmentReader, Table, Tables};
+use super::{Segment, SegmentReader, Table, Tables};
 use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
 use crate::threshold::Threshold;
-use crate::{Io, Result};
+use crate::{Io, Object, Result};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
@@ -118,6 +119,20 @@ impl Tables {
     }
 }
 
+impl Segment {
+    /// The length of its footer, which ends its [opening](Segment::opening).
+    pub fn footer_len(&self) -> u32 {
+        self.layout.footer_len
+    }
+
+    /// Where the segment with this footer has its row map, if it has one. A count that lacks it reads megabytes.
+    pub fn row_map(object: Object, footer: Bytes) -> Result<Option<Range<u64>>> {
+        let footer = Footer::read(footer, object.len)?;
+        let index = footer.index(Table::RowMap);
+        index.blocks().checked_sub(1).map(|last| Ok(index.place(0)?.start..index.place(last)?.end)).transpose()
+    }
+}
+
 impl<I: Io> SegmentReader<'_, I> {
     pub(super) fn has_row_map(&self) -> bool {
         self.footer.index(Table::RowMap).blocks() > 0
@@ -126,9 +141,9 @@ impl<I: Io> SegmentReader<'_, I> {
     /// The blocks that have some sorted positions.
     pub(super) fn map_blocks(&self, positions: &[u32]) -> Vec<u32> {
         let index = self.footer.index(Table::RowMap);
-        let (mut blocks, mut rest) = (Vec::new(), positions);
+        let (mut blocks, mut rest, mut block) = (Vec::new(), positions, 0);
         while let Some(&position) = rest.first() {
-            let block = index.find(position);
+            block = last_from(block..index.blocks(), |block| index.key(block) <= position);
             blocks.push(block);
             rest = &rest[before(rest, index.keys(block, u32::MAX).end).max(1)..];
         }
@@ -144,9 +159,9 @@ impl<I: Io> SegmentReader<'_, I> {
             let mut groups = Cursor(bytes);
             let grid = Grid::<2>::read(bytes, &mut groups)?;
             let (first_of, end_of) = (|at| grid.get(bytes, at, 0) as u32, |at| grid.get(bytes, at, 1) as usize);
-            let mut nanos = 0;
+            let (mut nanos, mut at) = (0, 0);
             while let Some(&position) = here.first() {
-                let at = partition_point(grid.rows(), |at| first_of(at) <= position).saturating_sub(1);
+                at = last_from(at..grid.rows(), |at| first_of(at) <= position);
                 let stored = groups.0.get(at.checked_sub(1).map_or(0, end_of)..end_of(at));
                 let stored = stored.ok_or_else(|| corrupt("a group is outside its block"))?;
                 let count = if at + 1 < grid.rows() { before(here, first_of(at + 1)).max(1) } else { here.len() };
@@ -173,4 +188,14 @@ fn before(positions: &[u32], end: u32) -> usize {
         Some(near) if near[NEAR - 1] >= end => near.iter().filter(|&&position| position < end).count(),
         _ => positions.partition_point(|&position| position < end),
     }
+}
+
+/// The last of some numbers that is `reached`, or else the first. Mostly it is one of the first few.
+#[inline]
+fn last_from(Range { mut start, end }: Range<u32>, reached: impl Fn(u32) -> bool) -> u32 {
+    let mut step = 1;
+    while start + step < end && reached(start + step) {
+        (start, step) = (start + step, 2 * step);
+    }
+    start + partition_point(step.min(end - start).saturating_sub(1), |more| reached(start + more + 1))
 }

@@ -263,3 +263,38 @@ fn distinct_short_values_and_long_gaps_leave_room_for_the_map() {
         assert!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()) > 0);
     }
 }
+
+#[test]
+fn a_footer_says_where_the_row_map_is() {
+    let Case { shelf, segment, .. } = Case::new(1, 100, |_| "span".into());
+    let row_map = |segment: &Segment| {
+        let footer =
+            shelf.bytes(segment.object).slice((segment.object.len - u64::from(segment.footer_len())) as usize..);
+        Segment::row_map(segment.object, footer).unwrap()
+    };
+    let sizes = shelf.run(segment.table_sizes(&shelf)).unwrap();
+    let from_map = &sizes[sizes.iter().position(|(table, _)| table == "rowmap").unwrap()..];
+    let start = segment.object.len - from_map.iter().map(|(_, len)| len).sum::<u64>();
+    assert_eq!(row_map(&segment), Some(start..start + from_map[0].1));
+    assert_eq!(row_map(&sealed(&shelf, spans(vec![draft(1, 1, Vec::new())]), 1)), None);
+}
+
+#[test]
+fn passages_are_counted_exactly_without_guards() {
+    let mut case = Case::new(2, 100, |_| "span".into());
+    for seed in 0..40 {
+        let values = &case.rng.choice(&case.copies).unwrap().values;
+        let longest = values.iter().max_by_key(|value| value.spaced.len()).unwrap();
+        let tokens = Vec::from_iter(longest.spaced.split_whitespace());
+        let len = case.rng.usize(5..30);
+        let mut passage = tokens[case.rng.usize(..tokens.len() - len)..][..len].to_vec();
+        let is_changed = seed % 4 == 0;
+        if is_changed {
+            passage[[0, len - 1][case.rng.usize(..2)]] = "w1";
+        }
+        let search =
+            Search { count: true, ..Search::new(Query::parse(&format!("\"{}\"", passage.join(" "))).unwrap(), 0) };
+        assert!(case.check(&search, &everything()) > 0 || is_changed);
+        tidewrack_index::with_shrunk_thresholds(seed, || case.check(&search, &everything()));
+    }
+}
