@@ -2,6 +2,9 @@
 //!
 //! A flight can be joined only once it has its slots, so nobody waits in another team's queue. It keeps trying for as
 //! long as anyone waits for it, and each waiter has its own patience.
+//!
+//! The link and the event loop take bytes in order of arrival, so fair turns at the slots don't keep a count's reads from
+//! delaying a page's. While pages are reading, other searches therefore have only so many bytes in flight.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -26,7 +29,7 @@ use super::{
     hedge::{Hedging, transfer},
 };
 use crate::{
-    Store, StoreError, Wait,
+    Class, Store, StoreError, Wait,
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
     page::{PAGE, Run},
@@ -35,6 +38,9 @@ use crate::{
 
 /// A request takes one slot, and one more for each so many bytes, which bounds the bytes in flight too.
 const BYTES_PER_SLOT: usize = 48 << 10;
+/// What other searches have in flight beside pages, for each core. An event loop takes that in within 20 ms, and at usual
+/// latencies it brings 130 MB/s. See `journal/counts-at-full-size.md`.
+const BYTES_BESIDE_PAGES: usize = 8 << 20;
 /// The most copies of one request in flight.
 const MOST_COPIES: usize = 3;
 /// A longer read is not sent twice from the start: its bytes would cost more than its latency.
@@ -75,6 +81,11 @@ pub(crate) struct Flights {
     store: Store,
     pub slots: Arc<Budget>,
     pub counters: Counters,
+    beside_pages: Arc<Budget>,
+    /// When a page last asked for a read.
+    last_urgent: Mutex<Option<Instant>>,
+    /// When a read that had waited for room beside pages last got it.
+    last_let_go: Mutex<Option<Instant>>,
     /// By object, first page and end.
     airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
     /// The reads that wait for a turn or for slots: the same, and a ticket.
@@ -90,6 +101,10 @@ fn slots_for(run: &Run) -> usize {
     1 + run.stored_len() / BYTES_PER_SLOT
 }
 
+fn is_recent(time: &Mutex<Option<Instant>>) -> bool {
+    time.lock().is_some_and(|time| time.elapsed() < STALLED)
+}
+
 impl Flights {
     pub fn new(store: Store, slots: Size, cores: usize) -> Arc<Self> {
         let (counters, airborne, standing_by, tickets, last_failure, suspects) = Default::default();
@@ -99,6 +114,14 @@ impl Flights {
             store,
             slots,
             counters,
+            beside_pages: Budget::new(Size {
+                main: BYTES_BESIDE_PAGES * cores,
+                headroom: 0,
+                light: 0,
+                heavy: usize::MAX,
+            }),
+            last_urgent: Mutex::default(),
+            last_let_go: Mutex::default(),
             airborne,
             standing_by,
             tickets,
@@ -135,11 +158,13 @@ impl Flights {
         run: Run,
         is_urgent: bool,
     ) -> Result<Landed, StoreError> {
+        let mut _room = None;
         let mut flight = match self.join(&run) {
             Some(flight) => flight,
             None => tokio::select! {
                 biased;
                 leave = async {
+                    _room = self.make_way_for_pages(account, &run, is_urgent).await;
                     let turn = self.store.throttle.turn(account, slots_for(&run), is_urgent).await;
                     (turn, self.slots.acquire(account, slots_for(&run)).await)
                 } => self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, leave, is_urgent)),
@@ -150,6 +175,24 @@ impl Flights {
         let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         step.waited_for(Wait::Store);
         outcome.unwrap_or_else(|| Err(StoreError::stopping()))
+    }
+
+    /// This counts as waiting for the store and not for a turn, so it narrows no door.
+    async fn make_way_for_pages(&self, account: &Arc<Account>, run: &Run, is_urgent: bool) -> Option<Permit> {
+        if is_urgent {
+            *self.last_urgent.lock() = Some(Instant::now());
+        }
+        if is_urgent || account.class != Class::Search || !is_recent(&self.last_urgent) {
+            return None;
+        }
+        if let Some(room) = self.beside_pages.try_acquire(account, run.stored_len()) {
+            return Some(room);
+        }
+        let (_served, step) = (account.enter(Phase::Served), account.trail.step());
+        let room = self.beside_pages.acquire(account, run.stored_len()).await;
+        step.waited_for(Wait::Store);
+        *self.last_let_go.lock() = Some(Instant::now());
+        Some(room)
     }
 
     /// Joins the first flight that is launched with these pages. It may well have landed before this read's turn comes.
@@ -286,7 +329,7 @@ impl Flights {
 
     /// Whether reads are being answered, and take turns because they would queue on the way.
     pub fn is_congested(&self) -> bool {
-        self.store.throttle.is_congested()
+        self.store.throttle.is_congested() || is_recent(&self.last_let_go)
     }
 
     /// Whether a request that is late may be sent again now. If so, that is paid for.

@@ -111,8 +111,7 @@ impl Reader {
             (Reuse::Whole, _) => (None, Reuse::Always),
             _ => (None, reuse),
         };
-        if let Some(bytes) = whole.and_then(|range| self.memory.whole(object.0, range, Instant::now())) {
-            self.sources.memory.fetch_add((bytes.len() / PAGE) as u64, Relaxed);
+        if let Some(bytes) = whole.and_then(|range| self.in_memory(object.0, range, Reuse::Whole)) {
             return Ok(vec![bytes]);
         }
         let is_kept_whole = whole.is_some_and(|range| self.memory.has_room_for_whole(range.end - range.start));
@@ -168,9 +167,14 @@ impl Reader {
         self.memory.whole(id, range, Instant::now()).is_some()
     }
 
-    /// A range, if all its pages are in memory. Within one page it is not copied.
+    /// A range, if all its pages are in memory. Within one page it is not copied. One that is read whole must be there in one piece.
     pub fn in_memory(&self, id: u128, range: &Range<u64>, reuse: Reuse) -> Option<Bytes> {
         let (pages, now) = (pages_of(range), Instant::now());
+        if reuse == Reuse::Whole {
+            let whole = self.memory.whole(id, range, now)?;
+            self.sources.memory.fetch_add((whole.len() / PAGE) as u64, Relaxed);
+            return Some(whole);
+        }
         let part = |page| {
             let ((within, _), mut part) = (overlap(range, page), None);
             self.memory.with((id, page), reuse, now, |it| part = (within.end <= it.len()).then(|| it.slice(within)));
