@@ -17,7 +17,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Class, Prefetching};
+use tidewrack_engine::{Class, Prefetching, Reuse};
 use tidewrack_index::{Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
 use tokio::{
@@ -61,32 +61,42 @@ pub struct Tables {
     spare: Range<u64>,
     /// Whether even the needed part gives way to segments' tables, which spare searches more rounds.
     is_optional: bool,
+    /// The length of a segment's footer, which says where its row map is.
+    #[serde(with = "tidewrack_index::stored::since_5")]
+    footer: u32,
 }
 
 impl From<&Segment> for Tables {
     fn from(segment: &Segment) -> Self {
         let (needed, whole) = (segment.hottest(), segment.opening().count() as u64);
-        Self { object: segment.object, spare: segment.hot().start..needed.start, needed, whole, is_optional: false }
+        let (spare, footer) = (segment.hot().start..needed.start, segment.footer_len());
+        Self { spare, whole, footer, ..Self::new(segment.object, needed) }
     }
 }
 
 impl Tables {
+    fn new(object: Object, needed: Range<u64>) -> Self {
+        Self { object, needed, whole: 0, spare: 0..0, is_optional: false, footer: 0 }
+    }
+
     /// Of a directory that this node keeps. Its words are a small part of it, and rule out the most.
     pub fn of_kept(directory: &Directory) -> Self {
         let words = directory.words_end();
-        Self {
-            object: directory.object,
-            needed: 0..words,
-            whole: 0,
-            spare: words..directory.object.len,
-            is_optional: true,
-        }
+        Self { spare: words..directory.object.len, is_optional: true, ..Self::new(directory.object, 0..words) }
     }
 
     /// Only so many bytes at the end of what is needed.
     fn last(&self, bytes: u64) -> Self {
         let Range { start, end } = self.needed;
         Self { needed: end.saturating_sub(bytes).max(start)..end, spare: 0..0, ..*self }
+    }
+
+    /// A segment's row map, if it has one.
+    async fn row_map(&self, cx: &Context) -> Option<Self> {
+        let (Object { id, len }, before) = (self.object, self.whole.checked_sub(self.footer.into())?);
+        let (work, opening) = (cx.engine.work(object_maker(id).0, Class::Upkeep), len.checked_sub(self.whole)?..len);
+        let opening = work.read(id, len, &[opening], Reuse::Whole).await.ok()?.pop()?;
+        Some(Self::new(self.object, Segment::row_map(self.object, opening.slice(before as usize..)).ok()??))
     }
 
     fn fetch(self, cx: &Context) -> Prefetching {
@@ -103,9 +113,18 @@ pub fn is_large(tables: &Range<u64>) -> bool {
     tables.end - tables.start >= LARGE_TABLES
 }
 
+/// What is fetched of some tables.
+#[derive(Debug, Clone, Copy, PartialEq)]
+enum Fetch {
+    /// All, even if they push other tables out.
+    Anyway,
+    UnlessFull,
+    /// Likewise, but only the row map.
+    RowMap,
+}
+
 pub struct Queue {
-    /// Each with whether it may push other tables out.
-    waiting: Mutex<VecDeque<(Tables, bool)>>,
+    waiting: Mutex<VecDeque<(Tables, Fetch)>>,
     added: Notify,
     emptied: Notify,
     hurried: BoundedSet<u128>,
@@ -130,23 +149,23 @@ impl Default for Queue {
 }
 
 impl Queue {
-    fn add(&self, tables: Vec<Tables>) {
+    fn add(&self, tables: impl IntoIterator<Item = Tables>, fetch: Fetch) {
         let mut waiting = self.waiting.lock();
         let room = QUEUE - waiting.len();
-        waiting.extend(tables.into_iter().take(room).map(|tables| (tables, false)));
+        waiting.extend(tables.into_iter().take(room).map(|tables| (tables, fetch)));
         self.added.notify_one();
     }
 
     /// Puts tables that searches are about to need at the head of the queue. Full caches take only what searches read of them.
     pub fn hurry(&self, tables: Tables) {
-        self.put_first(tables, false);
+        self.put_first(tables, Fetch::UnlessFull);
     }
 
-    fn put_first(&self, tables: Tables, may_push_out: bool) {
+    fn put_first(&self, tables: Tables, fetch: Fetch) {
         if self.hurried.insert(tables.object.id) {
             let mut waiting = self.waiting.lock();
             waiting.truncate(QUEUE - 1);
-            waiting.push_front((tables, may_push_out));
+            waiting.push_front((tables, fetch));
             self.added.notify_one();
         }
     }
@@ -175,19 +194,24 @@ impl Call for Warm {
         for large in tables.iter().filter(|tables| !tables.is_optional && is_large(&tables.needed)) {
             queue.large_teams.lock().entry(object_maker(large.object.id).0).or_insert_with(Instant::now);
         }
+        let large = || tables.iter().filter(|it| is_large(&it.needed));
+        let add_row_maps = || queue.add(large().filter(|it| it.footer > 0).cloned(), Fetch::RowMap);
         match haste {
             Haste::InTurn => {
                 let (emptied, last) = (queue.emptied.notified(), tables.last().cloned());
                 // The caches may not hold everything, or a burst may come before they do. So what spares it most goes first.
-                let large = || tables.iter().filter(|it| is_large(&it.needed));
-                queue.add(large().map(|it| it.last(it.whole)).collect());
-                queue.add(large().map(|it| it.last(u64::MAX)).collect());
-                queue.add(tables);
+                queue.add(large().map(|it| it.last(it.whole)), Fetch::UnlessFull);
+                add_row_maps();
+                queue.add(large().map(|it| it.last(u64::MAX)), Fetch::UnlessFull);
+                queue.add(tables, Fetch::UnlessFull);
                 emptied.await;
                 join_all(last.map(|tables| tables.fetch(&reading.cx).needed())).await;
             }
-            Haste::First => tables.into_iter().rev().for_each(|tables| queue.put_first(tables, true)),
-            Haste::AtOnce => _ = join_all(tables.into_iter().map(|tables| tables.fetch(&reading.cx).needed())).await,
+            Haste::First => tables.into_iter().rev().for_each(|tables| queue.put_first(tables, Fetch::Anyway)),
+            Haste::AtOnce => {
+                add_row_maps();
+                join_all(tables.into_iter().map(|tables| tables.fetch(&reading.cx).needed())).await;
+            }
         }
         Ok(((), Vec::new()))
     }
@@ -211,7 +235,7 @@ async fn warm_as_coordinator(Reading { cx, members, views, warming, .. }: &Readi
                     continue;
                 }
                 let unkept = current.view.directories.values().filter(|listing| listing.keeper.is_none());
-                let tables = |(object, needed)| Tables { object, needed, whole: 0, spare: 0..0, is_optional: false };
+                let tables = |(object, needed)| Tables::new(object, needed);
                 unkept.flat_map(|listing| listing.directory.tables()).map(tables).for_each(|it| drop(it.fetch(cx)));
             }
             if searchers.any(|node| node == cx.me) {
@@ -227,13 +251,17 @@ async fn work_through_queue(reading: &Reading) {
     let mut due = Instant::now();
     loop {
         let next = queue.waiting.lock().pop_front();
-        let Some((tables, may_push_out)) = next else {
+        let Some((tables, fetch)) = next else {
             queue.emptied.notify_waiters();
             queue.added.notified().await;
             continue;
         };
-        let bytes =
-            if may_push_out || !reading.cx.engine.is_full_of_tables() { tables.fetch(&reading.cx).bytes } else { 0 };
+        let tables = match fetch {
+            Fetch::UnlessFull | Fetch::RowMap if reading.cx.engine.is_full_of_tables() => None,
+            Fetch::UnlessFull | Fetch::Anyway => Some(tables),
+            Fetch::RowMap => tables.row_map(&reading.cx).await,
+        };
+        let bytes = tables.map_or(0, |tables| tables.fetch(&reading.cx).bytes);
         let cost = Duration::from_micros((1_000_000 / PACE.0).max(bytes * 1_000_000 / PACE.1));
         if bytes > 0 {
             due = due.max(Instant::now()) + cost;
@@ -328,17 +356,11 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn urgent_tables_go_first_and_are_not_fetched_again_at_once() {
-        let (queue, tables) = (Queue::default(), |id| Tables {
-            object: Object { id, len: 100 },
-            needed: 90..100,
-            whole: 0,
-            spare: 0..90,
-            is_optional: false,
-        });
-        queue.waiting.lock().push_back((tables(1), false));
+        let (queue, tables) = (Queue::default(), |id| Tables::new(Object { id, len: 100 }, 90..100));
+        queue.waiting.lock().push_back((tables(1), Fetch::UnlessFull));
         [2, 3, 2].into_iter().for_each(|id| queue.hurry(tables(id)));
         sleep(2 * REMEMBERED).await;
         queue.hurry(tables(2));
-        assert_eq!(*queue.waiting.lock(), [2, 3, 2, 1].map(|id| (tables(id), false)));
+        assert_eq!(*queue.waiting.lock(), [2, 3, 2, 1].map(|id| (tables(id), Fetch::UnlessFull)));
     }
 }
