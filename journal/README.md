@@ -37,6 +37,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [hints](hints.md) | Say unasked what needs no read, and try the rest on a sample |
 | [planner](planner.md) | One cost model sizes the waves |
 | [first-wave](first-wave.md) | Start a search on the last view, with one call to each node |
+| [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages |
 | [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators |
 | [kept-directories](kept-directories.md) | The node that made a small directory answers for it |
 | [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left |

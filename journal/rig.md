@@ -90,4 +90,4 @@ On the way the rig showed that a start went on fetching tables into caches that 
 - **The scan was to take 12 CPU-minutes, and took 85.** With 2,400 queries two thirds of it is the phrase automaton, at 30 MB/s. It now prints its progress.
 - **Full segments were to follow each other in time.** Each spans about 3.5 times the distance to the next, since merges take seals of several writers and a root span starts long before it ends. Aliases keep that overlap.
 - **The store was to be cheap.** At 5 TB a burst with counts, beside the nodes' prefetching, read 4 GB and filled its four cores. A fifth of that was copying, which is now done once. The rig prints its own CPU beside the nodes'.
-- **A socket was to be all that a read holds open.** The store also opens an alias's empty file and its original, and ran out of files at 54 TB. That is not mended: it should keep the originals open.
+- **A socket was to be all that a read holds open.** The store also opens an alias's empty file and its original, and ran out of files at 54 TB. It now keeps the originals open.
