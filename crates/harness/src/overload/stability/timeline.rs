@@ -7,7 +7,7 @@ use crate::feed::Sent;
 use crate::figures::{mb, ms, percentile};
 use crate::volley::Shot;
 
-const SECOND: Duration = Duration::from_secs(1);
+pub const SECOND: Duration = Duration::from_secs(1);
 
 struct Request {
     due: Instant,
