@@ -217,3 +217,15 @@ Trying such a node on made-up work was rejected by reasoning. Any fixed amount i
 Not measured: more than three nodes, a node that merges, the slow fleet, and what a burst lost with the choice of the better of two.
 
 A further wrong guess: **that segments could stay with a slow owner until its weight is 0**, because a stand-in is cold. That holds for a small cut, and not on the way back up.
+
+### All three quotas
+
+The same quota and load on `4701e789`, one run each, side by side on cores that other work could also use. The dead node's figures are three to five times those above, so **this is too noisy to confirm a ratio of 1.2.** No answer was wrong.
+
+| writes; searches, p99 in ms | dead | 50% | 25% | 10% |
+|---|---|---|---|---|
+| from 10 to 60 s | 213; 613 | 166; 512 | 242; 711 | 181; 539 |
+| the first 10 s | 153; 569 | 129; 252 | 126; 293 | **4,287; 2,413** |
+
+At 10% the first 10 s also refused 9 writes and 16 searches. By the code, what binds is still the time until the weight is cut and known.
+That node turned ready ten times. One report in which the median node was late sufficed for that, and no longer does. That change is not measured.

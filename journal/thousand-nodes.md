@@ -65,3 +65,10 @@ That test now tries the other standing connections first, gives no verdict on an
 - The thread that watches memory and the disk cache's still wake four or five times a second.
 - The thousand's bursts were slower than the hundred's. Most of their calls need a new connection, which may be why.
 - A team of full size has not been searched on the thousand.
+
+## Sockets
+
+A seed had 2,153, since every node calls it as it joins, and an idle connection lasted two minutes. A node now keeps 384 connections from peers that have been idle for 5 s, and asks the dialers of others to close them.
+Closing them itself could fail a call on its way, and so cost an extent a holder. A shorter life for all would make small clusters shake hands at the start of each burst.
+
+Connections that are in use have no bound, so a thousand that join at once still reach that number for some seconds. **The thousand were not run again as part of this change,** with or without TLS.

@@ -98,3 +98,29 @@ A part still waits until its call fails: moving it at the first doubt would stor
 ### A wrong guess
 
 That a standby "would cost every burst what a failure costs only a few", and that the split was the one to try. I had taken the split to divide the time by the number of holders, and had not thought of building standbys as upkeep.
+
+## A lost zone
+
+With standbys, a frozen zone still cost thirty machines [2,655 ms](scheduler-on-machines.md#again-with-standby-tails-and-narrower-teams), 1.6 s of it for CPU in tails. The goal is 1,000.
+**The causes below come from the code and from arithmetic. Neither the gain nor the cost of their cures was measured on one machine.**
+
+| Cause | Cure |
+|---|---|
+| A standby took about ten searches in 3 s. A burst gives its k-th team 140/k, so only 14 of 40 teams had one. The rest make a quarter of the searches, and still send 1.5-4 MB/s each | Two searches within 3 s earn it |
+| Each round of a standby was paid for as a hedge, which twenty requests earn. So standbys could stop between bursts, and stop second copies of reads too, which end once half of that allowance is spent | A round is not paid for. It is upkeep |
+| They also stopped while searches' mean wait was over 10 ms, and only further searches lower that mean | They go by the last second's pace |
+
+The price is that a team with steady searches now keeps standbys, which added about 13% to the CPU for its ingest.
+
+**The floor without standbys.** A full tail takes one of those cores 1.2 s, and one core must do it all, so it alone misses the goal. If a quarter of unsealed bytes is distinct text, the lost writers of searched teams held about 480 MB.
+That is 14 CPU-seconds on 22 free cores: 0.65 s if it could be split perfectly, and the split above takes 2.3 times the CPU. So only a tail that exists before the failure can meet the goal.
+A zone that fails in the first second of a first burst still misses it. Standbys for all large tails would cover that, at that 13% for good.
+
+`bursts.py --faults none,zone,none,zone --searches 120` gives six nodes the searches that six of the thirty had. On `4701e789`, with cores at full speed, one run had top-20 p99s of 259, 667, 288 and 387 ms.
+The slowest of the first freeze spent 439 ms in tails, and a top 20's mean CPU was 9 ms in both freezes, against 2-3 without.
+
+## A rebuild ends with its caller
+
+A rebuild was a task that nothing stopped, on the belief that a tail can't be left halfway through a record. It can: a record is unpacked beside the tail, and indexing goes in steps.
+So a hedge of a writer that was only late left a whole rebuild behind, as a search. Now it is dropped with its caller, and the next goes on from there.
+With four copies of `work_ends_with_its_caller_on_every_node` on two cores, 1 run of 20 failed before and none of 20 after, which is too few to prove the cause.
