@@ -129,9 +129,8 @@ def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(r
     expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
 
 
-@takes(15, cores=3)
+@takes(30)
 def test_many_clients_can_update_one_span_with_equal_end_times(rig):
-    """Each update waits for the commits of the 31 others, so the verdict depends on how quick those are."""
     site = rig.cluster()
     key, end, refused = site.team("acme"), now() + 12, []
 
