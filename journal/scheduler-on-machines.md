@@ -61,3 +61,11 @@ The same two runs with `5544f678`, on other machines. [Scale](../docs/scale.md#s
 ## Release 0.3.0
 
 5. No fault has ever been run on a hundred machines. There the largest team has twenty writers, so a frozen zone takes seven of them at once, and 1.5 GB/s must move to the rest. Thirty-two cores can't ingest that. What do a lost node and a lost zone cost, and does ingest keep its rate?
+
+One run of `0aff76ba` for 150 s, with the figures in [Scale](../docs/scale.md#separate-machines). A node was killed at 91 s, and a zone frozen from 119 to 134 s, each one second into a burst.
+
+- **Tails no longer bind when a zone is lost.** Searches sent to live nodes took 789 ms. All searches together took 1,416, since clients wait a second on a frozen node. The slowest spent 11 ms in tails, where on thirty machines they had spent 1,585. [Standbys for every searched team](warm-second.md) are the likely cause, but the two runs differ in size too. Earlier bursts had already started those standbys.
+- **Ingest fell to 1,267 MB/s for ten seconds,** while senders waited on frozen nodes, and made that up in the next ten.
+- **Small bursts met the goal,** where `5544f678` took 328-388. That may be the machines: each build ran once, and not in turn.
+- **The fault left twice the segments.** The next burst made 53 requests a search in place of 16, and took 480 ms.
+- The start was slow for twenty seconds, not ten. We don't know why.
