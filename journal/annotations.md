@@ -31,14 +31,19 @@ That default hid them once too often. After a loss, holders list a batch's spans
 A condition on `@note` is replaced by the traces and spans that meet it, as [`TRACE`](trace-conditions.md) is. For measures, a table of the values goes along with the search, and searchers look each match up.
 Grouping by trace and joining at the coordinator would have cost about 4 µs a span. If either is too large for one message, the search runs in parts, by ranges of the trace's hash.
 
+Counts over a million notes first took 3.4 to 5.3 CPU-seconds, and now take 2.0 (one run each, and the changes were timed only together).
+
+- Notes came as hits, in 170 rounds. They are now a list of keys and values, in windows that grow.
+- Testing rows against a set of traces had 41% of a count. Now only a row's key is decoded, only rows in the part's range are looked up, ids compare as integers, and their place is guessed from their first bits.
+
 ## Left as it is
 
-- Each part tests every candidate row against its set of traces, so the cost is parts times rows. That is 30% of the CPU at a million notes.
+- Each part reads every candidate row's key, so the cost is parts times rows.
 - A removal is a note too, and stays until its trace is deleted or it expires.
-- A `@note` field is never among `unknown_fields`, so a misspelt name gets no warning.
 - `dropped` is asked of the ledger before the write. A deletion in between still drops the note, which is then counted as saved.
 
 ## Retention
 
 A reader found five places that went by the starts of spans, or by one node's clock: a merge planned before the cutoff moved back, the time of a note saved on a slow clock, later pages of a
-`TRACE` search (twice), and a count that is planned again. They were mended from the reading, and no test stages any of them yet.
+`TRACE` search (twice), and a count that is planned again. They were mended from the reading. Staging them (`retention/notes.rs` in the simulation) showed that one fix had undone another:
+conditions inside `TRACE` got the present cutoff too, so later pages lost their hits. Four of the fixes now fail a test when they are taken out. The test of the merge passes without its fix, so the worker's check is unproved.

@@ -28,3 +28,6 @@ without pause. So it rests for 100 ms, or ten times its CPU time.
 
 A thousand waiting searches first cost a node 12% of a core, in a test build. The server also woke each connection every second to look at its deadlines. With ten seconds between looks at one that owes
 nothing, waiting costs 1.2%. Sending each search again every 30 s costs 0.9 to 1.1 ms, or 3-4% more. All of this is from an overloaded machine.
+
+In a release build, also on an overloaded machine, a node took 4.4% idle, 5.5% with a thousand that only wait, and 12.1% once each asks again every 30 s (`experiments/measures/features.py`). Two more runs of the last gave 11.7% and 18.3%.
+So waiting meets the goal of 5%, and following does not. The profile of those 33 searches a second is flat, with 30% in the kernel, mostly switching threads.

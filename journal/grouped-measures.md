@@ -67,11 +67,37 @@ The first column is of that morning's build, which also lacked the new scheduler
 - A million of these spans took 361 MB for 349, which is 3.4% more and misses the goal of 3%. The columns take about 11 bytes a span whatever its size, so only tiny spans come near that.
 - Ingest took 54 and 58 CPU-seconds for 43. The builds differ in the whole write path and the load differed too, so the columns' own share is not known. The burst was not measured.
 
+## A second pass
+
+| The profile showed | The change |
+|---|---|
+| Decoding a column row by row: 20% of a count | One loop for each width, which doesn't look at rows without gaps |
+| Each block's names made groups of their own | A batch has one number for each name |
+| Each number updated its group in memory: with counting, 18% of a sum | Cells are sorted by group, and measured a group at a time |
+| A percentile's numbers went to the spill and back: 31 of 85 ms were at the coordinator | A whole first page stays in memory: 4 of 28 ms |
+
+They were timed only together, in three alternating runs on the same million spans, at a load average of about 60.
+
+| ns of CPU a span | before | after | ten million, once: before; after | goal |
+|---|---|---|---|---|
+| count by `@call.model` | 10.5; 15.7; 14.4 | 8.6; 9.3; 12.4 | 8.5; 6.0 | 15 |
+| tokens by model | 18.1; 19.7; 22.6 | 21.5; 14.4; 16.1 | 16.8; 13.5 | 15 |
+| time by tool | 23.1; 23.1; 32.7 | 27.0; 20.4; 22.3 | 23.1; 22.2 | 15 |
+| p95 by model and hour | 80; 71; 86 | 56; 45; 51 | 122; 97 | 50 |
+
+A fourth run, not paired, gave 10.5, 23.8, 31.5 and 68. The earlier build is quicker here than in the first table, so much of that table's gap was the machine's load or a cluster that had just been loaded.
+Sums of durations miss the goal: each is divided to a double and added exactly in 128 bits. Ten million numbers outgrow a page, so they take windows and the spill.
+
+## Against 0.2.0
+
+- The same million tiny spans store 359.2 MB for 349.3, or 2.8% more, in one run. `ingest --size 1500MB` stores 17.6-17.8% for 17.5-17.8%, and real traces 9.8% for 9.7%.
+- That load took 28.9, 26.7 and 27.1 CPU-seconds for 25.1, 25.8 and 24.7, in turn. That misses the goal of 3%, but the new build had no LTO and differs in the whole write path. The burst was not measured.
+- On a million spans that 0.2.0 stored, all 19 searches agree with ClickHouse. `experiments/measures/features.py` got the same 33 answers, with transcripts and a table, from both releases' copies of real and generated traces.
+
 ## What is left
 
 - Tokens take five bytes on rows that are no calls. Listing them only for calls would bring these spans to about 2.6%.
 - A column of traces, numbered within the segment, would spare `traces` and `TRACE` keys their rows and their keys of 32 digits.
 - `count_by` with `group_by` now spills every value once for each of its traces, where it used to ask again for only the commonest thousand. Long values in a million traces meet the limit of 2 GiB sooner.
 - A group with numbers weighs about 260 bytes, so a million of them need many windows, and each decompresses text again. The profile is flat: zstd has 9%, comparing keys 7%.
-- A percentile's numbers are copied at the source, into the reply, into the spill and out of it. Copying has 10% of that profile, the source's loop 17%, and selecting 2%.
 - Spans of earlier releases never gain columns, unless their segment is indexed anew.
