@@ -146,6 +146,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do |
 | [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents |
 | [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again |
+| [count-off-by-one](count-off-by-one.md) | A reported wrong count of `@tool` was an outdated oracle's |
 | [generated-traces](generated-traces.md) | Generate traces that don't flatter the index |
 | [growth](growth.md) | Measure how cost grows, since latency can't tell |
 | [rig](rig.md) | Measure 400 TB on aliases of ten real segments, whose directories are made as they are read |

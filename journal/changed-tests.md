@@ -120,3 +120,18 @@ A model tester that wrote none of these read them.
 | `a_power_cut_takes_no_ledger_node_…` | Weaker: its case of one lost holder is now expected to fail, since [bug 270](bug-270-receipt-on-a-fill-in.md)'s fix reopened bug 193. It fails at the report's warning, before it compares the spans |
 | `retention/skew.rs` | Stricter: the refusal is now required |
 | `watched` in `bucket/tests.rs`, and the helpers of `test_upgrade.py` | Only the setup changed |
+
+## Since `4701e789`
+
+A model tester that wrote none of the product read these, and planted no bugs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `standby.rs`, and the standby in `hedges` | Two searches earn a standby, where the tests sent 1,000 and 20. One search, or one every 4 s, earns none | As strict, for the new rule. Two a second used to earn none, which that rule gives up on purpose |
+| `corruption_costs_only_the_stream_…` | A read returns the two sound records before the damaged one | Stricter: the error is still required, and now at that record |
+| `ledger/common.rs` | Ended keys are no longer forgotten when they expire | As strict: that assertion bounded their memory, and a new test asserts the new bound exactly |
+| `paths` in the simulation | A short page's reads may lie in its barrier's stage | Looser for short pages, which do read beside the barrier. Long pages now have the old bound, so wrong stages still show |
+| `spill.rs` | Two of seven pages go through `keep` | Stricter: one stays in memory and one falls back to the disk. The sums and the damage are asserted as before |
+| `recall.rs`, the history check's `upgrade`, the limits in `request_log.rs` | More assertions | Stricter |
+| `warm.rs`, `schedule.rs`, `losses/versions.rs`, `test_manual.py`, `test_rescue.py` | Other constructors, helpers and page names | The same |
+| `experiments/measures/compare.py` | Four more questions, and a folder that can be used again | Stricter: its comparison of answers is unchanged |
