@@ -26,9 +26,6 @@ mod worker;
 mod write;
 
 pub use api::*;
-/// Boxes the future of a public `async fn`. A future that is not boxed is compiled again, with all that it awaits, in
-/// each crate that polls it. See `journal/build-time.md`.
-use async_recursion::async_recursion as boxed;
 #[doc(hidden)]
 pub use base::peer::Service;
 pub use bucket::{
@@ -42,6 +39,7 @@ pub use bucket::{
 };
 pub use node::{Advance, Node};
 pub use read::{FieldCursor, NoteReader, TraceReader};
+use tidewrack_boxed::boxed;
 pub use write::{Codec, Connection, Packed};
 
 /// The engine of the smallest node, with no threads and an empty store.
