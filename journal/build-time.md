@@ -18,5 +18,16 @@ The whole build was not timed in turn with and without it, since the machine was
 solver, which proves nested futures `Send` anew wherever one is spawned or boxed. A profile by query (`-Zself-profile`) showed no single culprit that stood out
 from the machine's noise.
 
+**The culprit was the boxing.** By the end of the round that front end took 180-250 s, in each of CI's five compilations of `cluster`. A second profile kept each query's arguments
+(`-Zself-profile-events=query-keys`). No single proof took over 0.5 s, as before. But summed by the bounds that were in force, 68 of the 70 s of `evaluate_obligation` were under `'life0: 'async_recursion`.
+The macro `async-recursion` added those bounds to 70 functions. Under them each of 8,000 proofs took about 8 ms, so the solver evidently began each afresh, and walked through all of a node's types.
+
+| `cluster`'s front end, s, on a busy machine | type checking | borrow checking | instances and metadata | `evaluate_obligation` within those |
+|---|---|---|---|---|
+| `async-recursion`, two runs | 75; 57 | 67; 50 | 101; 71 | 98; 70 |
+| **An attribute of our own that keeps the signature** (`crates/boxed`), one run | 47 | 16 | 31 | 2 |
+
+An `unsafe impl Send` for the node's parts would have cut the walk short too. It was not tried, since it would hide a field that is not `Send`.
+
 **What is left to try.** Each of 346 scenarios has its own copy of the simulation's stepper and of Tokio's `block_on`, about 4 MB of 39; a `dyn Future` there must keep the order in which a failed test is dropped.
 Splitting `cluster` into crates along its layers would let those front ends run side by side, and spare most of them after an edit.
