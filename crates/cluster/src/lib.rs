@@ -5,6 +5,9 @@
 //! replication path instead of two, but also resharding for hot teams and a consistent cut for every search.
 //!
 //! Time comes from Tokio's clock and everything else from [`Host`], so the whole crate runs in a seeded simulation.
+//!
+//! `earlier/` has the code for the formats of earlier releases. Its files need the private items of the parts that their
+//! folders are named after, so they are modules of those parts.
 
 // Proving that a search is `Send` goes through its query into the regex crate.
 #![recursion_limit = "256"]

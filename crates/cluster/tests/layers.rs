@@ -82,6 +82,7 @@ fn imports_go_one_way() {
     let mut wrong = Vec::new();
     for path in files(&src).iter().filter(|path| !EXEMPT.iter().any(|name| path.ends_with(name))) {
         let parts = Vec::from_iter(path.strip_prefix(&src).unwrap().iter().map(|part| part.to_str().unwrap()));
+        let parts = parts.strip_prefix(&["earlier"]).unwrap_or(&parts);
         let own = rank(parts[0]).unwrap_or_else(|| panic!("{} is in no layer", path.display()));
         let names = root_names(&fs::read_to_string(path).unwrap(), parts.len() - usize::from(path.ends_with("mod.rs")));
         let upward = names.iter().filter(|name| rank(folder_of(name, &lib)) > Some(own));

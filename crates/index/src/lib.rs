@@ -6,6 +6,7 @@ mod codec;
 mod column;
 mod counts;
 pub mod directory;
+mod earlier;
 mod form;
 mod groups;
 mod io;
@@ -16,11 +17,9 @@ mod model;
 mod names;
 mod notes;
 mod numbers;
-mod outdated;
 mod prefetch;
 mod radix;
 mod recipe;
-mod rewrite;
 mod row;
 mod scalar;
 mod seal;
@@ -32,16 +31,18 @@ mod sum;
 mod tail;
 mod term;
 mod threshold;
-pub mod v1;
 
 pub use counts::{Amount, Breakdown, Counts, Facets, Key};
+pub use earlier::{
+    rewrite::{Rewrite, rewrite_memory},
+    v1,
+};
 pub use groups::{Dimension, Group, GroupKey, Grouping, Groups};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
 pub use merge::{filter, filter_memory, lean_merge_memory, merge, merge_memory, merge_memory_within};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use notes::{ListedNote, NoteListing, NoteTable};
 pub use numbers::{Measured, NumberList, Numbers, Sortable};
-pub use rewrite::{Rewrite, rewrite_memory};
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
 pub use segment::{Burial, Dead, Fingerprint, Segment, Written};

@@ -3,7 +3,7 @@
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
-use crate::outdated;
+use crate::earlier::{outdated, rewrite};
 use crate::search::{self, Gate, Reader};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
@@ -122,6 +122,6 @@ impl Source<'_> {
         out: &mut impl Output,
     ) -> Result<Rewrite<'a, I>> {
         let is_in_memory = matches!(self, Source::Tail { .. });
-        with_reader!(self, io, |reader| crate::rewrite::begin((reader, is_in_memory), io, keep, memory, out).await)
+        with_reader!(self, io, |reader| rewrite::begin((reader, is_in_memory), io, keep, memory, out).await)
     }
 }

@@ -106,7 +106,7 @@ impl From<JournalError> for Fault {
 
 impl From<StoreError> for Fault {
     fn from(cause: StoreError) -> Self {
-        crate::base::objects::index_error(cause).into()
+        index_error(cause).into()
     }
 }
 
@@ -119,5 +119,14 @@ impl From<tidewrack_index::Error> for Fault {
             | tidewrack_index::Error::Outgrown(_)
             | tidewrack_index::Error::UnknownFormat(_) => Self::unavailable(cause),
         }
+    }
+}
+
+pub fn index_error(error: StoreError) -> tidewrack_index::Error {
+    match error {
+        StoreError::Gone(id) => tidewrack_index::Error::Gone(id),
+        StoreError::Corrupt(cause) => tidewrack_index::Error::Corrupt(cause),
+        StoreError::Unavailable(cause) | StoreError::Unsuitable(cause) => tidewrack_index::Error::Unavailable(cause),
+        StoreError::UnknownFormat(cause) => tidewrack_index::Error::UnknownFormat(cause),
     }
 }

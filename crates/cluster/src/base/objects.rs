@@ -8,7 +8,10 @@ use tidewrack_engine::{self as engine, Charge, Class, Permit, StoreError, Upload
 use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 use tokio::task::JoinSet;
 
-use super::{cpu::step_unless, fault::Outcome};
+use super::{
+    cpu::step_unless,
+    fault::{Outcome, index_error},
+};
 use crate::{
     Error,
     ledger::{Leftovers, TeamId, object_id},
@@ -23,15 +26,6 @@ const LIGHT_MEMORY: usize = 16 << 20;
 const UPLOADS: (usize, u64) = (64, 8 << 20);
 /// The memory of an [`Uploader`].
 pub const UPLOAD_MEMORY: usize = Upload::MEMORY + UPLOADS.1 as usize;
-
-pub fn index_error(error: StoreError) -> index::Error {
-    match error {
-        StoreError::Gone(id) => index::Error::Gone(id),
-        StoreError::Corrupt(cause) => index::Error::Corrupt(cause),
-        StoreError::Unavailable(cause) | StoreError::Unsuitable(cause) => index::Error::Unavailable(cause),
-        StoreError::UnknownFormat(cause) => index::Error::UnknownFormat(cause),
-    }
-}
 
 /// One operation's reads and memory.
 pub struct Reader {

@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use super::{
     notes::hash_of,
     object::{Draft, MOST_BYTES},
-    sift::Sifted,
+    sift::{Sifted, Wanted},
 };
 use crate::{
     Error, Reason,
@@ -29,22 +29,12 @@ use crate::{
     },
     ledger::{
         TeamId,
-        epoch::Epoch,
         found::{Claim, Entry, FoundObject},
     },
     tails::{self, Lender, Pinned, Replica},
 };
 
 const CHECKS_AT_ONCE: usize = 4;
-
-/// The spans of one batch that are to be kept.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct Wanted {
-    pub batch: u32,
-    pub claim: (Epoch, Claim),
-    /// The spans with another claim, by the [hashes](hash_of) of their keys. Those with none are not kept.
-    pub except: BTreeMap<u128, Option<(Epoch, Claim)>>,
-}
 
 /// Asks a holder to copy spans of an extent to objects that are named after a job.
 #[derive(Serialize, Deserialize)]

@@ -10,6 +10,7 @@ mod sift;
 #[cfg(test)]
 mod tests;
 mod tidy;
+#[path = "../earlier/found/v4.rs"]
 mod v4;
 
 pub use keep::{Keep, keep};

@@ -3,19 +3,27 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use super::{
-    keep::Wanted,
-    notes::{KeyTag, Note, Noted, Print},
-    v4,
-};
+use serde::{Deserialize, Serialize};
+
+use super::notes::{KeyTag, Note, Noted, Print};
 use crate::{
     Reason,
     ledger::{
         VOID, View,
         epoch::{self, Epoch},
         found::Claim,
+        v4::Turn,
     },
 };
+
+/// The spans of one batch that are to be kept.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub batch: u32,
+    pub claim: (Epoch, Claim),
+    /// The spans with another claim, by the [hashes](super::notes::hash_of) of their keys. Those with none are not kept.
+    pub except: BTreeMap<u128, Option<(Epoch, Claim)>>,
+}
 
 /// What the ledger that a group goes on from says of a batch.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -163,7 +171,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
                 (Rank::Proven(epoch::start(loss)), (loss, Claim::Proven))
             }
             (Some(Note::Replay { loss, .. }), _) => (Rank::Unproven(0), (loss, Claim::Unproven)),
-            (Some(Note::Stray { turn, .. }), _) => v4::standing(turn),
+            (Some(Note::Stray { turn, .. }), _) => standing(turn),
             // Without a note, only its place tells when it was written.
             _ => (Rank::Unproven(0), (loss, Claim::Unproven)),
         };
@@ -236,4 +244,13 @@ fn contest(copies: &mut [Copy], by_clocks: &mut usize) -> Vec<Option<(Epoch, Cla
     let claims = copies.iter().map(claim).collect();
     *by_clocks += usize::from(is_by_clocks);
     claims
+}
+
+/// What a stray's turn says of it. Holders may have let go of its receipt since, so that is not looked for.
+pub(super) fn standing(turn: Turn) -> (Rank, (Epoch, Claim)) {
+    let written = epoch::of(turn.extent);
+    match turn.began == 0 && turn.seen > epoch::start(written) {
+        true => (Rank::Proven(turn.seen), (written + 1, Claim::Proven)),
+        false => (Rank::Unproven(turn.began), (written + 1, Claim::Unproven)),
+    }
 }

@@ -35,7 +35,9 @@ pub mod rule;
 mod settle;
 mod spread;
 pub mod unsecured;
+#[path = "../earlier/ledger/v1/mod.rs"]
 pub mod v1;
+#[path = "../earlier/ledger/v4/mod.rs"]
 pub mod v4;
 mod view;
 

@@ -13,6 +13,7 @@ mod directories;
 mod early_snippets;
 mod fields;
 mod first_wave;
+#[path = "../earlier/read/former.rs"]
 mod former;
 mod gathered;
 mod hedge;

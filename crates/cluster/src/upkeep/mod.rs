@@ -14,6 +14,7 @@ mod homes;
 mod inventory;
 mod journals;
 mod leader;
+#[path = "../earlier/upkeep/old_cursors.rs"]
 mod old_cursors;
 mod planner;
 mod purge;

@@ -6,7 +6,7 @@ use serde_json::Value as Json;
 
 use super::aliases::listed;
 use super::hit_of;
-use super::text::{Number, split_at_quote, walk};
+use super::text::{Number, split_at_quote, unquoted, walk};
 use crate::otlp::Record;
 
 const NAMES: [&str; 8] = [
@@ -39,7 +39,7 @@ impl Name {
     pub fn split(text: &str, ends: fn(char) -> bool) -> Option<(Name, &str)> {
         let part = |text: &'_ str, before: &str| -> Option<(String, usize)> {
             if let Some((inside, rest)) = text.strip_prefix('"').map(split_at_quote) {
-                return Some((super::query::unquoted(inside), text.len() - rest?.len()));
+                return Some((unquoted(inside), text.len() - rest?.len()));
             }
             let len = text.find(ends).into_iter().chain(text.find(before)).min().unwrap_or(text.len());
             (len > 0).then(|| (text[..len].to_owned(), len))

@@ -7,7 +7,7 @@ use regex::Regex;
 
 use super::aliases::Spot;
 use super::computed::Name;
-use super::text::{Number, spaced, split_at_quote, unescaped};
+use super::text::{Number, spaced, split_at_quote, unescaped, unquoted};
 
 /// Tokens that must stand next to each other in one value.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -139,10 +139,6 @@ fn split_operand(text: &str) -> Option<(&str, bool, &str)> {
     }
     let (word, after) = text.split_at(text.find(ends_word).unwrap_or(text.len()));
     (!word.is_empty()).then_some((word, false, after))
-}
-
-pub(super) fn unquoted(text: &str) -> String {
-    text.split("\\\\").map(|part| part.replace("\\\"", "\"")).collect::<Vec<_>>().join("\\")
 }
 
 fn split_field(text: &str) -> Option<(Name, &str)> {

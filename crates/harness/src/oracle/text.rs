@@ -286,3 +286,7 @@ pub fn spaced(text: &str) -> String {
     spaced_into(text, &mut out);
     String::from_utf8(out).expect("only whole characters are written")
 }
+
+pub(super) fn unquoted(text: &str) -> String {
+    text.split("\\\\").map(|part| part.replace("\\\"", "\"")).collect::<Vec<_>>().join("\\")
+}

@@ -4,21 +4,17 @@
 //! answered, and some may have lost it with their disks; together they must be fewer than a majority.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 
 use super::fence::Fence;
-use super::tenure::{Holders, Tenure};
+use super::tenure::{Holders, REPORT_LIMIT, Tenure};
 use super::types::{LogId, Membership, Meta, Vote, is_genesis, later_vote, names};
 use super::wire::{Link, Refusal, Request, refuse};
 use super::witness::{Seating, position};
 use crate::{Addr, Lane};
-
-/// A report is made from memory, so a node that takes longer is as good as cut off.
-pub const REPORT_LIMIT: Duration = Duration::from_secs(1);
 
 /// How far a member's report can be trusted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]

@@ -16,9 +16,11 @@ use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use super::format;
-use super::survey::REPORT_LIMIT;
 use crate::net::wait_until;
 use crate::{Addr, Disk, read_durable};
+
+/// A report is made from memory, so a node that takes longer is as good as cut off.
+pub const REPORT_LIMIT: Duration = Duration::from_secs(1);
 
 /// A disk that takes longer to store a claim, or fails to, is one of the minority that may forget.
 const STORE_LIMIT: Duration = REPORT_LIMIT.checked_div(2).expect("it is not divided by zero");

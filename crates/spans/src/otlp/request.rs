@@ -10,7 +10,7 @@ use super::{
     allowance::{Allowance, FREE_RESOURCE_BYTES},
     check::{Report, check},
     copies::{Copies, Mirrors},
-    former::tell_apart,
+    earlier::tell_apart,
     input::Input,
     log,
     repair::repair,

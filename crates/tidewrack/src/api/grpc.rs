@@ -15,10 +15,11 @@ use http_body_util::StreamBody;
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use prost::Message;
 
-use super::{
-    error::{Error, Result},
-    health::Outcome,
-};
+use super::error::{Error, Result};
+
+/// The HTTP status that stands for the outcome of a gRPC or MCP call, whose own is always 200.
+#[derive(Clone, Copy)]
+pub struct Outcome(pub StatusCode);
 
 const CONTENT_TYPE: &str = "application/grpc";
 const ESCAPED_IN_MESSAGE: &AsciiSet = &CONTROLS.add(b'%');

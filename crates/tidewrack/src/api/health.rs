@@ -25,7 +25,8 @@ use super::{
     Api,
     error::{Error, Result},
     extract::small_body,
-    grpc, ingest,
+    grpc::{self, Outcome},
+    ingest,
 };
 
 pub const GRPC_PATH: &str = "/grpc.health.v1.Health/Check";
@@ -96,10 +97,6 @@ struct Labels {
 /// How long requests take until their reply starts.
 #[derive(Clone)]
 pub struct Timings(Family<Labels, Histogram>);
-
-/// The HTTP status that stands for the outcome of a gRPC or MCP call, whose own is always 200.
-#[derive(Clone, Copy)]
-pub struct Outcome(pub StatusCode);
 
 impl Timings {
     pub fn register(registry: &mut Registry) -> Timings {

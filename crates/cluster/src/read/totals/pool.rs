@@ -4,10 +4,13 @@
 use std::collections::BTreeMap;
 
 use tidewrack_engine::{Charge, Engine, Work};
-use tidewrack_index::{Amount, Dimension, Group, GroupKey, Grouping, Key};
+use tidewrack_index::{Amount, Group, GroupKey, Grouping, Key};
 use tokio::sync::Mutex;
 
-use super::{Grouped, table::Spills};
+use super::{
+    Grouped,
+    table::{Spills, is_team},
+};
 use crate::{
     SearchRequest, Totals,
     base::fault::{Fault, Outcome},
@@ -17,10 +20,6 @@ use crate::{
         spill::{Runs, Scratch, Spill},
     },
 };
-
-pub fn is_team(dimension: &Dimension) -> bool {
-    matches!(dimension, Dimension::Fields(fields) if fields.is_team())
-}
 
 /// What sources are asked in place of a grouping.
 pub fn without_team(grouping: &Grouping) -> Grouping {

@@ -6,7 +6,6 @@ use tidewrack_index::{Amount, Dimension, Group, GroupKey, Grouping, Measured, Sc
 use tidewrack_spans::query::Fields;
 
 use super::{
-    pool::is_team,
     rank::{self, Ranked},
     with_traces,
 };
@@ -173,4 +172,8 @@ fn compare(a: &Option<Measured>, b: &Option<Measured>) -> Ordering {
 fn memory(row: &AggregatedRow) -> usize {
     let texts = row.by.iter().flatten().map(String::len).sum::<usize>();
     2 * size_of_val(row) + size_of_val(&row.by[..]) + size_of_val(&row.values[..]) + texts
+}
+
+pub fn is_team(dimension: &Dimension) -> bool {
+    matches!(dimension, Dimension::Fields(fields) if fields.is_team())
 }

@@ -7,7 +7,7 @@ use tidewrack_engine::Work;
 use tidewrack_index::{Burial, Mark};
 use tidewrack_spans::TraceId;
 
-use super::stuck::Stuck;
+use super::stuck::{Stuck, deleted};
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -43,11 +43,6 @@ impl Progress {
             *self = Progress { epoch: view.epoch(), ..Progress::default() };
         }
     }
-}
-
-/// The traces of the deletions after `since` and up to `through`, sorted.
-pub fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
-    view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
 }
 
 /// Whether its record keeps sequence numbers that no cursor can need any more.

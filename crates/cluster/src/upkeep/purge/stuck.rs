@@ -10,7 +10,6 @@ use tidewrack_engine::Work;
 use tidewrack_spans::TraceId;
 use tokio::time::Instant;
 
-use super::burial::deleted;
 use crate::{
     base::{
         fault::Outcome,
@@ -116,4 +115,9 @@ async fn look_up(listing: Arc<Listing>, column: usize, traces: Arc<[TraceId]>, w
         }
     };
     metered(work, USUAL_MEMORY, find).await
+}
+
+/// The traces of the deletions after `since` and up to `through`, sorted.
+pub fn deleted(view: &View, since: u64, through: u64) -> Arc<[TraceId]> {
+    view.purging.iter().filter(|&(_, &number)| since < number && number <= through).map(|(&trace, _)| trace).collect()
 }

@@ -11,7 +11,7 @@ use tidewrack_spans::{
 
 use super::{
     Answered, Trial,
-    evident::{DOUBLES, SCOPES, STAR, TRACE_ID},
+    evident::{DOUBLES, SCOPES, STAR, TRACE_ID, without_field},
     hint, replaced, suggestion, wanted,
 };
 use crate::api::types::Hint;
@@ -20,16 +20,6 @@ use crate::api::types::Hint;
 const TRIED: usize = 3;
 /// A field with a longer name is not suggested, and no more of a scope's text is looked at.
 const LONGEST_TEXT: usize = 256;
-
-/// The field of a condition on words or on a whole text, and those words in any field.
-pub fn without_field(leaf: &Query) -> Option<(Fields, Phrase)> {
-    let mut phrase = match leaf {
-        Query::Phrase(phrase) => phrase.clone(),
-        Query::Equals(equality) => equality.phrase_of_text()?,
-        _ => return None,
-    };
-    Some((phrase.fields.take().filter(|fields| !fields.is_computed())?, phrase))
-}
 
 impl Answered<'_> {
     pub(super) fn trials_of_empty(&self) -> Vec<Trial<'_>> {

@@ -3,10 +3,10 @@
 use tidewrack_index::Filter;
 use tidewrack_spans::{
     TraceId,
-    query::{Fields, Query, rewording},
+    query::{Fields, Phrase, Query, rewording},
 };
 
-use super::{Answered, empty::without_field, hint, replaced, suggestion, wanted};
+use super::{Answered, hint, replaced, suggestion, wanted};
 use crate::api::{search::SHORT_QUERY, types::Hint};
 
 pub const SCOPES: &str = "Instrumentation scopes are stored but not searched: their names, versions and attributes \
@@ -121,4 +121,14 @@ impl Answered<'_> {
         }
         (query != self.request.query).then(|| query.to_string())
     }
+}
+
+/// The field of a condition on words or on a whole text, and those words in any field.
+pub fn without_field(leaf: &Query) -> Option<(Fields, Phrase)> {
+    let mut phrase = match leaf {
+        Query::Phrase(phrase) => phrase.clone(),
+        Query::Equals(equality) => equality.phrase_of_text()?,
+        _ => return None,
+    };
+    Some((phrase.fields.take().filter(|fields| !fields.is_computed())?, phrase))
 }

@@ -1,10 +1,12 @@
-//! Cuts text to a number of bytes of JSON.
+//! A tool's reply, and cutting it to a number of bytes of JSON.
 
 use std::ops::Range;
 
+use serde::Serialize;
+use serde_json::Value;
 use tidewrack_spans::query::{Inspection, Query, Tester};
 
-use crate::api::{error::Result, matches::Slices, types::Snippet};
+use crate::api::{error::Result, matches::Slices, reply::json_len, types::Snippet};
 
 pub const CUT: &str = "…[cut]";
 const CUT_BEFORE: &str = "[cut]…";
@@ -95,6 +97,23 @@ pub async fn clip_snippets(
 
 pub fn are_too_long(snippets: &[Snippet], room: usize) -> bool {
     snippets.iter().any(|snippet| text_width(&snippet.text) > room)
+}
+
+/// A reply. Only `data` has text from spans.
+pub struct Answer {
+    pub about: Value,
+    pub next: Option<String>,
+    pub data: Value,
+}
+
+/// How many of the first items fit in `room` bytes of JSON.
+pub fn fitting<T: Serialize>(items: &[T], room: usize) -> usize {
+    let mut used = 0;
+    let fits = |item: &&T| {
+        used += json_len(item) + 1;
+        used <= room
+    };
+    items.iter().take_while(fits).count()
 }
 
 #[cfg(test)]

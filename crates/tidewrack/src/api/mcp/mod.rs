@@ -36,7 +36,7 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{Team, small_body},
-    health::Outcome,
+    grpc::Outcome,
     teams::Teams,
 };
 

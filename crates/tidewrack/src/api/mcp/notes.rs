@@ -7,10 +7,7 @@ use serde_json::{Value, json};
 use tidewrack_cluster::Scope;
 use tidewrack_spans::note;
 
-use super::{
-    clip::clip,
-    tools::{Answer, fitting},
-};
+use super::clip::{Answer, clip, fitting};
 use crate::api::{
     annotations::{self, Annotation},
     error::{Error, Result},

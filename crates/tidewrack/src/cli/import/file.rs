@@ -1,15 +1,15 @@
 //! Tells a file's layout from its first bytes, whatever its name, and cuts it into documents.
 
-use std::{
-    fmt,
-    io::{self, BufRead, BufReader, Read},
-};
+use std::io::{self, BufRead, BufReader, Read};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
 use serde::de::IgnoredAny;
 
-use super::json::JsonDocuments;
+use super::{
+    document::{Damage, Document, Found, Place},
+    json::JsonDocuments,
+};
 
 const BUFFER: usize = 1 << 20;
 const HEAD: u64 = 4096;
@@ -17,40 +17,6 @@ const HEAD: u64 = 4096;
 const LENGTH_STARTS: std::ops::RangeInclusive<u8> = 0..=8;
 /// So many empty records in a row are as long as the shortest that holds a span, which they may have overwritten.
 const HOLE_RECORDS: u64 = 7;
-
-/// What should be one OTLP request, in JSON or protobuf. A record may be compressed by itself.
-pub struct Document {
-    pub place: Place,
-    pub bytes: Vec<u8>,
-}
-
-/// A part of a file that is no document.
-pub struct Damage {
-    pub place: Place,
-    pub problem: String,
-}
-
-impl Damage {
-    pub const ZEROS: &str = "it has a block of zeros, as a crash leaves in place of what was written";
-}
-
-pub type Found = Result<Document, Damage>;
-
-/// Where in its file a document starts, from 1.
-#[derive(Clone, Copy)]
-pub enum Place {
-    Line(u64),
-    Record(u64),
-}
-
-impl fmt::Display for Place {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Place::Line(number) => write!(f, "line {number}"),
-            Place::Record(number) => write!(f, "record {number}"),
-        }
-    }
-}
 
 type Source<'a> = BufReader<Box<dyn Read + 'a>>;
 

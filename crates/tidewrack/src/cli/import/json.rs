@@ -4,7 +4,7 @@
 
 use std::io::{self, BufRead};
 
-use super::file::{Damage, Document, Found, Place};
+use super::document::{Damage, Document, Found, Place};
 
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 

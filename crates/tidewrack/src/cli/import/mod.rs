@@ -1,5 +1,6 @@
 //! `tidewrack import`: one thread splits a file into documents, several parse them, and batches go out in order.
 
+mod document;
 mod file;
 mod json;
 mod notes;
@@ -16,7 +17,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use file::{Damage, Documents, Found};
+use document::{Damage, Found};
+use file::Documents;
 use indicatif::{ProgressBar, ProgressStyle};
 use parse::Parsed;
 pub use sender::Sender;

@@ -6,7 +6,10 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use tidewrack_spans::otlp::{self, Invalid, Losses, Record, Signal, Span};
 
-use super::file::{self, Damage, Document, Found, Place};
+use super::{
+    document::{Damage, Document, Found, Place},
+    file,
+};
 use crate::api::annotations::{Annotation, AnnotationList};
 
 /// A record is one batch of the Collector's, so one that inflates past this is damaged.

@@ -5,27 +5,13 @@ use tokio::sync::Semaphore;
 use super::{
     keep::keep,
     notes::read_notes,
-    sift::{Candidate, Rank, choose},
+    sift::{Candidate, choose, standing},
 };
 use crate::{
     base::{Context, fault::Outcome},
-    ledger::{
-        Outputs, View,
-        epoch::{self, Epoch},
-        found::Claim,
-        v4::Turn,
-    },
+    ledger::{Outputs, View},
     tails,
 };
-
-/// What a stray's turn says of it. Holders may have let go of its receipt since, so that is not looked for.
-pub(super) fn standing(turn: Turn) -> (Rank, (Epoch, Claim)) {
-    let written = epoch::of(turn.extent);
-    match turn.began == 0 && turn.seen > epoch::start(written) {
-        true => (Rank::Proven(turn.seen), (written + 1, Claim::Proven)),
-        false => (Rank::Unproven(turn.began), (written + 1, Claim::Unproven)),
-    }
-}
 
 /// A job's work. It also takes the strays that were saved again, since their holders let go of all.
 pub async fn move_strays(cx: &Context, view: &View, job: u64) -> Outcome<Outputs> {

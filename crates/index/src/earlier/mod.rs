@@ -1,0 +1,5 @@
+//! The code for the formats of earlier releases.
+
+pub mod outdated;
+pub mod rewrite;
+pub mod v1;
