@@ -140,6 +140,8 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [build-time](build-time.md) | Box the node's public futures; where a build's time goes |
 | [ci-time](ci-time.md) | Run the steps of CI side by side, and give those with real clocks their own cores |
 | [switches](switches.md) | What is off by default, and why |
+| [coverage](coverage.md) | What checks each promise |
+| [benchmark-methods](benchmark-methods.md) | How each benchmark counts |
 | [simulation](simulation.md) | Run real nodes on simulated disks, network and bucket, from a seed |
 | [history-check](history-check.md) | Judge real processes from outside, by the promises alone |
 | [late-barriers](late-barriers.md) | Hold read barriers back while all other calls pass, in the simulation and on real processes |

@@ -64,3 +64,13 @@ One run each of `scale/upkeep.py --segments 36000 --teams 900 --backups`. The ma
 
 The listing was the only step of the cluster's own upkeep whose time grew much with the segments. Starts, deletions and retention [hardly do](../docs/scale.md#upkeep). By the CPU that a status takes, a plan of
 merges for 4,900 segments is about 10 ms, so that moved from the leader's event loop to the pool. A status still makes its plans on the loop, and each group's sweep still lists the whole bucket, page by page.
+
+## The three ways in 0.3.0
+
+Each object takes the first of these ways that works, and the report counts them. A copy that was read back counts for its reader.
+
+| Way | When | At once |
+|---|---|---|
+| Inside the store | Both buckets are on one host, or in Amazon S3, and the object is under 5 GB. If the store computes the copy's CRC-32, that proves every page and nothing is read. Otherwise a node or the command reads the copy back | 128 |
+| Through a node | The cluster was named, and the nodes' own keys may list, read and write the destination. Nodes sign requests only for their bucket's host, for Amazon S3 if that is where it is, and for their `--backup-hosts` | 4 on each node |
+| Through the command | Always. It also takes short objects while the nodes are busy | 16 |

@@ -81,3 +81,18 @@ A backup has only what was sealed, and its report did not say so. The bucket can
 | **Flush the cluster if it is named, and otherwise say what is lacking** | Chosen |
 
 The status has the cluster's id, so that a flush of another cluster is not taken for this one's. A failed flush does not stop the backup, which is needed most when the cluster is in trouble.
+
+## Damage that nodes mend by themselves
+
+| Failure | What happens |
+|---|---|
+| A proxy answers 404 in the bucket's place, or the bucket itself is deleted | It counts as down. Only S3's `NoSuchKey` means that an object is missing. |
+| A request to the bucket lands late or twice | It can't change who has the bucket, or remove what a restore needs. |
+| A checkpoint is missing or corrupt | Its group stores it again within about a minute, and for any flush. |
+| A record in `named/charters/` is corrupt | The one before it counts, and the first is there twice. If none is whole, the nodes write theirs again within seconds. If a restored cluster has lost all of its own and the old cluster's remain, its nodes refuse the bucket. |
+| A small record at the second or a later store URL is damaged | The nodes write it again within about 2 s, if the other records there fit. |
+| An upload is damaged on its way | The store refuses it for its checksum, and it is sent again. If the store does not check checksums, each upload is read back before anything is dropped for it. |
+| A directory object is missing or corrupt | Searches read its segments without it. If it stays so for 6 s while the bucket otherwise works, it is made again from its segments, which are only read. One of over 256 MiB is kept despite a damaged page, whose keys then rule nothing out. |
+| A node is given a copy of its cluster's bucket | After each start a node stores a token, and seals, merges and deletes nothing until other nodes have seen that in their bucket. If they don't find it, it fails `/readyz`, refuses spans, and [stands aside](../docs/failures.md#a-sick-node) as without the bucket. Running nodes outweigh those that start; if all start, or none that runs has answered since, most root voters decide. |
+
+Objects and unfinished uploads that a failed seal or merge left behind are deleted within about a minute.

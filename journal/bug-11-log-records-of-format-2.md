@@ -16,9 +16,9 @@ Format 2 hashed a record's bytes for its id, and format 3 their canonical form. 
 Old spans can't be given today's ids, because the observed time is hashed and not stored. Computing the old id of an incoming record would only
 catch a resend in the same encoding.
 
-So the gateway reads the spans that have a record's trace and start time and no duration (`cluster/src/read/former.rs`). A saved span still has the
+So the gateway reads the spans that have a record's trace and start time and no duration (`cluster/src/earlier/read/former.rs`). A saved span still has the
 bytes that were hashed, and the incoming record supplies the observed time. If the two give the span's id by the old rule, and the record's by today's,
-the record is left out (`spans/src/otlp/former.rs`). The old span is not replaced, since that would remove the proof.
+the record is left out (`spans/src/otlp/earlier.rs`). The old span is not replaced, since that would remove the proof.
 
 Merges keep no mark of a span's format. But an upgrade stops all nodes, so only what was saved before the node started can be of format 2.
 Records that start later need no read. `import` now sends records to `/v1/logs`, so that they are checked too.
@@ -48,3 +48,11 @@ Clusters that never had format 2 paid for the search too, and refused such recor
 ## Test
 
 `release::log_records_of_format_2_are_found_by_event_name_and_never_doubled`, on a folder that `751130b` left with sealed and unsealed records.
+
+## The limits in 0.3.0
+
+Records that commit `751130b` saved have ids of another kind, which sets three limits:
+
+- `@event.name` misses those with neither body nor severity, since they were stored exactly as a span of no duration is. `@name` finds them.
+- Sending one again adds nothing, also in a team that has imported it. The exceptions are an imported event with neither body nor severity, and a record that the team was sent before the import.
+- That check reads the team's spans. So records that start no later than those which a team had before format 4, or than the last record that it has imported, can get a 503 while the bucket is down.

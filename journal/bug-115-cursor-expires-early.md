@@ -32,7 +32,7 @@ that has overtaken it. Only a match outside the gaps shows that a trace was list
 Such a team's expired spans may stay for 12 minutes. A first page takes a read-index round more, and a record in the ledger at most every 30 s. A later page makes one more search or a few, and only once spans have expired since the first.
 A gap is about 70 characters. A cutoff moves once a second and a hold lasts 690, so a cursor stays under 50 KB even if every page is overtaken. None of this was timed.
 
-The leader of the first ledger group deletes what 0.2.0 left under `cursors/` (`upkeep/old_cursors.rs`).
+The leader of the first ledger group deletes what 0.2.0 left under `cursors/` (`earlier/upkeep/old_cursors.rs`).
 
 ## Tests
 

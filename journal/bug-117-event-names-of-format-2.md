@@ -8,7 +8,7 @@ Found by a model tester, in the fix for [bug 11](bug-11-log-records-of-format-2.
 
 They are known by the order of their fields, and a span that arrives in that order is rearranged, so that it is not taken for one. An exported record was in that order too.
 
-It is now given out with its name between its two ids, as no encoder writes a span, and that order counts as a record's wherever it arrives (`spans/src/otlp/former.rs`). What it says is unchanged. Adding the attribute
+It is now given out with its name between its two ids, as no encoder writes a span, and that order counts as a record's wherever it arrives (`spans/src/otlp/earlier.rs`). What it says is unchanged. Adding the attribute
 `event.name` on the way out was the other choice, but would change what a saved span reads as. A tool that sorts an export's members still loses the mark.
 
 It costs a copy of each such record that is read. `release::log_records_of_format_2_keep_their_event_names_when_they_are_posted_again` shows it.

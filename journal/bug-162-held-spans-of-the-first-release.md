@@ -12,4 +12,4 @@
 
 **Cost.** Refused batches of an extent that 0.1.0 had really closed are saved too.
 
-**Test.** `batches_beyond_a_checkpoint_of_the_first_release_may_have_been_committed` in `ledger/v1/tests.rs`.
+**Test.** `batches_beyond_a_checkpoint_of_the_first_release_may_have_been_committed` in `earlier/ledger/v1/tests.rs`.

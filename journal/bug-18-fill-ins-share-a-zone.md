@@ -18,3 +18,11 @@ Tests: `gateways_hold_only_the_copies_that_the_others_are_too_few_for` and `gate
 
 **A second one.** That mend had added "not counting gateways" to the promise about zones, which is a weaker promise and no fix. Where zones are even, gateways now count
 (`ledger/rule.rs`). The uneven layout above still leaves them out. Test: `any_zone_of_an_even_layout_can_be_destroyed_though_some_have_only_gateways`.
+
+## Who fills in, in 0.3.0
+
+Where fewer nodes of a role are up than there are replicas, others fill in. Voters and the holders of each extent are spread over
+the `--zone`s. With three zones or more, no zone has a majority of either, if the others have enough nodes: two zones need two each for five replicas.
+For holders that is so even while another zone is down. It counts before roles, so others also fill in where a role's nodes are in too few zones.
+Gateways fill in only for the copies that the other nodes are too few to take, or where the zones are even and the other nodes are in too few of them.
+Even zones differ by at most one node. A gateway that fills in needs a lasting disk.

@@ -28,3 +28,25 @@ A deletion that names another team's revision gets a 404. After a 412, a command
 **Cost.** One more request for each of these commands. Nothing that is stored changes.
 
 **Tests.** The case with HAProxy and a paused node, for `team delete` and `import`, failed 4 of 6 runs before the fix and 0 of 6 after it. CI runs `faults/test_late_tries.py`, whose proxy answers each first try with a 504, and delivers it later. The proxy of `a_removal_whose_reply_is_lost_…` now lets the 412 pass, so that it still cuts the reply to the deletion itself.
+
+## What each revision covers in 0.3.0
+
+| Request | Gets a 412 if, since that number was given |
+|---|---|
+| Creating a team | A team of the same ledger group was deleted |
+| Setting a retention | It was set, or the name went to another team |
+| Creating a key | The name went to another team |
+| Deleting a team | Only for 0. If the name went to another team, it gets a 404 |
+| `drain`, and cancelling a stop | A node joined, left, stopped or started, a stop was reserved or cancelled, or ledger groups moved |
+| `accept-loss` with `confirm` | Another `accept-loss` or a restore has begun |
+| Importing or discarding from a lost and found | Another loss was accepted, or the name went to another team |
+| `POST /v1/annotations` | One of them would replace another that was, or may have been, saved since |
+| `POST /v1/traces` and `/v1/logs` | One of its spans would replace a different copy with the same end that was, or may have been, sent since. A 200 has the next number, and new spans pass with 0 |
+
+A request of one span keeps its place for 1 to 2 s after a 412: other copies of that span with the same end wait for its next try.
+
+Other routes and gRPC don't use the header. A rotation, a revocation and a trace's deletion can't undo anything. A request can still take effect late while nothing else has changed its subject.
+
+`import` sends a batch
+again if it replaces copies with equal ends that it did not know of. If other senders keep rewriting a span, its batch is halved until that span is alone, and they then wait for it.
+They wait only 1 to 2 s, so over a link with a longer round trip the span may count as rejected after `--retry-for`.

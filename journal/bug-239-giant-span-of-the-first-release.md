@@ -5,7 +5,7 @@
 **How it showed.** With 63 MB of CJK text or 3.5 million attributes. Unsealed at the upgrade, every seal failed for memory, 4 of 4, and deleted traces stayed in its journal. Sealed,
 `upgrade_pending_bytes` never reached 0, 6 of 6. Reads stayed right. Either release alone sealed it.
 
-**Cause.** A conversion (`index/src/rewrite.rs`) claims its new tail and the memory to seal it from one reservation, which can have two fifths of the limit: 410 MiB, where this span needs about 460.
+**Cause.** A conversion (`index/src/earlier/rewrite.rs`) claims its new tail and the memory to seal it from one reservation, which can have two fifths of the limit: 410 MiB, where this span needs about 460.
 For a fresh span the tail is only charged, and the seal alone is reserved.
 
 **Fix.** A rewrite seals its tail as soon as that is full, so only one span can take it past its room, and a span can't be split. It now claims that memory with `Io::insist`. This makes the job start again

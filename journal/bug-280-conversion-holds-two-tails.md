@@ -7,7 +7,7 @@ and at 1,113 to 1,158 with two, 7 of 7. Before the fix of [bug 239](bug-239-gian
 The same span took 674 MiB if 0.1.0 had sealed it, and 550 if `9941ae1` wrote it.
 
 **Cause.** This is from the code and the node's gauge, which showed 1,191 MiB charged of 913. No heap profile was taken. `rewrite_tail` in `worker/job.rs` holds the old tail while
-`index/src/rewrite.rs` builds a second one and seals it. The second is claimed only once it is indexed, and `Io::insist` then charges it without a bound. Nothing can give way, since both are in use.
+`index/src/earlier/rewrite.rs` builds a second one and seals it. The second is claimed only once it is indexed, and `Io::insist` then charges it without a bound. Nothing can give way, since both are in use.
 
 **Attempt.** The span was varied to find what takes the memory. Distinct values do, on top of the keys, and one team is enough. Each row is one run on an idle node, built with the dev profile:
 

@@ -31,7 +31,7 @@ Of the tests inside source files they read only the removed assertions.
 | `raft`: `guards`, `recovery` | Four voters of five no longer start after 10 s | They wait for the fifth, as the changelog says, and the tests assert that |
 | `raft`: `has_copy` | Only logs and snapshots count | Those files are the copy |
 | `ledger`: resends | One in another unsealed extent now stands | The old rule is still asserted for replayed logs |
-| `ledger/v1` | Revoked keys are left out of a comparison | Checkpoints of format 1 have none |
+| `earlier/ledger/v1` | Revoked keys are left out of a comparison | Checkpoints of format 1 have none |
 | `the_override_keeps…` | It has two outcomes | Batches that a survivor holds are saved again. Each outcome is exact, and must match the report |
 | `…the_old_one_still_gives_out_its_spans` | Its reads say that they are a rescue | Plain reads are refused, which it asserts |
 | `a_search_has_the_tables…` | All nodes have caches, and restart | Its assertions are the same |

@@ -49,3 +49,17 @@ now waits for its record, so its revision is older when it arrives. `import` now
 **`limits` failed once more,** at 101-106 ms, on a resource with 500,000 strings. Reading a value checked its whole message again in one step, and no longer does. The longest steps that are left take 25 to 55 ms on a busy machine.
 
 **With the scheduler and columns** a cold run took 24:47, with other builds beside parts of it: 7:01 to build, 5:55 for the steps that follow, 8:35 for the timed tests and 3:16 for `erasure`. That rewrite now takes under half as long, so its test could rejoin the others.
+
+## Where each step runs
+
+| Step | What it runs | Where, side by side |
+|---|---|---|
+| `tools`, `build` | Installs Chromium and the other tools; builds the tests | Any core |
+| `lint`, `release` | rustfmt and clippy, on the experiments too; the optimized build | Any core, at low priority |
+| `seeds`, `throttling` | The simulation's seeds up to 300; a throttled store under 30 and 100 nodes, and a full link under 30 | Any core, at low priority |
+| `tests` | `cargo test --workspace`, with the packages side by side | Five eighths of the cores |
+| `faults` | The fault tests that mostly wait | A quarter |
+| `page`, `interop` | The page's checks and its tests in Chromium; `interop/run`, ruff and mypy | A sixteenth each |
+| `deploy` | `deploy/check/run` | After `interop`, on its cores |
+| `timed` | The fault tests whose verdict depends on speed | Once all of the above but `faults` have ended, each on cores of its own, within half of a machine of 32 or more |
+| `limits`, `erasure` | The odd spans, and the rewrite of a large segment on a small node. Both take too long on a busy machine | Beside `timed`, on a quarter of 32 cores or more. Otherwise last |

@@ -76,3 +76,17 @@ any permit. The service is one unary call, so its framing is a hundred lines her
 HTTP/2 lets each waiting request send one window of data that nobody has reserved, and the door lets about a thousand wait. So the
 window follows the memory limit, from 64 KiB at 1 GiB. On loopback a 20 MB span then took 93 to 471 ms over gRPC and 88 to 118 ms over
 HTTP/1. On a real network a stream gets one window for each round trip, so a large body [gets a wider one](bug-75-grpc-window-too-narrow.md).
+
+## The limits in 0.3.0
+
+Idle HTTP/1 connections keep no buffers. A node keeps 31,000 of them at `--memory-limit 1GiB` and 21,000 more for each
+further GiB, or its limit on open files less 6,144 if that is fewer. Idle HTTP/2 connections and slow clients do keep buffers,
+and share room for a thirty-second as many. With `--tls-cert` a node keeps 5,200 idle HTTP/1 connections, and 3,500 more for each further GiB.
+
+Past either number the one silent longest is closed: an idle HTTP/2 connection by GOAWAY, after which gRPC clients
+reconnect by themselves.
+
+An HTTP/2 stream may send a window of 64 KiB in each round trip at `--memory-limit 1GiB`, and more on larger nodes. Once a body has been read for 1 MiB and 250 ms, the windows
+of its connection are 1 MiB until it ends. Requests that wait on such connections share 15 MiB or more for what they send early. One that passes that is reset with `REFUSED_STREAM`, and can be sent again.
+
+TCP and HTTP/2 report reading in steps, so a slow client needs a receive buffer and a window that it can empty in 30 s.

@@ -131,3 +131,26 @@ since a retry on a mended store can help. The price is that such scans keep thei
 On another build that scan got the limit's 400, because a few quick rounds and other nodes' deadlines had earned it all of its time. Always giving the 400 would be simple, but tells a client not to retry what may well succeed.
 So a node whose reads have a median of over 0.5 s now gives the 503. One that has made no reads itself can't know.
 A scan that is refused early for its pace still gets the 400 on a slow store. And the median moves only with reads, so after the store has recovered a search that is too long without any can get the 503.
+
+## What moves a deadline in 0.3.0
+
+Every request has one deadline, at 4.7 s, which holds on every node that works on it. Work that gets done moves the deadline, up to 3 s
+ahead: a request keeps up on a sixteenth of a core, on 100 reads or 8 MiB a second, or if half of its time goes on reads and calls that succeed
+within 0.5 s for each round of reads. Slower ones, waiting and retrying do not move it. Once it has moved, the request also has 3 s from each read that lands.
+A read that stalls for 3 s ends a request only within its first 4.7 s.
+
+| Request | Gets a 503 |
+|---|---|
+| Any that lacks a majority, the bucket, an object or a node's answer | within 5 s, whatever its team stores |
+| One that meets such a failure after seconds of real work | within about 3 s of its last progress |
+| A scan whose reads keep landing, from a store too slow for it to finish | at 60 s. It gets a 400 instead if its pace shows that sooner, or the node that was asked has not seen the store so slow |
+| A flush, if the bucket refuses some or all writes | within 5 s of the first refusal; after up to 60 s if it leaves only some of them unanswered |
+| An upload that still waits for its turns | at 3.3 s, or 1.6 s after its last progress |
+| An upload whose spans are still being saved | at 180 s |
+
+A read may take 60 s, and each part of a streamed reply counts as one. A longer one gets a 400, since retrying can't help. A scan takes its
+segments in random order, and gets the 400 from 3.5 s on, once they show beyond doubt that it can't finish. A scan of a few large segments
+shows that only at 60 s. One that is too slow while other requests have most of the node, or the store is limiting reads, gets a 429.
+
+If spans are deleted while a long search runs and its data is also sealed or merged, it starts again at the newest snapshot. It keeps its
+results for the segments that have not changed, up to half of a node's memory for results. A count with more keys than fit in memory counts them again.

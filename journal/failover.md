@@ -71,3 +71,21 @@ writes of each team to steer its writers.
 
 Not solved. `fleet --nodes 6 --memory-limit 1GiB --rate 45MB --teams 60 --connections 1500`, with two nodes frozen for 20 s, drained in 30 s in one run, and fell to 10-19 MB/s in another. The
 machine was starved in that one, so it proves nothing. But the ingest doors that were looked at had all narrowed to 21 places while the pools used under a third of a core, and the restraint was making ingest rest. Those two are the first to test on a quiet machine.
+
+## When a call is hedged in 0.3.0
+
+A search doesn't wait for a node to be found dead, which takes half a second, or up to 2.5 s on a node that is short of CPU. It asks a second node as well, and takes the first answer.
+
+| A call is hedged when | Which calls |
+|---|---|
+| Its node is *quiet*: it has sent nothing for 100 ms, and then leaves a ping unanswered for 100 ms more. A node whose answers were lately slow gets longer | Those to a coordinator, for segments and for unsealed spans, also of counts. A read of the ledger also goes through another voter |
+| It takes twice as long as such calls lately do, and at least 270 ms (100 for the first call to a writer, 600 for large segments, 450 at a coordinator) | Those of a short page |
+
+- While such calls usually take over half a second, as in an overload, no node is hedged or passed over for being quiet.
+- Hedges of late calls share one allowance with second copies of reads, and stop on a node that is short of CPU. All are counted in `tidewrack_search_hedges_total`.
+- New searches pass over a coordinator or searcher that is quiet.
+- A team's newest segments, up to 16, have their tables cached on two nodes in different zones, or on one in sixteen of its searchers if that is more.
+  The copies add at most an eighth to its tables.
+- Another holder must rebuild the node's unsealed spans before it can search them, which takes up to 0.4 s of a fast core for each extent. So from a team's fifth quick search until a minute after it has fallen under two a second, a holder
+  in another zone keeps all but the last few MB indexed. That is upkeep, and uses memory for tails only while there is room.
+- If the node led a ledger group, that group's searches wait for an election: 450 to 600 ms if it is silent, and about 100 ms if its connections are refused. Writes are not hedged.

@@ -54,3 +54,15 @@ A hint that names another field repeats recorded text, which a sender chose. MCP
 ## Not done
 
 `est` still finds `C:\test`, since that is the stated price of the second reading. A span that has both `"700"` and `5` in one field gets no hint, and nor do two siblings that record one call.
+
+## The hints of 0.3.0
+
+| Given | For |
+|---|---|
+| Always | `start` after `end`; a blank `name` or `service`; a field of the instrumentation scope; a bare `0.25` without hits; a phrase that starts or ends with punctuation, which only `REGEX` sees (in a query of 128 bytes or more, only with `true`) |
+| With `true`, which the page, the command line and MCP send | `q` is a trace's id; a star in quotes; `@price:0.25` for a double; a compared field with strings of digits. Without hits also: words that are in another field, in other spans of a trace, or in the scope of one of the newest 256 spans; a `name` or `service` that no span has; matches that are dated in 1970 |
+| With `true`, and by default with a field outside `@span` in `sum`, `count_by` or `aggregate` | The above, and totals that leave out strings of digits or other spans of the same traces, as when only the root names a session. Totals that count twice: a parent or an event that repeats a number, a model under two names, a tool's request beside its run |
+| By default otherwise | For a search without hits, the likeliest of those causes, untried. For a count of `@tool:=`, that it can have a call twice |
+
+By default the further searches get as long as the first took, from 250 ms to 2 s, and a query with a pattern, a path or a `@call` field gets none.
+Double counts are looked for in the newest 64 matches, or 512 with `true`. By default strings of digits are too.

@@ -414,3 +414,83 @@ These rules were written from the contract, before their author had read the pro
 
 A model tester also sent 22,432 requests to every route and MCP tool, with such keys and with other keys' cursors and tokens. None showed a team that was not covered, or wrote. But a search with `?team=` and `wait_ms`
 got a span that was saved after its key's revocation, since the key was checked only as the request began. It is now checked again after each snapshot.
+
+## The load and the faults in 0.3.0
+
+**The load** is three teams with the same ids and words, and about 1,000 spans a second. Each mostly has several writers. Requests have 1 to 6,000 spans, up to
+12 MB, in one trace or many. Most spans are short, and some have tens of kilobytes or megabytes. Clients resend to other nodes, at once and minutes later; they replace spans, hang up early and
+abandon requests. They delete traces, revoke keys, flush, search, count, read traces and outlines, and page from node to node.
+Other teams come, write and are deleted meanwhile, and at the end every deletion must leave the bucket.
+They also search for phrases of 6-40 words from anywhere inside a span, which must find that span alone until it is replaced.
+Running spans are told from finished ones in eleven ways: by phrases of two, four and six common words, `:=` on a text and on a number,
+a comparison, a prefix, a word after an escape, and three patterns. A finished span has a near miss of each.
+Other searches have up to two conditions with `TRACE`, `THEN` and `NOT`, with `sum`, `count_by`, `aggregate` and `group_by`.
+Followers pass snapshots on with `after`, `wait_ms` and `at`. Others annotate traces and spans, or search with keys across teams, which are then revoked or expire.
+A fourth, small team has a retention that removes its spans after about 15 s. With `--urls`, the nodes' clocks must be within 2 s of the check's.
+Extents are sealed after 3 s and segments hold at most 5,000 spans. The store adds 30-100 ms and fails 0.5% of requests.
+
+**The faults** come one after another, in shuffled rounds. Most last 3 to 10 s, three in ten end within 1.2 s, and half begin
+during a flush. Nodes reach each other and the store through a proxy, which holds the bytes of a cut link and delivers them when it heals.
+
+| Hits | `--faults` |
+|---|---|
+| The processes of a minority | `kill`, `pause` |
+| Its disks, after a kill | `wipe`, `roll-back`, `tear-log`, `corrupt-log`, `lag-and-wipe` (its large messages queue first) |
+| Its network | `isolate`; one-way: `mute`, `deafen`; partial: `block-calls-in`, `block-calls-out`, `drop-link` |
+| Its health | `lose-bucket`, `expire-keys`, `drop-large-packets`, `split-large-packets` (they still pass among the victims), `narrow-bucket` (they are dropped to and from the store), `starve-cpu`; `slow-disk` and `hang-disk`, which compile a small library with `cc`. These last 7 to 10 s |
+| The store | `store-outage`, `store-outage-and-wipe`, `corrupt-uploads`, `throttle-store` |
+| Read barriers | `hold-barriers`: again and again, some nodes' calls to the teams' ledger groups are held for up to 2.5 s, while all their other calls pass. It needs nodes of this release, without TLS between them |
+| Each node in turn | `rolling-restart`; and only if named, `upgrade`: to a [made-up next release](rolling-upgrades.md#the-test), back, on again, and the raise |
+| More than a minority | `kill-majority`, `pause-majority`, `isolate-all`, `kill-all`, `kill-all-and-lose-disks` |
+
+Its clients send TCP keepalives, so that a connection to a machine that has lost power is not taken for a hanging node. The probe that stands for an SDK sends none.
+
+## Before release 0.2.0
+
+The runs below are from before the fixes of release 0.2.0. They had a load without `TRACE`, patterns, sums or a retention, and mostly one writer a team.
+
+### Faults on real processes
+
+```sh
+tidewrack-harness history --nodes 5 --seed 9331 --seconds 200 --memory-limit 1GiB
+tidewrack-harness history --nodes 3 --seed 9332 --seconds 200 --teams 1 --rate 4000 --segment-max-spans 10000000 \
+  --memory-cache 8MiB --disk-cache 200MiB
+```
+
+These two runs, and two of 220 s with seeds 9321 and 9322, had **117 faults, 1.05 million acknowledged spans, 655 deletions and 74,000
+checked answers, with no violation.** They ran on a shared machine of 32 cores at a load of 25-75, which inflates the worst times.
+
+| While one node fails (70 faults), on the others | Goal | Median | Worst | Faults over the goal |
+|---|---|---|---|---|
+| Searches resume | 1.5 s | 0.21 s | **4.94 s** | 5 |
+| Writes resume | 3 s | 0.20 s | **5.85 s** | 3 |
+
+- A fault's figure is the longest wait of any probe. The worst were a `wipe` in which the check itself stalled for 6 s, and a
+  `drop-large-packets`. After a `kill` or a `pause`, nothing waited over 0.67 s.
+- A probe with the retry policy of the OpenTelemetry SDK for Python dropped none of 2,288 batches in those faults.
+- Without a majority, all of 1,319 requests were refused or overtaken by the repair within 4.70 s. Of 115,000 requests to nodes that a
+  fault spared, **two took over 5 s**, and at most 5.23 s.
+- A node that had lost its bucket, its large packets, its disk or its CPU failed `/readyz` within 3.1 s.
+
+### Five machines
+
+`history --urls` ran for 300 s at 2,000 spans a second on five virtual machines of two cores, with ext4 and direct writes. The store and the clients
+had a machine each. It had **576,000 acknowledged spans, 372 deletions and 50,000 checked answers, with no violation.**
+
+| Fault | Result |
+|---|---|
+| One node loses power, is paused or is cut off one way; two are cut off, or lose power and their disks | The others resumed within 0.75 s |
+| No side has a majority | Every refusal came within 4.7 s |
+| A power cut to all, 8 times: three with two disks lost, two with disks at 200 operations a second, one during a restart and one without the store | Service was back 2.7 to 6.6 s after the cut. The SDK's policy [dropped a few batches](../docs/failures.md#what-a-client-must-do) |
+
+These power cuts discard what is only in the page cache. They keep every direct write and tear no block, so they can't show that a
+direct write is also synced.
+
+### Upgrades and wide teams
+
+A client that waits for each acknowledgment compared pages, totals, sums, traces, `REGEX` and `THEN` with a plain model. It is not in the repository.
+
+| Case | Answers | Wrong |
+|---|---|---|
+| Three nodes, and five, are killed in format 2 with merged, sealed, unsealed, replaced and deleted spans. They are upgraded, killed again and compacted | 699 | 0 |
+| One team has up to five writers and a large segment, and replaces and deletes spans while nodes are killed, paused and wiped | 500 | 0 |

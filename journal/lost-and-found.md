@@ -46,7 +46,7 @@ A receipt must go into its request's extent, but a commit often lets that extent
 | 152 | A commit that only a log's end has is [taken back](lost-and-found-check.md#a-third-reading) | `what_only_a_deposed_leader_has_logged_…` |
 | 153, 272 | An object stays as it is until the new copies are sealed. Giving any batch up replays it again | `spans_are_replayed_once_more_…`, `an_update_is_replayed_once_more_…` |
 | 161 | Both are listed | `what_a_revoked_key_…`, `a_request_that_lacks_a_part_…` |
-| 162 | As before | `ledger/v1/tests.rs` |
+| 162 | As before | `earlier/ledger/v1/tests.rs` |
 | 191, 195 | Holders owe nothing | `listed_spans_outlast_all_of_their_holders` |
 | 192 | Every cutoff since the loss counts, also for an import | `a_listed_span_that_has_expired_…` |
 | 193, 194 | No receipt, so it replaces no committed copy, however many holders are lost | `a_version_that_began_late_…`, `a_failed_version_yields_to_a_resend_…`; `test_lost_and_found.py` |
@@ -65,3 +65,27 @@ A receipt must go into its request's extent, but a commit often lets that extent
 
 **Measured** once, with a debug build on a busy machine: the ledger's nodes were lost with 50,000 spans in 2,000 requests that no checkpoint listed. `accept-loss` took 16 s, of which 6 are its roll call,
 and the first search after it counted them all.
+
+## What is saved and what is listed in 0.3.0
+
+| A group goes on from | if | and loses |
+|---|---|---|
+| its majority | it still has one | nothing |
+| a remaining node's log | that log contains the bucket's checkpoint | what only the lost nodes had logged |
+| its checkpoint | no remaining log does | what came after the checkpoint |
+
+Unless most voters' logs are left, the commits at a log's end that its node had not seen confirmed are in doubt too, since the next leader may have refused them.
+
+| A request | Its spans |
+|---|---|
+| was acknowledged as an update with the same end, or as a resend | are saved. Such a request leaves a receipt beside its spans, which says when it was committed |
+| has no receipt, and most voters of its group still have their logs | are listed, since those logs have every commit |
+| has no receipt, and they don't | are saved if they are new or end later. So a request that timed out or got a 503 may be saved, in whole or in part |
+
+Only a receipt lets a version replace a committed one with the same end. Between versions that have none, the nodes' clocks choose the one that was sent last, and the other is listed.
+A 412 is logged beside the request's spans, on most of their holders. If all of those are lost, the request counts as one without a receipt, and can be saved.
+A version is dropped only if it is saved already, has a later end or a later receipt against it, or is deleted or expired. A trace that was deleted in the lost seconds is back; delete it again.
+
+An import that names its span waits for a checkpoint, so that a second loss keeps that choice.
+
+A log record that no holder can turn into spans is kept as it is, with the earlier records of its extent, and the list names its object. It outranks no version that can be read. Only a discard or an erasure removes such a record, and any deletion in its team does if its traces can't be told.

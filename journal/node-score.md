@@ -229,3 +229,17 @@ The same quota and load on `4701e789`, one run each, side by side on cores that 
 
 At 10% the first 10 s also refused 9 writes and 16 searches. By the code, what binds is still the time until the weight is cut and known.
 That node turned ready ten times. One report in which the median node was late sufficed for that, and no longer does. That change is not measured.
+
+## The rules in 0.3.0
+
+Each node has a *weight* from 0 to 16, and gets that many sixteenths of its share of teams, traces, searches and merges. Every second it reports how long its work waited to run, and for what part
+of the time it had a core when it wanted one.
+
+| When | Then |
+|---|---|
+| In two reports running, its delay is over 10 ms and twice the median, and its speed under 0.8 of the median | Its weight is divided by the factor by which it is late. A node that is only busy, or a slowness that all share, changes no weight |
+| The weight is under 8 | It hands over what it leads, and a part of its segments. `TidewrackNodeSlow` fires after five minutes |
+| The weight is 0 | Others seal its extents. It still votes and holds logs. It fails `/readyz` if it has been late in the last 8 s, and most nodes are not |
+| It is prompt again | From 8 s after the cut, it gains 1 every 2 s. That wait doubles, up to 256 s, whenever a cut follows a raise |
+
+A fifth of all weight can be taken away, or one node's, and nodes that are down count toward that. Beyond it a node keeps what its speed is worth.

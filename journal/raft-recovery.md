@@ -176,3 +176,10 @@ only announce a commit"). I expected that to halve the cost of a lone command. T
 second, against 1,648 and 1,401), and followers lagged by a heartbeat, so it was reverted.
 
 Idle, nine groups cost a member 1.5-2.3% of a core with a timer for each group, and 1.1-1.3% with their heartbeats sent together.
+
+## When a voter needs the bucket, in 0.3.0
+
+- **A voter that finds no running majority asks the bucket too.** If that shows later voters or a newer checkpoint, nobody serves from
+  the old logs: start the node that has the newer one, or run `accept-loss`, which keeps what was flushed.
+- **A single voter waits for the bucket** before it serves, and believes its disk unless that shows its age. Two wait as well. Three with whole copies go on without it after 3 s, and stop if it later shows their age.
+- **No voter is added or replaced while the bucket is down,** since the bucket must know of it first.

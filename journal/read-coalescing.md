@@ -130,3 +130,8 @@ The first round of a fresh process, with 1,500 new connections, took 196-208 ms 
 of its reads were hedged. I first suspected the listen backlog, but it was 4,096. Linux doubles a process's table of open
 files as it fills, and in a threaded process each doubling stalls every thread that is opening one. Using one high
 descriptor at start-up brought that round to 119-124 ms, once the store's own table had grown.
+
+## Time limits and connections in 0.3.0
+
+A page of a listing may take 2 minutes, and completing a multipart upload 15, retries included. An upload is allowed time for all that shares its link.
+For ten minutes after it has read a segment, a node keeps 128 connections to an `https://` store open for each core, up to 896, so that a burst need not wait for handshakes.
