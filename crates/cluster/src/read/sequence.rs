@@ -23,11 +23,11 @@ impl Snapshot {
     pub(super) async fn satisfying(self: &Arc<Self>, condition: &Condition) -> Outcome<Spill<'_, TraceId>> {
         let Some(then) = &condition.then else {
             let asked = Breakdown { trace: Some(TraceId::default()), ..Breakdown::default() };
-            return Ok(self.keys_of(&condition.first, asked).await?.trace);
+            return Ok(self.keys_of(&condition.first, 0, asked).await?.trace);
         };
         let starts = |query, order| {
             let sightings = Some(Sightings { first: Sighting::default(), order });
-            self.keys_of(query, Breakdown { sightings, ..Breakdown::default() })
+            self.keys_of(query, 0, Breakdown { sightings, ..Breakdown::default() })
         };
         let (firsts, thens) = futures::try_join!(starts(&condition.first, Order::Oldest), starts(then, Order::Newest))?;
         let (mut firsts, mut thens) = (firsts.sightings.merged()?, thens.sightings.merged()?);
@@ -59,10 +59,12 @@ impl Snapshot {
         Ok(Traces::Among(found.into()))
     }
 
-    /// The keyed counts of all the spans that match a query without `TRACE(...)`.
-    pub(super) async fn keys_of(self: &Arc<Self>, query: &Query, asked: Breakdown) -> Outcome<Keyed<'_>> {
+    /// The keyed counts of all the spans that match a query without `TRACE(...)`, from a start time on.
+    pub(super) async fn keys_of(self: &Arc<Self>, query: &Query, start: u64, asked: Breakdown) -> Outcome<Keyed<'_>> {
         let keyed = Keyed::new(&self.scratch, &asked);
-        Scan { snapshot: self, search: &Search::new(query.clone(), 0), into: &keyed }.run(None, &asked).await?;
+        let mut search = Search::new(query.clone(), 0);
+        search.filter.start = start;
+        Scan { snapshot: self, search: &search, into: &keyed }.run(None, &asked).await?;
         Ok(keyed)
     }
 }

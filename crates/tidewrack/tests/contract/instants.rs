@@ -109,6 +109,26 @@ fn a_trace_is_listed_once_though_its_first_span_expires_between_pages() {
     }
 }
 
+#[test]
+fn a_later_page_groups_by_no_value_of_an_expired_span() {
+    let (name, team) = SHARED.named_team();
+    let named = |number, seconds, name| with(aged(1, number, seconds), json!({"name": name}));
+    team.save([named(1, DAY, "old"), named(2, MINUTE, "new")]);
+    let searches = [json!({}), json!({"q": "TRACE(old)"}), json!({"group_by": "trace", "order": "oldest"})];
+    let later_pages = searches.map(|search| {
+        let search = with(search, json!({"limit": 1, "aggregate": {"by": ["TRACE(@name)"]}}));
+        let first = team.post("/v1/search", search.clone()).ok();
+        assert_eq!(first["aggregate"]["groups"], 2);
+        with(search, json!({"cursor": first["next_cursor"]}))
+    });
+    retain(&name, DAY / 2);
+    eventually("the old span expires", || (team.count("old") == 0).then_some(()));
+    for search in later_pages {
+        let page = team.post("/v1/search", search.clone()).ok();
+        assert_eq!(page["aggregate"]["rows"], json!([{"by": ["new"], "values": [1]}]), "{search}");
+    }
+}
+
 /// The last traces are found only behind more repeats than one search asks for.
 #[test]
 fn a_cursor_by_trace_lasts_however_many_of_its_hits_expire() {

@@ -36,7 +36,8 @@ impl Snapshot {
         let keys = Vec::from_iter(asked.keys_of_traces().cloned().map(of_field));
         let among = few_traces(by_trace[&without_team(&asked.grouping())].merged()?).await?;
         let query = Query::And(among.into_iter().map(Query::InTraces).collect());
-        let values = self.keys_of(&query, Breakdown::of(keys.clone(), 0)).await?.groups;
+        // A later page may have expired spans for its verdicts, but must not show their values.
+        let values = self.keys_of(&query, self.later_cutoff, Breakdown::of(keys.clone(), 0)).await?.groups;
         let mut joined = Spills::new();
         let by = Vec::from_iter(asked.by.iter().filter(|by| !by.own_fields().is_some_and(Fields::is_team)).cloned());
         for grouping in Vec::from_iter(asked.groupings(false).iter().map(without_team)) {
