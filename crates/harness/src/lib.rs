@@ -20,6 +20,7 @@ pub mod otlp;
 pub mod overload;
 pub mod queries;
 pub mod rng;
+pub mod slowest;
 pub mod tables;
 pub mod units;
 pub mod volley;

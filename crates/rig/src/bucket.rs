@@ -67,8 +67,8 @@ pub struct Running {
 impl Running {
     pub async fn start(options: &Options) -> anyhow::Result<Running> {
         let (given, began, folder) = (&options.setup, Instant::now(), Folder::new(options.rig.clone()));
-        let is_own = given.urls.is_empty() && !given.attach && !given.real_links;
-        ensure!(is_own, "the rig starts its own nodes, so it takes neither --urls, --attach nor --real-links");
+        let is_own = given.urls.is_empty() && !given.attach;
+        ensure!(is_own, "the rig starts its own nodes, so it takes neither --urls nor --attach");
         ensure!(given.store_cores.is_none(), "the rig's store runs in this process, on --load-cores");
         let rig = Arc::new(Rig { originals: folder.built(Originals::NAME)?, folder });
         let layouts = options.shape.lay_out(&rig.originals)?;
@@ -77,7 +77,7 @@ impl Running {
         let server = serve(options, &rig, &layouts, &data.path().join("store")).await?;
         let planned = began.elapsed();
 
-        let mut setup = Setup { dir: Some(data.path().into()), ..given.clone() };
+        let mut setup = Setup { dir: Some(data.path().into()), store_url: Some(url(&server)), ..given.clone() };
         // No two aliases may fit in one segment, or the nodes would merge them all.
         let fewest = rig.originals.full().map(|original| u64::from(original.segment.spans)).min().unwrap_or(1);
         setup.segment_max_spans.get_or_insert(2 * fewest - 1);

@@ -8,9 +8,9 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use tidewrack_harness::bench::team_name;
 use tidewrack_harness::client::{Search, Team};
-use tidewrack_harness::cluster::{Cluster, Evictor};
+use tidewrack_harness::cluster::{Cluster, Evictor, footprint};
 use tidewrack_harness::corpus::Spans;
-use tidewrack_harness::feed::{Feed, Shape, Source};
+use tidewrack_harness::feed::{Feed, Sent, Shape, Source};
 use tidewrack_harness::figures::{self, latency, mb};
 use tidewrack_harness::generate::{EPOCH, Model};
 use tidewrack_harness::live::{self, Deleter};
@@ -34,6 +34,8 @@ const BURST: (f64, usize) = (600.0, 40);
 const IDLE: (u64, Duration) = (4_000_000, Duration::from_secs(4));
 /// They begin only once the roster has settled.
 const LEAST_REST: Duration = Duration::from_secs(28);
+/// How long after a zone's loss, and after its return, a burst begins.
+const AFTER_CHANGE: Duration = Duration::from_secs(10);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -55,6 +57,9 @@ pub struct Options {
     /// First send one burst as soon as the nodes have started, with empty caches and no ingest.
     #[arg(long)]
     cold: bool,
+    /// End with two more bursts: 10 s after the nodes of the first zone have frozen, and 10 s after they have woken.
+    #[arg(long, requires = "zones")]
+    lose_zone: bool,
     /// The most seconds that the nodes get to fetch their tables.
     #[arg(long, default_value_t = 180)]
     rest: u64,
@@ -79,7 +84,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let (Running { cluster, rig, layouts, .. }, started) = (&running, Instant::now());
     let (answers, client): (Answers, _) = (rig.folder.built(Answers::NAME)?, &cluster.client);
     let mut warm = draw(options, &answers, layouts.len())?;
-    let cold = warm.split_off(options.bursts);
+    let cold = warm.split_off(warm.len() - usize::from(options.cold));
+    let zonal = warm.split_off(options.bursts);
     let key = |team| async move { cluster.team(&team_name(team)).await };
     let teams: Vec<Team> = stream::iter(0..layouts.len()).map(key).buffered(32).try_collect().await?;
     let (_evictor, pinned) = (Evictor::start(cluster.nodes())?, cluster.pin_load()?);
@@ -93,9 +99,15 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let every = Duration::from_secs(if options.ingest_rate > 0 { options.delete_every } else { 0 });
     let deleter = Deleter { client, team: &teams[0], spans: &spans[0], feed: (&feed, 0), every };
     let (firing, fired) = oneshot::channel::<()>();
-    let warm = fire(options, cluster, &teams, &warm, Duration::from_secs(options.lead_in));
+    let warm = async {
+        let lead_in = Duration::from_secs(options.lead_in);
+        footprint::print(cluster, "before searches", Instant::now()..Instant::now() + lead_in).await?;
+        let warm = fire(options, cluster, &teams, &warm, lead_in).await?;
+        footprint::print_sockets(cluster, "after searches").await?;
+        anyhow::Ok((warm, Instant::now(), lose_zone(options, cluster, &teams, &zonal).await?))
+    };
     let (warm, deleted) = tokio::join!(warm.inspect(|_| drop(firing)), deleter.until(fired.map(drop)));
-    let (kept_rate, (warm, warm_spent)) = (feed.require_rate(), warm?);
+    let (kept_rate, ((warm, warm_spent), whole_until, zonal)) = (feed.require_rate(), warm?);
     let mut logs = feed.stop().await?;
     logs.resize(teams.len(), Vec::new());
     spans[0].deleted = deleted?;
@@ -106,7 +118,9 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     report::print_nodes(cluster, running.addressed).await?;
     let sound = cluster.check_health().and(cluster.check_store(&options.bucket.setup).await).and(kept_rate);
 
-    let acknowledged = figures::acknowledgments(logs.iter().flatten());
+    // Senders to a frozen node wait out their own timeout.
+    let is_timed = |sent: &&Sent| zonal.is_empty() || sent.sent + Duration::from_secs(1) < whole_until;
+    let acknowledged = figures::acknowledgments(logs.iter().flatten().filter(is_timed));
     let megabytes = mb(logs.iter().flatten().map(|sent| sent.size.bytes).sum());
     println!("ingest: {megabytes:.0} MB, acknowledged at {} requests", figures::spread(&acknowledged));
     for (spans, log) in spans.iter_mut().zip(&logs) {
@@ -114,17 +128,21 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     }
     let live =
         Vec::from_iter(spans.iter().zip(&logs).map(|(spans, live)| Some(History { spans, live, shared: false })));
-    let shots = [&cold[..], &warm, &[all]].concat();
+    let shots = [&cold[..], &warm, &zonal, &[all]].concat();
     let samples = block_in_place(|| answers.judge((&rig.originals, layouts), &live, &shots))?;
     if let Some(path) = &options.samples {
         volley::write_samples(path, &shots, &samples)?;
     }
     let (cold, warm) = samples[..shots.len() - 1].split_at(cold.len());
+    let (warm, zonal) = warm.split_at(warm.len() - zonal.len());
     report::print("cold", cold, &cold_spent);
     let apart = options.no_counts.flatten().unwrap_or(0).min(options.bursts);
     let (first, warm) = warm.split_at(warm.len() / options.bursts.max(1) * apart);
     report::print("warm, no counts", first, &warm_spent[..apart]);
     report::print("warm", warm, &warm_spent[apart..]);
+    let (lost, back) = zonal.split_at(zonal.len() / 2);
+    report::print("a zone is lost", lost, &[]);
+    report::print("it is back", back, &[]);
     figures::require_exact(&samples).and(sound)?;
     figures::require_ingest_rate(&acknowledged)?;
     let p99 = |count| latency(warm.iter().filter(|sample| sample.count == count), 0.99);
@@ -136,7 +154,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
 fn draw(options: &Options, answers: &Answers, teams: usize) -> anyhow::Result<Vec<Vec<Ask>>> {
     let (activity, mut rng) = (&zipf_shares(BURST.1)[..teams.min(BURST.1)], Rng::new(&[]));
     let each = options.searches.map_or((BURST.0 * activity.iter().sum::<f64>()).round(), f64::from) as usize;
-    let needed = each * (options.bursts + usize::from(options.cold));
+    let needed = each * (options.bursts + 2 * usize::from(options.lose_zone) + usize::from(options.cold));
     let wanted = answers.searches().filter(|ask| options.kinds.iter().any(|kind| kind.name() == ask.label));
     let mut asks = Vec::from_iter(wanted.take(needed));
     ensure!(asks.len() == needed, "this takes {needed} searches, and the rig has {}; build it with more", asks.len());
@@ -165,6 +183,24 @@ async fn fire(
         spent.push(Spent::between(Some(&quiet).filter(|_| !lead_in.is_zero()), &before, &after));
     }
     Ok((shots, spent))
+}
+
+/// Makes the two bursts of `--lose-zone`. As a balancer would, the first leaves out the frozen nodes.
+async fn lose_zone(
+    options: &Options,
+    cluster: &Cluster,
+    teams: &[Team],
+    bursts: &[Vec<Ask>],
+) -> anyhow::Result<Vec<Shot>> {
+    let (all, mut shots) = (&cluster.client, Vec::new());
+    let others = all.urls().iter().enumerate().filter(|(node, _)| !options.bucket.setup.is_in_first_zone(*node));
+    let clients = [all.among(others.map(|(_, url)| url.clone())), all.clone()];
+    for ((asks, client), change) in bursts.iter().zip(clients).zip([Cluster::pause, Cluster::resume]) {
+        cluster.in_first_zone(change)?;
+        sleep(AFTER_CHANGE).await;
+        shots.extend(volley::open_loop(&client, teams, asks, Duration::from_secs(options.window)).await?);
+    }
+    Ok(shots)
 }
 
 /// Waits until the nodes have stopped fetching tables.

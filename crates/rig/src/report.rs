@@ -8,6 +8,7 @@ use futures::future::join_all;
 use tidewrack_harness::client::{Metrics, Stats};
 use tidewrack_harness::cluster::{Cluster, StoreStats, process};
 use tidewrack_harness::figures::{Sample, latency, mb};
+use tidewrack_harness::slowest;
 
 /// The counters of a cluster and its store at one instant.
 pub struct Reading {
@@ -116,6 +117,10 @@ pub fn print(title: &str, samples: &[Sample], bursts: &[Spent]) {
         if !group.is_empty() {
             print_row(&format!("all{suffix}"), &group);
         }
+    }
+    slowest::print([("", &samples.to_vec())].into_iter());
+    if bursts.is_empty() {
+        return;
     }
     let mean = |of: fn(&Spent) -> f64| bursts.iter().map(of).sum::<f64>() / bursts.len() as f64;
     let pages = mean(|spent| spent.pages.iter().sum());

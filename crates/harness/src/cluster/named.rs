@@ -22,24 +22,35 @@ impl Setup {
     pub(super) fn is_named(&self) -> bool {
         self.real_links || self.zones.is_some()
     }
+
+    /// Whether a node is in the first of `--zones`, which is the one that runs lose.
+    pub fn is_in_first_zone(&self, node: usize) -> bool {
+        self.zones.is_some_and(|zones| node % zones == 0)
+    }
 }
 
 impl Cluster {
     pub(super) async fn spawn_named(&mut self) -> anyhow::Result<()> {
         let (setup, dir) = (self.setup.clone(), self.dir.clone());
         ensure!(
-            !dir.join("store").exists(),
+            !dir.join("node-0").exists(),
             "--real-links or --zones needs a new cluster, and {} has one",
             dir.display()
         );
         let (program, port) = (setup.program()?, |node: usize| usize::from(setup.base_port) + 4 * node);
-        let (store_address, mut store) = (format!("127.0.0.1:{}", port(0) + 3), Command::new(&program));
-        store.args(["store", "--listen", &store_address, "--dir"]).arg(dir.join("store")).args(setup.store_args());
-        let store = Store { url: format!("http://{store_address}"), pid: Some(self.spawn(store)?) };
+        let store = match setup.store_url.clone() {
+            Some(url) => Store { url, pid: None },
+            None => {
+                let (address, mut store) = (format!("127.0.0.1:{}", port(0) + 3), Command::new(&program));
+                store.args(["store", "--listen", &address, "--dir"]).arg(dir.join("store")).args(setup.store_args());
+                Store { url: format!("http://{address}/tidewrack"), pid: Some(self.spawn(store)?) }
+            }
+        };
 
         let token = fs::read_to_string("/proc/sys/kernel/random/uuid")?.trim().to_owned();
         let secrets = ["TIDEWRACK_SECRET", "TIDEWRACK_ADMIN_TOKEN", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
-        let env = BTreeMap::from(secrets.map(|name| (name.to_owned(), token.clone())));
+        let mut env = BTreeMap::from(secrets.map(|name| (name.to_owned(), token.clone())));
+        env.extend(setup.up_env.clone());
         let founders = [5, 3].into_iter().find(|&founders| founders <= setup.nodes).unwrap_or(1);
         let host = if setup.real_links { "localhost" } else { "127.0.0.1" };
         let seeds = Vec::from_iter((0..founders).map(|seed| format!("{host}:{}", port(seed) + 2))).join(",");
@@ -48,7 +59,7 @@ impl Cluster {
             let mut argv = vec![program.display().to_string(), "node".into()];
             argv.extend([
                 format!("--data-dir={}", data_dir.display()),
-                format!("--store-url={}/tidewrack", store.url),
+                format!("--store-url={}", store.url),
                 format!("--seeds={seeds}"),
                 format!("--host={host}"),
                 "--bind=127.0.0.1".into(),

@@ -6,13 +6,11 @@
 //! were acknowledged, less those replaced or deleted. For a team in one lane the scan is a full check. For a larger one it sees only its own part.
 
 mod costs;
-mod footprint;
 mod lanes;
 mod machines;
 mod readings;
 mod report;
 mod shapes;
-mod slowest;
 mod tally;
 mod threads;
 
@@ -38,7 +36,7 @@ use self::readings::{BURST_SECONDS, Readings};
 use self::report::{PERIOD, Report};
 use self::tally::Tally;
 use crate::client::{Client, Failure, PATIENCE, Search, Team, TeamStatus};
-use crate::cluster::{Cluster, Setup, process, store};
+use crate::cluster::{Cluster, Setup, footprint, process, store};
 use crate::corpus::{Deletion, Spans};
 use crate::feed::{self, Feed, Manifest, NEEDLE_FIELD, Senders, Sent, Shape, Source};
 use crate::figures::Sample;
@@ -185,12 +183,9 @@ impl Options {
         lanes::plan(self.teams, self.extra as f64 / self.whole_rate() as f64, self.count)
     }
 
-    fn may_freeze(&self, node: usize) -> bool {
-        self.setup.zones.is_some_and(|zones| node % zones == 0)
-    }
-
     fn is_frozen(&self, node: usize, at: Duration) -> bool {
-        self.may_freeze(node) && self.freeze_zone_at.iter().filter(|&&second| second <= at.as_secs()).count() % 2 == 1
+        self.setup.is_in_first_zone(node)
+            && self.freeze_zone_at.iter().filter(|&&second| second <= at.as_secs()).count() % 2 == 1
     }
 
     fn agents(&self, share: f64) -> usize {
@@ -451,7 +446,7 @@ impl<'a> Machine<'a> {
 async fn freeze_zone(cluster: &Cluster, options: &Options, start: Instant) -> anyhow::Result<()> {
     for (&second, act) in options.freeze_zone_at.iter().zip([Cluster::pause, Cluster::resume].iter().cycle()) {
         sleep_until((start + Duration::from_secs(second)).into()).await;
-        (0..cluster.nodes().len()).filter(|&node| options.may_freeze(node)).try_for_each(|node| act(cluster, node))?;
+        cluster.in_first_zone(*act)?;
     }
     Ok(())
 }
@@ -516,6 +511,7 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     let (logs, manifests): (Vec<_>, Vec<_>) =
         watched.and(footprint).and(frozen).and(feed.finish_with_manifests().await)?.into_iter().unzip();
     (report.cpu_seconds, report.flood) = (own_cpu() - cpu - spun, flood?);
+    footprint::print_sockets(&cluster, "at the end").await?;
     drop(pinned);
     report.add_requests(logs.iter().flatten(), start);
     report.save(&options.out)?;

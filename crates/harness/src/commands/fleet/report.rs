@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::costs::{self, Costs, Spent};
 use super::machines::Machines;
-use super::{slowest, threads};
+use super::threads;
 use crate::client::Stats;
 use crate::corpus::Size;
 use crate::feed::Sent;
 use crate::figures::{self, Sample, latency, mb};
+use crate::slowest;
 
 /// The seconds that one line of the timeline covers.
 pub const PERIOD: u64 = 10;
