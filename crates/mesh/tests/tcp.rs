@@ -274,6 +274,24 @@ async fn many_suspects_share_one_rate_of_probes_and_all_recover() {
 }
 
 #[tokio::test]
+async fn a_handshake_outlasts_the_calls_that_waited_for_it() {
+    let (a, b) = (node().await, node().await);
+    let (queue, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), b.local().clone());
+    let crowded: Addr = queue.local_addr().unwrap().to_string().into();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = queue.accept().await {
+            let target = target.clone();
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(1500)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(target.as_str()).await?).await
+            });
+        }
+    });
+    let calls = async { while a.call(&crowded, ECHO, Lane::Call, Bytes::new()).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(15), calls).await.expect("every handshake was given up");
+}
+
+#[tokio::test]
 async fn silence_in_either_direction_fails_waiting_calls() {
     let (a, b) = (node().await, node().await);
     b.serve(OTHER, handler(|_| pending()));

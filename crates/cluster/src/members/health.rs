@@ -217,7 +217,7 @@ async fn watch(members: Arc<Members>, test: Test) {
         if !members.is_called_for(test) || members.witnesses().is_empty() {
             continue;
         }
-        if test == Test::Links && (members.bulk_lanes_pass().await || members.is_overloaded()) {
+        if test == Test::Links && !members.may_drop_large_packets().await {
             continue;
         }
         let failure = Mutex::new(None);
@@ -270,6 +270,20 @@ impl Members {
     fn unanswered(&self, test: Test) -> Option<Unanswered> {
         let Test::Bucket(at) = test else { return None };
         self.endpoint(at).ok()?.unanswered()
+    }
+
+    /// Whether large messages fail both before and after a small one passes. Where all are late, the handshakes of a full test
+    /// would only make them later.
+    async fn may_drop_large_packets(&self) -> bool {
+        if self.bulk_lanes_pass().await || self.is_overloaded() {
+            return false;
+        }
+        for peer in self.witnesses() {
+            if let Ok(Ok(_)) = timeout(TRY.1, self.cx.call(&peer, &Echo)).await {
+                return !self.bulk_lanes_pass().await;
+            }
+        }
+        false
     }
 
     /// The routine test of the links, which needs no new connection. Nearly always one peer is enough: any one, so that a link

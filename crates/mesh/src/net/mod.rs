@@ -177,6 +177,9 @@ pub trait Network: Send + Sync {
     /// not make it so. It is known in under half the time that failing a call takes, and is more often wrong.
     fn quiet(&self, peer: &Addr) -> bool;
 
+    /// Whether a call to `peer` on this lane would have to wait for a handshake.
+    fn needs_handshake(&self, peer: &Addr, lane: Lane) -> bool;
+
     /// Returns once `peer` is [quiet](Network::quiet), which this node itself never is.
     fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()>;
 

@@ -20,6 +20,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::frame::{Kind, exchange};
@@ -58,6 +59,9 @@ const FORGET_TICKS: u32 = 12_000;
 const REDIAL: Duration = Duration::from_millis(100);
 pub(super) const REMINDER: Duration = TICK.saturating_mul(TICKS_PER_REMINDER);
 pub(super) const SILENCE: Duration = TICK.saturating_mul(SILENT_TICKS);
+/// A handshake goes on this long, even once its calls have failed. A peer that a crowd dials at once would otherwise spend itself
+/// on those that have been given up and begun again. See `journal/thousand-nodes.md`.
+pub(super) const HANDSHAKE: Duration = Duration::from_secs(3);
 pub(super) const IDLE: Duration = Duration::from_secs(120);
 
 pub(super) struct Peer {
@@ -72,6 +76,8 @@ pub(super) struct Peer {
 #[derive(Default)]
 struct State {
     links: [Option<Arc<Link>>; 3],
+    /// The task of each lane that is being dialled.
+    dials: [Option<AbortHandle>; 3],
     /// Ticks for which each busy link has been silent.
     link_silence: [u32; 3],
     suspect: bool,
@@ -89,9 +95,18 @@ struct State {
 }
 
 impl State {
+    fn open_link(&self, lane: Lane) -> Option<&Arc<Link>> {
+        self.links.get(lane as usize)?.as_ref().filter(|link| !link.is_closed())
+    }
+
+    fn new_link(&mut self, peer: &Addr, lane: Lane) -> Arc<Link> {
+        self.link_silence[lane as usize] = 0;
+        self.links[lane as usize].insert(Arc::new(Link::new(peer.clone()))).clone()
+    }
+
     /// The ticks for which a caller has heard nothing, from the peer at all or on the connection of short calls.
     fn pause(&self) -> u32 {
-        let is_open = self.links[Lane::Call as usize].as_ref().is_some_and(|link| !link.is_closed());
+        let is_open = self.open_link(Lane::Call).is_some();
         self.silence.max(if is_open { self.link_silence[Lane::Call as usize] } else { 0 })
     }
 
@@ -152,6 +167,11 @@ impl Peer {
         self.state.lock().suspect
     }
 
+    pub fn is_connected(&self, lane: Lane) -> bool {
+        let state = self.state.lock();
+        state.open_link(lane).is_some() && state.dials[lane as usize].is_none()
+    }
+
     pub fn call(self: &Arc<Self>, service: u32, lane: Lane, body: Bytes) -> Result<Ticket, NetError> {
         let mut state = self.state.lock();
         state.ticks_since_call = 0;
@@ -162,7 +182,9 @@ impl Peer {
     }
 
     pub fn close(&self) {
-        self.state.lock().close_links(&NetError::unreachable(&self.addr, "the connection was closed"));
+        let mut state = self.state.lock();
+        state.dials.iter_mut().filter_map(Option::take).for_each(|dial| dial.abort());
+        state.close_links(&NetError::unreachable(&self.addr, "the connection was closed"));
     }
 
     /// Whether nothing has been asked of it since [`Peer::watch`] returned.
@@ -171,21 +193,27 @@ impl Peer {
     }
 
     fn link(self: &Arc<Self>, state: &mut State, lane: Lane) -> Arc<Link> {
-        if let Some(link) = state.links[lane as usize].as_ref().filter(|link| !link.is_closed()) {
+        if let Some(link) = state.open_link(lane) {
             return link.clone();
         }
-        let link = Arc::new(Link::new(self.addr.clone()));
-        state.links[lane as usize] = Some(link.clone());
-        state.link_silence[lane as usize] = 0;
-        tokio::spawn(self.clone().run_link(link.clone(), lane));
-        link
+        state.dials[lane as usize].get_or_insert_with(|| tokio::spawn(self.clone().run_lane(lane)).abort_handle());
+        state.new_link(&self.addr, lane)
     }
 
-    async fn run_link(self: Arc<Self>, link: Arc<Link>, lane: Lane) {
-        let mut connected = false;
+    /// Dials, and then serves whichever link is waiting by then.
+    async fn run_lane(self: Arc<Self>, lane: Lane) {
+        let dial = async { self.credentials.dial(connect(&self.addr).await?, lane).await };
+        let dialled = timeout(HANDSHAKE, dial).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
+        let link = {
+            let mut state = self.state.lock();
+            if state.dials[lane as usize].take_if(|dial| dial.id() == tokio::task::id()).is_none() {
+                return;
+            }
+            state.open_link(lane).cloned().unwrap_or_else(|| state.new_link(&self.addr, lane))
+        };
+        let connected = dialled.is_ok();
         let talk = async {
-            let (input, output) = self.credentials.dial(connect(&self.addr).await?, lane).await?;
-            connected = true;
+            let (input, output) = dialled?;
             link.heard.store(true, Ordering::Relaxed);
             if std::mem::take(&mut self.state.lock().suspect) {
                 tracing::info!(peer = %self.addr, "a peer is reachable again");

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::frame::{FrameReader, Header, Kind, MAX_BODY, Outbox, Partial, ReadHalf, bad_frame, exchange};
 use super::handshake::Credentials;
 use super::link::MAX_CALLS;
-use super::peer::{IDLE, REMINDER, SILENCE};
+use super::peer::{HANDSHAKE, IDLE, REMINDER, SILENCE};
 use super::{Addr, Handler, Lane, Meter, NetError, SHORT_REPLY};
 
 /// Requests up to this size have room of their own, so that they never wait for a huge one.
@@ -38,7 +38,6 @@ const LONGEST_WAIT: Duration = Duration::from_secs(2);
 const SILENT_CALLER: Duration = Duration::from_secs(5);
 /// While a long request arrives, its sender is told so, since its pings may be stuck behind it.
 const PROGRESS_EVERY: Duration = Duration::from_millis(100);
-const HANDSHAKE: Duration = Duration::from_secs(3);
 const MAX_HANDSHAKES: usize = 1_024;
 /// So many idle connections are kept, which is three lanes from each node of the largest home. The dialers of others are asked to
 /// close them: only they can do that without failing a call that is on its way.

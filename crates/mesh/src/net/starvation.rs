@@ -14,7 +14,9 @@ const WORK: Duration = Duration::from_millis(15);
 pub(super) const TRIAL: Duration = Duration::from_millis(150);
 /// A longer gap between two readings of the clock was spent off the core.
 const LONGEST_STEP: Duration = Duration::from_micros(100);
-const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
+/// The pause between trials doubles with each that fails in a row, up to so many times. Trials take the CPU that is short, and those
+/// of a thousand processes would take 15 cores.
+const BETWEEN_TRIALS: (Duration, u32) = (Duration::from_secs(1), 3);
 
 #[derive(Default)]
 pub(super) struct Starvation(Mutex<State>);
@@ -24,22 +26,35 @@ struct State {
     /// When the latest trial began, and whether it has passed.
     trial: Option<(Instant, Arc<AtomicBool>)>,
     is_starved: bool,
+    doublings: u32,
+}
+
+impl State {
+    /// Whether to begin another trial, so long after the last began.
+    fn take_turn(&mut self, since: Duration) -> bool {
+        let pause = BETWEEN_TRIALS.0 * (1 << self.doublings);
+        if since > pause {
+            let is_in_a_row = self.is_starved && since < 2 * pause;
+            self.doublings = if is_in_a_row { BETWEEN_TRIALS.1.min(self.doublings + 1) } else { 0 };
+        }
+        since > pause
+    }
 }
 
 impl Starvation {
     /// What the last trial that has ended showed. Another begins if that is old, so the answer is current after [`TRIAL`].
     pub fn check(&self) -> bool {
-        let State { trial, is_starved } = &mut *self.0.lock();
-        if let Some((began, passed)) = trial {
-            *is_starved = !passed.load(Relaxed) && (*is_starved || began.elapsed() > TRIAL);
+        let state = &mut *self.0.lock();
+        if let Some((began, passed)) = &state.trial {
+            state.is_starved = !passed.load(Relaxed) && (state.is_starved || began.elapsed() > TRIAL);
         }
-        if trial.as_ref().is_none_or(|(began, _)| began.elapsed() > BETWEEN_TRIALS) {
+        if state.take_turn(state.trial.as_ref().map_or(Duration::MAX, |(began, _)| began.elapsed())) {
             let (began, passed) = (Instant::now(), Arc::<AtomicBool>::default());
             let verdict = passed.clone();
             let compute = move || verdict.store(can_compute(began, Instant::now), Relaxed);
-            *trial = std::thread::Builder::new().name("trial".into()).spawn(compute).ok().map(|_| (began, passed));
+            state.trial = std::thread::Builder::new().name("trial".into()).spawn(compute).ok().map(|_| (began, passed));
         }
-        *is_starved
+        state.is_starved
     }
 }
 
@@ -56,6 +71,17 @@ fn can_compute(began: Instant, mut clock: impl FnMut() -> Instant) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn trials_become_rare_only_while_they_keep_failing() {
+        let mut state = State::default();
+        let mut pause = |is_starved, least| {
+            state.is_starved = is_starved;
+            (least..99).find(|&seconds| state.take_turn(Duration::from_millis(1000 * seconds + 1))).unwrap()
+        };
+        assert_eq!([true, true, true, true, false, false].map(|it| pause(it, 0)), [1, 2, 4, 8, 8, 1]);
+        assert_eq!([0, 60, 0].map(|least| pause(true, least)), [1, 60, 1]);
+    }
 
     #[test]
     fn a_prompt_first_slice_does_not_pass_the_trial() {

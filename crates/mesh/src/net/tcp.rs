@@ -179,6 +179,10 @@ impl Network for TcpNetwork {
         self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_quiet())
     }
 
+    fn needs_handshake(&self, peer: &Addr, lane: Lane) -> bool {
+        peer != self.local() && !self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_connected(lane))
+    }
+
     fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()> {
         wait_until(&self.shared.quieted, || self.quiet(peer)).boxed()
     }

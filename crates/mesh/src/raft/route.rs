@@ -22,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 const ONE_FIRST: Duration = Duration::from_millis(20);
 /// How long a node holds back its answer, waiting for news of a leader. So news spreads at once, with few calls.
 const HOLD: Duration = Duration::from_millis(400);
+/// The leads that a node dials at once. Most nodes of a large cluster are connected to none, and would all dial them all.
+const DIALS_AT_ONCE: usize = 1;
 
 pub struct Route {
     pub link: Link,
@@ -183,16 +185,30 @@ impl Route {
         }
         let (me, net) = (self.link.me(), &self.link.net);
         let others = Vec::from_iter(self.leads().into_iter().filter(|node| node != me && !net.suspect(node)));
-        let lot = crc32fast::hash(me.as_str().as_bytes()) as usize + self.link.group as usize;
-        if let Some(at) = lot.checked_rem(others.len()) {
+        if let Some(at) = self.lot().checked_rem(others.len()) {
             self.start_inquiry(others[at].clone());
             self.news(&None, ONE_FIRST).await;
         }
     }
 
-    /// Asks every lead for news.
+    /// A number that spreads nodes over the leads.
+    fn lot(&self) -> usize {
+        crc32fast::hash(self.link.me().as_str().as_bytes()) as usize + self.link.group as usize
+    }
+
+    /// Asks the leads for news: all that are connected, and a few more. Those that are quiet take no other's place.
     fn search(self: &Arc<Self>) {
-        self.leads().into_iter().for_each(|node| self.start_inquiry(node));
+        let net = &self.link.net;
+        let (mut strangers, mut chosen): (Vec<_>, Vec<_>) =
+            self.leads().into_iter().partition(|node| net.needs_handshake(node, Lane::Call) && !net.quiet(node));
+        if let Some(first) = self.lot().checked_rem(strangers.len()) {
+            let known = self.known.lock();
+            strangers.rotate_left(first);
+            // The other leads may be from long ago.
+            strangers.sort_by_key(|node| (!known.asking.contains(node), !known.hints.contains(node)));
+            chosen.extend(strangers.into_iter().take(DIALS_AT_ONCE));
+        }
+        chosen.into_iter().for_each(|node| self.start_inquiry(node));
     }
 
     /// However many calls are waiting, each node has one question at a time.
@@ -217,5 +233,34 @@ impl Route {
             Err(_) => sleep(LONGEST_PAUSE).await,
         }
         self.known.lock().asking.remove(&node);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+
+    use super::*;
+    use crate::raft::tenure::Tenures;
+    use crate::{LocalDisk, NetConfig, TcpNetwork};
+
+    #[tokio::test]
+    async fn a_search_dials_one_lead_at_a_time_and_passes_those_that_are_silent() {
+        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let name = |listener: &TcpListener| Addr::from(listener.local_addr().unwrap().to_string());
+        let (own, silent) = (listen().await, [listen().await, listen().await, listen().await]);
+        let (me, folder) = (name(&own), tempfile::tempdir().unwrap());
+        let config =
+            NetConfig { listen: own.local_addr().unwrap(), advertise: me.clone(), secret: "s".into(), tls: false };
+        let net = TcpNetwork::with_listener(own, config).unwrap();
+        let tenures = Tenures::load(LocalDisk::open(folder.path()).unwrap(), me.clone(), 0).await.unwrap();
+        let route = Route::new(Link { net: net.clone(), service: 1, group: 0, tenures });
+        route.set_hints(silent.iter().map(name).collect());
+        (0..3).for_each(|_| route.search());
+        assert_eq!(route.known.lock().asking.iter().filter(|node| **node != me).count(), 1);
+        while !silent.iter().all(|lead| net.quiet(&name(lead))) {
+            sleep(FIRST_PAUSE).await;
+            route.search();
+        }
     }
 }

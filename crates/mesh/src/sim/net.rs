@@ -498,6 +498,11 @@ impl Network for SimNetwork {
         wires.endpoints.get(&self.machine).is_some_and(|me| me.suspects.contains(peer) || me.quiet.contains_key(peer))
     }
 
+    /// The simulation has no connections.
+    fn needs_handshake(&self, _: &Addr, _: Lane) -> bool {
+        false
+    }
+
     fn until_quiet<'a>(&'a self, peer: &'a Addr) -> BoxFuture<'a, ()> {
         let quieted = self.wires.lock().endpoints.get(&self.machine).map(|me| me.quieted.clone()).unwrap_or_default();
         async move { wait_until(&quieted, || self.quiet(peer)).await }.boxed()

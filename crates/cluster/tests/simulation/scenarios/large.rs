@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidewrack_index::Order;
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, Lane};
 
 use super::{placement::play_placed, *};
 
@@ -146,4 +146,20 @@ fn pages_of_a_team_with_many_writers_are_exact() {
             assert_eq!(world.clients.check(), 0, "every read was judged");
         },
     );
+}
+
+#[test]
+fn nodes_whose_small_echoes_are_as_late_as_the_large_make_few_handshakes() {
+    play(5, calm(), async |world| {
+        let probes = Arc::new(Mutex::new(0));
+        let count = probes.clone();
+        world.sim.intercept(move |message| {
+            *count.lock() += u64::from(message.lane == Lane::Probe && !message.is_reply);
+            if is(message, Service::Echo) && message.is_reply { Verdict::Hold } else { Verdict::Pass }
+        });
+        wait(30_000).await;
+        let each_second = *probes.lock() / (5 * 30);
+        assert!(each_second < 2, "each node made {each_second} a second");
+        world.sim.intercept(|_| Verdict::Pass);
+    });
 }
