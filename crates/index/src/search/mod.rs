@@ -17,6 +17,7 @@ mod by_column;
 mod by_field;
 mod by_note;
 mod by_row;
+mod by_sets;
 mod candidates;
 mod count;
 mod equality;
@@ -105,12 +106,21 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };
     // A wave costs its rounds again, which pays only if it spares most of the work.
     let (rows, mut most) = (u64::from(reader.rows()), u64::from(reader.rows() / 4));
+    let few = (search.limit as u64).saturating_mul(12);
+    // Sets take a round of their own, so they are asked only once matches have proved scarce, in other sources or in this one.
+    let mut may_ask_sets = !every_row;
+    if u64::from(search.spacing) > rows && std::mem::take(&mut may_ask_sets) {
+        Box::pin(by_sets::narrow(reader, plan, &mut scope, few)).await?;
+        if scope.is_empty() {
+            return walk.finish().await;
+        }
+    }
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
     if let Some(rare) = (listed > 16 * reader.wave() && !scope.is_empty()).then(|| plan.rare_part()).flatten() {
         // The long lists are then read only where the rows are that the rare part leaves.
         let findings = Box::pin(Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None))).await?;
         let possible = findings.possible(&rare).await;
-        size = if every_row { u64::MAX } else { (search.limit as u64).saturating_mul(12) };
+        size = if every_row { u64::MAX } else { few };
         (scope, most) = (possible.all.ranges(), possible.count() as u64 / 2);
     }
 
@@ -151,6 +161,9 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         }
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
+        if size > most && !scope.is_empty() && walk.wants_more() && std::mem::take(&mut may_ask_sets) {
+            Box::pin(by_sets::narrow(reader, plan, &mut scope, few)).await?;
+        }
     }
     walk.finish().await
 }

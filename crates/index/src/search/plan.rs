@@ -308,15 +308,20 @@ impl Plan {
         if !self.leaves.iter().any(|leaf| matches!(leaf, Leaf::Rows(_))) {
             return scope;
         }
-        let mut all = RowSet::of_ranges(&scope);
+        self.left_by(&scope, |leaf| if let Leaf::Rows(rows) = &self.leaves[leaf] { Some(rows) } else { None }).ranges()
+    }
+
+    /// The rows of a scope that may match, given those of some leaves.
+    pub fn left_by<'a>(&self, scope: &[Range<u32>], rows_of: impl Fn(usize) -> Option<&'a Bits>) -> RowSet {
+        let mut all = RowSet::of_ranges(scope);
         all.keep(|word| {
-            let truth = self.evaluate(&|leaf| match &self.leaves[leaf] {
-                Leaf::Rows(rows) => Truth { sure: rows.word(word), possible: rows.word(word) },
-                _ => Truth { sure: 0, possible: u64::MAX },
+            let truth = self.evaluate(&|leaf| match rows_of(leaf) {
+                Some(rows) => Truth { sure: rows.word(word), possible: rows.word(word) },
+                None => Truth { sure: 0, possible: u64::MAX },
             });
             truth.possible
         });
-        all.ranges()
+        all
     }
 
     /// The truth of the query, from that of its leaves.

@@ -198,6 +198,17 @@ fn a_term_without_a_set_is_counted_without_the_holders() {
 }
 
 #[test]
+fn a_page_of_frequent_words_that_seldom_meet_is_found_from_their_sets() {
+    let case = Case::new(2, 100, usual_name);
+    let page = |query, spacing| Search { spacing, snippets: true, ..Search::new(Query::parse(query).unwrap(), 20) };
+    for query in ["w2 NOT w1", "w1 NOT w2", "(w3 OR w900) NOT w1", "w1 NOT (w2 OR w3)"] {
+        [0, u32::MAX].into_iter().for_each(|spacing| _ = case.check(&page(query, spacing), &everything()));
+    }
+    case.wipe(&["holders"]);
+    assert_eq!(case.check(&page("w1 w2 NOT (w1 OR w3)", u32::MAX), &everything()), 0);
+}
+
+#[test]
 fn a_comparison_reads_none_of_another_fields_numbers() {
     let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(1));
     let span = |start: u64| {

@@ -208,7 +208,7 @@ impl<'a> Asker<'a> {
             order: if self.one_in(3) { Order::Oldest } else { Order::Newest },
             after: self.one_in(5).then(|| self.any().span.key),
             until: self.one_in(10).then(|| self.any().span.key),
-            spacing: [0, 0, 10][self.rng.usize(..3)],
+            spacing: [0, 0, 10, u32::MAX][self.rng.usize(..4)],
             snippets: self.rng.bool(),
             count,
             facets,
