@@ -277,7 +277,9 @@ impl Waves {
                 missing / (missing + ahead.before(next.edge))
             });
             let loss = waste + ROUND * needed;
-            if loss <= best.0 || (cost <= least && overtaken == 0) {
+            // Searchers answer one by one, so in a long search something is always under way.
+            let must_grow = needed * failed > ROUND && under_way + cost <= GROWTH.0 * failed;
+            if loss <= best.0 || ((cost <= least || must_grow) && overtaken == 0) {
                 best = (loss, width);
             }
             let Some(next) = next.filter(|next| must_wait.is_none() && (cost < most || !next.is_passed())) else {

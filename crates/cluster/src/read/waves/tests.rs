@@ -157,6 +157,22 @@ fn candidates_that_all_disappoint_are_read_in_few_waves_within_the_budget() {
 }
 
 #[test]
+fn waves_grow_although_their_answers_come_one_by_one() {
+    for found in [0, 5] {
+        let sources = team(2_000, LARGE, 0.0, 1.0, 1).iter().map(|it| Source { column: None, ..it.source }).collect();
+        let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+        let (mut under_way, mut round) = (BTreeSet::new(), 0);
+        while let Some(step) = waves.step() {
+            under_way.extend(step.wave.into_iter().map(|id| (round + 1, id)));
+            let (due, id) = under_way.pop_first().unwrap();
+            waves.landed(&[id], vec![0; found]);
+            round = due;
+        }
+        assert!(round <= 12, "{round} rounds with {found} found");
+    }
+}
+
+#[test]
 fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() {
     let (mut abreast, mut stretched) = (team(100, LARGE, 10_000.0, 0.0, 1), team(100, LARGE, 10_000.0, 0.0, 1));
     for it in &mut abreast[..6] {
