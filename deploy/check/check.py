@@ -1,4 +1,4 @@
-"""Validates the chart and the unit, starts one cluster with the commands of both, and runs the dashboard on it."""
+"""Validates the chart and the unit, starts one cluster with the commands of both, kills its nodes, and runs the dashboard."""
 
 import contextlib
 import json
@@ -13,6 +13,7 @@ import tomllib
 import urllib.parse
 import urllib.request
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -79,6 +80,7 @@ def check_containerfile() -> None:
 
 
 Command = tuple[list[str], dict[str, str]]
+Process = subprocess.Popen[bytes]
 
 
 def container_of(pod: int) -> Any:
@@ -117,10 +119,11 @@ def unit_command(folder: Path) -> Command:
     return shlex.split(line.replace("$OPTIONS", " ".join(OPTIONS))), example | own | variables
 
 
-def start(stack: contextlib.ExitStack, log: Path, argv: Sequence[object], env: Mapping[str, str] | None) -> None:
+def start(stack: contextlib.ExitStack, log: Path, argv: Sequence[object], env: Mapping[str, str] | None) -> Process:
     with log.open("a") as output:
         process = stack.enter_context(subprocess.Popen(list(map(str, argv)), env=env, stdout=output, stderr=output))
     stack.callback(process.kill)
+    return process
 
 
 def until(lacking: Callable[[], object]) -> None:
@@ -142,7 +145,32 @@ def get(url: str, folder: Path) -> bytes:
         return bytes(reply.read())
 
 
-def start_cluster(stack: contextlib.ExitStack, folder: Path) -> None:
+def until_probes_pass(folder: Path) -> None:
+    container = container_of(0)
+    probes = [container[probe]["httpGet"] for probe in ("livenessProbe", "readinessProbe")]
+    urls = [f"{probe['scheme'].lower()}://{host}:{API}{probe['path']}" for probe in probes for host in HOSTS]
+    until(lambda: not all(get(url, folder) for url in urls))
+
+
+def target(folder: Path, hosts: Sequence[str] = HOSTS) -> list[object]:
+    return ["--url", ",".join(f"https://{host}:{API}" for host in hosts), "--ca-cert", folder / "tls.crt"]
+
+
+def admin(folder: Path, *args: str) -> str:
+    return run(BINARY, *args, *target(folder), "--admin-token", SECRETS["admin-token"]).strip()
+
+
+def save_span(number: int, team: Sequence[object]) -> None:
+    span = {"traceId": "1" * 32, "spanId": f"{number:016x}", "name": "a"}
+    run(BINARY, "import", "-", *team, stdin=json.dumps({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]}))
+
+
+def found_spans(team: Sequence[object]) -> list[int]:
+    hits = json.loads(run(BINARY, "search", "--json", "-n", 10_000, *team))["hits"]
+    return sorted(int(hit["span_id"], 16) for hit in hits)
+
+
+def start_cluster(stack: contextlib.ExitStack, folder: Path) -> list[tuple[Command, Process]]:
     for name, secret in SECRETS.items():
         (folder / name).write_text(secret)
     names = "subjectAltName=" + ",".join(f"IP:{host}" for host in HOSTS)
@@ -152,19 +180,51 @@ def start_cluster(stack: contextlib.ExitStack, folder: Path) -> None:
     (folder / "cert.pem").symlink_to("tls.crt")
     start(stack, folder / "log", [BINARY, "store", "--dir", folder / "store", "--listen", f"127.0.0.1:{STORE}"], KEYS)
     until(lambda: not get(f"http://127.0.0.1:{STORE}/_stats", folder))
-    for command in [*(pod_command(pod, folder) for pod in range(3)), unit_command(folder)]:
-        start(stack, folder / "log", *command)
-    probes = [container_of(0)[probe]["httpGet"] for probe in ("livenessProbe", "readinessProbe")]
-    urls = [f"{probe['scheme'].lower()}://{host}:{API}{probe['path']}" for probe in probes for host in HOSTS]
-    until(lambda: not all(get(url, folder) for url in urls))
+    commands = [*(pod_command(pod, folder) for pod in range(3)), unit_command(folder)]
+    nodes = [(command, start(stack, folder / "log", *command)) for command in commands]
+    until_probes_pass(folder)
+    return nodes
+
+
+def check_failures(stack: contextlib.ExitStack, folder: Path, nodes: Sequence[tuple[Command, Process]]) -> None:
+    """Kills a pod and then the unit's node, and starts each as its supervisor would, beside a client that keeps on."""
+    key, saved = ["--key", admin(folder, "team", "create", "globex")], list[int]()
+    first, is_over = 0, False
+
+    def write_and_search() -> None:
+        while not is_over:
+            team, number = [*target(folder, HOSTS[first:] + HOSTS[:first]), *key], len(saved) + 1
+            save_span(number, team)
+            assert (found := found_spans(team)) == [*saved, number], found
+            saved.append(number)
+
+    def until_served() -> None:
+        """Waits for a write and a search that began after this call."""
+        enough = len(saved) + 2
+        until(lambda: client.result() if client.done() else len(saved) < enough)
+
+    with ThreadPoolExecutor() as pool:
+        client = pool.submit(write_and_search)
+        try:
+            for first in (0, 3):
+                command, process = nodes[first]
+                until_served()
+                process.kill()
+                process.wait()
+                until_served()
+                start(stack, folder / "log", *command)
+                until_probes_pass(folder)
+        finally:
+            is_over = True
+    client.result()
+    assert all(found_spans([*target(folder, [host]), *key]) == saved for host in HOSTS)
+    print(f"A client saved and found {len(saved)} spans while a pod and the unit's node were killed and restarted.")
 
 
 def check_dashboard(stack: contextlib.ExitStack, folder: Path) -> None:
-    target = ["--url", ",".join(f"https://{host}:{API}" for host in HOSTS), "--ca-cert", folder / "tls.crt"]
-    admin = [*target, "--admin-token", SECRETS["admin-token"]]
-    zones = [node["zone"] for node in json.loads(run(BINARY, "status", "--json", *admin))["nodes"]]
+    zones = [node["zone"] for node in json.loads(admin(folder, "status", "--json"))["nodes"]]
     assert zones == ["a", "b", "c", "a"], zones
-    team = [*target, "--key", run(BINARY, "team", "create", "acme", *admin).strip()]
+    team = [*target(folder), "--key", admin(folder, "team", "create", "acme")]
 
     job = {"job_name": "traces", "scheme": "https", "tls_config": {"ca_file": str(folder / "tls.crt")}}
     nodes = {"static_configs": [{"targets": [f"{host}:{API}" for host in HOSTS]}], "scrape_interval": "1s"}
@@ -182,12 +242,10 @@ def check_dashboard(stack: contextlib.ExitStack, folder: Path) -> None:
 
     panels = json.loads((DEPLOY / "dashboard.json").read_text())["panels"]
     queries = [query["expr"] for panel in panels for query in panel["targets"]]
-    spans = {"resourceSpans": [{"scopeSpans": [{"spans": [{"traceId": "1" * 32, "spanId": "1" * 16, "name": "a"}]}]}]}
-    (folder / "spans.json").write_text(json.dumps(spans))
 
     def empty_queries() -> list[str]:
-        run(BINARY, "import", folder / "spans.json", *team)
-        assert len(json.loads(run(BINARY, "search", "--json", *team))["hits"]) == 1
+        save_span(1, team)
+        assert found_spans(team) == [1]
         return [query for query in queries if not has_numbers(query)]
 
     until(empty_queries)
@@ -201,7 +259,7 @@ def main() -> None:
         check_chart(folder)
         (folder / "log").touch()
         try:
-            start_cluster(stack, folder)
+            check_failures(stack, folder, start_cluster(stack, folder))
             check_dashboard(stack, folder)
         except BaseException:
             print((folder / "log").read_text()[-5000:])
