@@ -31,7 +31,7 @@ async fn every_interface_gives_the_same_exact_reads() -> anyhow::Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_stay_exact_and_memory_bounded_under_floods() -> anyhow::Result<()> {
-    harness("overload --size 12MB --teams 3 --seconds 2 --trace-size 5MB --only counts,instant,deaf").await
+    harness("overload --size 12MB --teams 3 --seconds 2 --trace-size 5MB --only counts,instant,trace,deaf").await
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use parking_lot::Mutex;
 
+use super::span_meter::{SpanMeter, Spans};
 use crate::bench::Bench;
 use crate::client::{Call, Client, Export, Failure, Reply, Search, Stats, Team, Tried};
 use crate::oracle::key_of;
@@ -51,7 +52,7 @@ impl Load {
             Load::Exports(exports) => exports.attempt(client, node, number).await,
             Load::Turns(turns) => return turns.attempt(client, node, number).await,
             Load::Trace(reads) => reads.attempt(client, node).await,
-            Load::Any(call) => receive(client, node, call, &AtomicU64::new(0)).await.map(drop),
+            Load::Any(call) => receive(client, node, call, |_| ()).await,
             Load::Bad(call, expected) => match client.call_at(node, call).await {
                 Err(Failure::Rejected { status, .. }) if status == *expected => Ok(()),
                 result => result.and(Err(wrong("a bad request succeeded"))),
@@ -63,7 +64,7 @@ impl Load {
     /// How many requests' worth has been served so far, if parts of one count.
     pub fn progress(&self) -> Option<f64> {
         let Load::Trace(reads) = self else { return None };
-        Some(reads.received.load(Relaxed) as f64 / reads.size as f64)
+        Some(reads.received.load(Relaxed) as f64 / reads.spans.bytes as f64)
     }
 
     /// The new spans that it sends, if any.
@@ -241,32 +242,38 @@ impl Turns {
     }
 }
 
-/// Reads of a whole trace. One read has been compared span by span, and the others have to be as long as that.
+/// Reads of a whole trace. One read has been compared span by span, and the others must have as many spans, of as many bytes.
 pub struct TraceReads {
     call: Call,
-    size: u64,
+    spans: Spans,
     received: AtomicU64,
 }
 
 impl TraceReads {
-    /// Reads whose replies have `size` bytes.
-    pub fn load(call: Call, size: u64) -> Load {
-        Load::Trace(TraceReads { call, size, received: AtomicU64::new(0) })
+    /// Reads whose replies have these spans.
+    pub fn load(call: Call, spans: Spans) -> Load {
+        Load::Trace(TraceReads { call, spans, received: AtomicU64::new(0) })
     }
 
     async fn attempt(&self, client: &Client, node: usize) -> Result<(), Failure> {
-        let size = receive(client, node, &self.call, &self.received).await?;
-        if size == self.size { Ok(()) } else { Err(wrong(format!("a trace of {} bytes came as {size}", self.size))) }
+        let mut meter = SpanMeter::default();
+        let take = |bytes: &Bytes| {
+            self.received.fetch_add(bytes.len() as u64, Relaxed);
+            meter.push(bytes);
+        };
+        receive(client, node, &self.call, take).await?;
+        match meter.finish() {
+            Some(spans) if spans == self.spans => Ok(()),
+            other => Err(wrong(format!("a trace of {:?} came as {other:?}", self.spans))),
+        }
     }
 }
 
-/// Reads a reply and returns its length, which is added to `received` as it comes.
-async fn receive(client: &Client, node: usize, call: &Call, received: &AtomicU64) -> Result<u64, Failure> {
-    let (mut body, mut size) = (client.open_at(node, call).await?, 0);
+/// Reads a reply, and gives it to `take` as it comes.
+async fn receive(client: &Client, node: usize, call: &Call, mut take: impl FnMut(&Bytes)) -> Result<(), Failure> {
+    let mut body = client.open_at(node, call).await?;
     while let Some(frame) = body.frame().await {
-        let len = frame.map_err(|error| Failure::Broken(error.to_string()))?.data_ref().map_or(0, Bytes::len) as u64;
-        received.fetch_add(len, Relaxed);
-        size += len;
+        frame.map_err(|error| Failure::Broken(error.to_string()))?.data_ref().into_iter().for_each(&mut take);
     }
-    Ok(size)
+    Ok(())
 }

@@ -5,6 +5,7 @@ mod loads;
 mod oddities;
 mod scenarios;
 pub mod shapes;
+mod span_meter;
 pub mod stability;
 mod trials;
 mod watch;

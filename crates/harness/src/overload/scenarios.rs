@@ -4,7 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
 use prost::Message;
 use rayon::prelude::*;
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::drive::Pace;
 use super::loads::{Exports, Load, Searches, TraceReads, Turns};
 use super::shapes::Oddity;
+use super::span_meter::{SpanMeter, Spans};
 use super::trials::Stage;
 use super::watch::peak_during;
 use super::writers::Writers;
@@ -43,8 +44,8 @@ pub async fn run(stage: &Stage<'_>, scenario: Scenario) -> anyhow::Result<()> {
             stage.flood(Searches::load(&stage.bench.teams, asks), (busy, stage.options.connections)).await
         }
         Scenario::Trace => {
-            let (call, size) = huge_trace(stage).await?;
-            stage.flood(TraceReads::load(call.clone(), *size), (12, 500)).await
+            let (call, spans) = huge_trace(stage).await?;
+            stage.flood(TraceReads::load(call.clone(), *spans), (12, 500)).await
         }
         Scenario::BigSpans => stage.flood(fresh_spans(stage, 12, (1, 20_000_000)).await?, (9, 3000)).await,
         Scenario::TinySpans => stage.flood(fresh_spans(stage, 12, (10_000, 10)).await?, (24, 500)).await,
@@ -156,7 +157,7 @@ async fn turns(stage: &Stage<'_>) -> anyhow::Result<()> {
 }
 
 /// Saves one huge trace, searches it, and reads it back.
-async fn huge_trace<'a>(stage: &'a Stage<'_>) -> anyhow::Result<&'a (Call, u64)> {
+async fn huge_trace<'a>(stage: &'a Stage<'_>) -> anyhow::Result<&'a (Call, Spans)> {
     let save = || async {
         let (client, team) = (&stage.bench.cluster.client, stage.new_team().await?);
         let model = Model { agents: 1, ..stage.options.recipe.model };
@@ -170,9 +171,10 @@ async fn huge_trace<'a>(stage: &'a Stage<'_>) -> anyhow::Result<&'a (Call, u64)>
         stage.bench.cluster.settle().await?;
         let call = Call::trace(&team, &id);
         let body = client.call(&call, 10 * PATIENCE, 10 * PATIENCE).await.result?;
-        let size = body.len() as u64;
+        let mut meter = SpanMeter::default();
+        meter.push(&body);
         block_in_place(|| require_same(otlp::to_records(otlp::Request::decode(body)?), spans))?;
-        Ok((call, size))
+        Ok((call, meter.finish().context("the trace is cut")?))
     };
     stage.trace.get_or_try_init(save).await
 }

@@ -12,6 +12,7 @@ use tokio::task::block_in_place;
 use super::Options;
 use super::drive::{Pace, Tally, drive};
 use super::loads::{Load, Searches};
+use super::span_meter::Spans;
 use crate::bench::Bench;
 use crate::client::{Call, Client, Team};
 use crate::queries::{self, Kind};
@@ -28,8 +29,8 @@ pub struct Stage<'a> {
     pub bench: &'a Bench,
     /// The command's options.
     pub options: &'a Options,
-    /// A read of the huge trace and the size of its reply, once that has been saved.
-    pub trace: OnceCell<(Call, u64)>,
+    /// A read of the huge trace and what its reply has, once that has been saved.
+    pub trace: OnceCell<(Call, Spans)>,
     quiet: Arc<Load>,
     teams_made: AtomicU32,
 }
