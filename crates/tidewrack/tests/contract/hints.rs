@@ -86,7 +86,10 @@ fn a_sum_in_which_a_parent_repeats_its_children() {
 fn models_and_tools_that_count_twice() {
     let call_of = |asked, answered| json!({"ai.model.id": asked, "ai.response.model": answered});
     let team = team_with([step(1, 0, call_of("mini", "mini")), step(2, 0, call_of("large", "large"))]);
-    unhinted(&team, json!({"count_by": ["@model"]}));
+    // No search could bear this out, so none was made.
+    hinted(&team, asking(&json!({"aggregate": {"by": ["@model"]}})), "can count a call twice");
+    assert_eq!(team.search(json!({"count_by": ["@model"], "hint": false}))["hint"], Value::Null);
+    unhinted(&team, json!({"count_by": ["@ai.model.id", "@tool"]}));
     team.save([step(3, 0, call_of("large", "large-0613"))]);
     hinted(&team, json!({"count_by": ["@model"]}), "requested and its answering");
 

@@ -46,6 +46,20 @@ impl Answered<'_> {
         if is_only_help { self.usual_cause() } else { None }
     }
 
+    /// It is never tried. That would take as long as a count of a gigabyte, and the advice is good even if no call counts twice.
+    pub(super) fn counted_by_alias(&self) -> Option<Hint> {
+        self.counted().into_iter().filter(|&(_, is_zero)| !is_zero).find_map(|(field, _)| {
+            let alias = field.name();
+            let ways = match alias {
+                "model" => "under both its requested and its answering model, or with its agent's span",
+                "tool" => "as a model's request for the tool, and as the span that ran it",
+                _ => return None,
+            };
+            let advice = format!("Counting by @call.{alias} has each call once, and is quicker.");
+            Some(hint(format!("@{alias} can count a call twice: {ways}. {advice}"), self.text))
+        })
+    }
+
     fn usual_cause(&self) -> Option<Hint> {
         let query = &self.request.query;
         if let Some(trace) = self.as_trace_id() {

@@ -73,7 +73,8 @@ impl Answered<'_> {
             Some(patience) => Box::pin(self.first_borne_out(patience)).await.or_else(|| self.untried(false)),
             None => self.untried(asked.is_none()),
         };
-        if found.is_some() { found } else { self.punctuation(asked == Some(true)).await }
+        let found = if found.is_some() { found } else { self.punctuation(asked == Some(true)).await };
+        if asked == Some(false) { found } else { found.or_else(|| self.counted_by_alias()) }
     }
 
     async fn first_borne_out(&self, patience: Duration) -> Option<Hint> {

@@ -9,7 +9,7 @@ use super::{Answered, Trial, hint, suggestion};
 use crate::api::types::{Counts, Dimension, Hint};
 
 /// How many of a request's fields, or of the parts of its query, each kind of hint is tried for.
-pub const TRIED: usize = 4;
+const TRIED: usize = 4;
 
 fn any_number(field: &Fields) -> String {
     format!("({field}>=0 OR {field}<0)")
@@ -49,7 +49,7 @@ impl Answered<'_> {
     }
 
     /// The fields that spans are counted or grouped by, and that they may lack, each with whether all did.
-    fn counted(&self) -> Vec<(&Fields, bool)> {
+    pub(super) fn counted(&self) -> Vec<(&Fields, bool)> {
         let by = &self.request.count_by;
         let counted =
             by.counted().map(|field| (field, self.counts(field).is_some_and(|counts| counts.values.is_empty())));
@@ -68,14 +68,9 @@ impl Answered<'_> {
         }
         for (field, is_zero) in self.counted().into_iter().filter(|it| is_known(&it.0)).take(TRIED) {
             trials.push(self.on_other_spans(field, format!("{field}*"), is_zero).boxed());
-            match field.name() {
-                "model" if !is_zero => trials.push(self.models_twice(field).boxed()),
-                "tool" if !is_zero => trials.push(self.tools_twice("@tool:*").boxed()),
-                _ => {}
-            }
         }
         if self.results.total.is_some_and(|total| total > 0) && !self.request.by_trace && self.names_tools() {
-            trials.push(self.tools_twice("").boxed());
+            trials.push(self.tools_twice().boxed());
         }
         let query = &self.request.query;
         let inner = query.trace_conditions().into_iter().flat_map(Condition::queries).flat_map(Query::leaves);
@@ -95,13 +90,13 @@ impl Answered<'_> {
         if self.results.query.is_empty() { String::new() } else { format!("({}) ", self.results.query) }
     }
 
-    pub(super) fn counts(&self, field: &Fields) -> Option<&Counts> {
+    fn counts(&self, field: &Fields) -> Option<&Counts> {
         let is_own = |by: &Dimension| matches!(by, Dimension::Field(name) if is_named(field, name));
         self.results.counts.iter().find_map(|(by, counts)| is_own(by).then_some(counts))
     }
 
     /// The values that the table's rows have for a field among their keys.
-    pub(super) fn keys(&self, field: &Fields) -> Vec<&String> {
+    fn keys(&self, field: &Fields) -> Vec<&String> {
         let mut by = self.request.count_by.aggregate.iter().flat_map(|aggregate| &aggregate.by);
         let at = by.position(|key| key.own_fields() == Some(field));
         self.results.aggregate.iter().flat_map(|table| &table.rows).filter_map(|row| row.by[at?].as_ref()).collect()

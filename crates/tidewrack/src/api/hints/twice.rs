@@ -3,15 +3,13 @@
 //! That comes from how an SDK records every call, so the newest matches show it. To rule it out among all of them would
 //! cost several times what the total did; see `journal/hints.md`.
 
-use std::collections::BTreeSet;
-
 use std::collections::HashSet;
 
 use tidewrack_cluster::SearchRequest;
 use tidewrack_index::{Filter, Hit};
-use tidewrack_spans::query::{Equality, Fields, Query};
+use tidewrack_spans::query::{Fields, Query};
 
-use super::{Answered, hint, suggestion, totals::TRIED};
+use super::{Answered, hint, suggestion};
 use crate::api::types::Hint;
 
 /// The GenAI event that has the attributes of its span again.
@@ -86,29 +84,10 @@ impl Answered<'_> {
         sample.is_nested().then(|| hint(message, self.text))
     }
 
-    pub(super) async fn models_twice(&self, field: &Fields) -> Option<Hint> {
-        let sample = self.sample("@model:*").await?;
-        let named =
-            |text: &String| Query::Equals(Equality { fields: field.clone(), text: text.clone(), is_quoted: true });
-        let counted = self.counts(field).into_iter().flat_map(|counts| &counts.values).map(|count| &count.value);
-        let names = BTreeSet::from_iter(counted.chain(self.keys(field)).take(2 * TRIED));
-        let names = Vec::from_iter(names.into_iter().map(named));
-        let pairs = (1..names.len()).map(|at| Query::And(vec![names[at].clone(), Query::Or(names[..at].to_vec())]));
-        let under_two = Query::And(vec![self.request.query.clone(), Query::Or(pairs.collect())]);
-        let cause = if names.len() > 1 && self.finds(under_two, &sample.filter).await? {
-            "A span is counted under both its requested and its answering model."
-        } else if self.has_both(&sample, CALL).await? {
-            "Spans other than model calls name a model too, such as an agent's."
-        } else {
-            return None;
-        };
-        Some(hint(format!("{cause} To count each call once, count by @call.model instead."), self.text))
-    }
-
-    pub(super) async fn tools_twice(&self, adding: &str) -> Option<Hint> {
+    pub(super) async fn tools_twice(&self) -> Option<Hint> {
         let cause = "@tool counts both a model's request for a tool and the span that ran it. \
                      @call.tool counts each call once.";
         let q = format!("{}@call.tool:*", self.matches());
-        self.has_both(&self.sample(adding).await?, "@call.tool:*").await?.then(|| suggestion(cause, &q))
+        self.has_both(&self.sample("").await?, "@call.tool:*").await?.then(|| suggestion(cause, &q))
     }
 }
