@@ -406,3 +406,26 @@ pub struct Tried<T> {
     /// The status and body of the first of those.
     pub first_refusal: Option<String>,
 }
+
+/// A page of a transcript.
+#[derive(Debug, Deserialize)]
+pub struct Transcript {
+    /// In the order that they happened.
+    pub entries: Vec<Entry>,
+    /// Leads to the next page.
+    pub next_cursor: Option<String>,
+}
+
+/// A message, a tool's call or result, or a span's failure.
+#[derive(Debug, Deserialize)]
+pub struct Entry {
+    /// The span that it first appears in.
+    pub span_id: String,
+    /// Who said it, or what else it is.
+    pub kind: String,
+    /// The tool, or the span that failed.
+    #[serde(default)]
+    pub name: String,
+    /// What was said.
+    pub text: String,
+}

@@ -16,7 +16,7 @@ mod words;
 
 pub use stream::{Batch, Stream};
 pub use text::{Kind, Writer};
-pub use trace::Trace;
+pub use trace::{KEPT_OUTPUT, Trace};
 
 /// When every team's first trace starts: 2026-01-01, in Unix nanoseconds.
 pub const EPOCH: u64 = 1_767_225_600_000_000_000;

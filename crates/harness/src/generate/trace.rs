@@ -9,7 +9,7 @@ use crate::otlp::{Event, InstrumentationScope, Origin, Record, Resource, Span, S
 use crate::rng::{Rng, mix};
 
 /// An agent keeps this much of a tool's output in its conversation.
-const KEPT_OUTPUT: usize = 100_000;
+pub const KEPT_OUTPUT: usize = 100_000;
 /// Past this, an agent forgets the older half of its conversation.
 const CONTEXT_WINDOW: usize = 400_000;
 const LARGEST_OUTPUT: f64 = 20e6;

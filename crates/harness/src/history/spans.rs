@@ -69,6 +69,8 @@ const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
     None,
     Some("busy"),
 ];
+/// The fields that are asked for with each hit, as the export of a table does.
+pub const COLUMNS: [&str; 3] = ["call.model", "call.input_tokens", "cost"];
 /// When the first chapter begins. Each other begins a second after the last.
 pub const FIRST_START: u64 = 1_750_000_000 * NANOS;
 /// One second, in a span's times.
@@ -217,6 +219,12 @@ impl Draft {
             && hit.service == SERVICE
             && hit.parent_span_id.is_none()
             && hit.status == self.status()
+    }
+
+    /// Whether a hit has its values in the [`COLUMNS`].
+    pub fn has_cells(&self, hit: &Hit) -> bool {
+        let cells: [serde_json::Value; _] = [self.model().into(), self.stage.into(), self.cost().into()];
+        COLUMNS.into_iter().zip(cells).all(|(name, cell)| hit.fields.get(name) == Some(&vec![cell]))
     }
 
     /// Whether each snippet is a short stretch of this copy's value in the field that it names, in either reading.

@@ -12,6 +12,7 @@ use crate::bench::Bench;
 use crate::client::Search;
 use crate::corpus::Spans;
 use crate::figures::{self, ms};
+use crate::investigations::aggregate;
 use crate::oracle::text::typed_values;
 use crate::queries::{Ask, Drawer, Kind};
 use crate::rng::Rng;
@@ -20,6 +21,7 @@ use crate::rng::Rng;
 pub async fn run(bench: &Bench, each: usize) -> anyhow::Result<()> {
     let users = Via::ALL.map(|via| User { cluster: &bench.cluster, team: &bench.teams[0], via });
     searches(bench, &users, each).await?;
+    super::runs::run(bench, &users, each).await?;
 
     let (expected, _pinned) = (block_in_place(|| fields_of(&bench.spans[0])), bench.cluster.pin_load()?);
     let (mut listings, mut statuses) = (Vec::new(), Vec::new());
@@ -42,7 +44,8 @@ pub async fn run(bench: &Bench, each: usize) -> anyhow::Result<()> {
 }
 
 /// One search of each feature. Each has a phrase of its own, so that none finds its pages cached by another.
-fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 5]> {
+fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 7]> {
+    let aggregate = Some(aggregate(&["call.model", "call.tool"], &["call.input_tokens", "span.duration_ms"], rng));
     let mut of = |kind, field: &str| anyhow::Ok(Search::new(format!("{field}{}", drawer.draw(kind, rng)?.0)));
     let common = Kind::CommonPhrase;
     let searches = [
@@ -51,6 +54,8 @@ fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 5]> {
         ("a histogram and counts", Search { limit: 0, count: true, ..of(common, "")?.with_facets() }),
         ("a common phrase in @input", of(common, "@input:")?),
         ("an id in @output", of(Kind::Id, "@output:")?),
+        ("a common phrase in long calls", of(common, "@call.input_tokens:>2000 ")?),
+        ("grouped measures", Search { limit: 0, count: true, aggregate, ..of(common, "")? }),
     ];
     Ok(searches.map(|(label, search)| Ask { team: 0, label, search }))
 }

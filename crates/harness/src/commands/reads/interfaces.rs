@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde_json::{Value, from_value, json};
 use tokio::process::Command;
 
-use crate::client::{Call, Failure, Hit, Reply, Search, Stats, Status, Team, Tried};
+use crate::client::{Call, Entry, Failure, Hit, Reply, Search, Stats, Status, Team, Transcript, Tried};
 use crate::cluster::Cluster;
 use crate::figures::percentile;
 use crate::queries::Ask;
@@ -96,8 +96,8 @@ impl User<'_> {
             Via::Http => return Ok(Shot::fire(&self.cluster.client, self.team, ask, sent).await),
             Via::Mcp if search.limit > 0 => self.tool("search", json!(search)).await?,
             Via::Mcp => {
-                let Search { q, group_by, histogram_interval_ms, count_by, .. } = search;
-                let facets = json!({"q": q, "group_by": group_by, "histogram_interval_ms": histogram_interval_ms, "count_by": count_by, "max_bytes": 128_000});
+                let Search { q, group_by, histogram_interval_ms, count_by, aggregate, .. } = search;
+                let facets = json!({"q": q, "group_by": group_by, "histogram_interval_ms": histogram_interval_ms, "count_by": count_by, "aggregate": aggregate, "max_bytes": 128_000});
                 let mut reply = self.tool("count", facets).await?;
                 reply["hits"] = json!([]);
                 reply
@@ -108,6 +108,12 @@ impl User<'_> {
                 words.extend(search.group_by.map(|_| "--by-trace".into()));
                 words.extend(search.histogram_interval_ms.map(|ms| format!("--histogram={ms}ms")));
                 words.extend(search.count_by.iter().map(|dimension| format!("--count-by={dimension}")));
+                if let Some(table) = &search.aggregate {
+                    words.extend(table.by.iter().map(|key| format!("--by={key}")));
+                    words.extend(table.measures.iter().map(|measure| format!("--measure={measure}")));
+                    words.extend(table.interval_ms.map(|ms| format!("--interval={ms}ms")));
+                    words.push(format!("--rows={}", table.limit));
+                }
                 words.push(search.q.clone());
                 serde_json::from_str(&self.command(&Vec::from_iter(words.iter().map(String::as_str))).await?)?
             }
@@ -142,6 +148,26 @@ impl User<'_> {
             Via::Mcp => self.tool("outline", json!({"trace_id": trace, "cursor": cursor})).await?,
             _ => self.get(format!("/v1/traces/{trace}?view=outline&limit=1000{after}")).await?,
         })?)
+    }
+
+    /// All of a trace's transcript, with texts of up to 100,000 bytes whole.
+    pub async fn transcript(&self, trace: &str) -> anyhow::Result<Vec<Entry>> {
+        let (mut entries, mut cursor) = (Vec::new(), None);
+        loop {
+            let after = cursor.as_ref().map(|cursor| format!("&cursor={cursor}")).unwrap_or_default();
+            let arguments = json!({"trace_id": trace, "cursor": cursor, "text_bytes": 100_000, "max_bytes": 128_000});
+            let page: Transcript = from_value(match self.via {
+                Via::Http => self.get(format!("/v1/traces/{trace}/transcript?text_bytes=100000{after}")).await?,
+                Via::Mcp => self.tool("transcript", arguments).await?,
+                Via::Cli => {
+                    let lines = self.command(&["trace", trace, "--transcript", "--json"]).await?;
+                    return Ok(lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?);
+                }
+            })?;
+            entries.extend(page.entries);
+            let Some(next) = page.next_cursor else { return Ok(entries) };
+            cursor = Some(next);
+        }
     }
 
     /// Part of a span's first value of a field. The command line has no ranges.

@@ -4,6 +4,7 @@ mod features;
 mod interfaces;
 mod large;
 mod removal;
+mod runs;
 
 use std::time::Instant;
 

@@ -1,4 +1,4 @@
-//! Clients that read: searches, pages, counts, outlines and traces, and the last look at everything.
+//! Clients that read: searches, pages, counts, outlines, traces and transcripts, and the last look at everything.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use tokio::task::block_in_place;
 use tokio::time::Instant;
 
 use super::{Load, SILENCE, nap};
-use crate::client::{Call, Hit, Reply, Search, Snapshot};
+use crate::client::{Call, Hit, Reply, Search, Snapshot, Transcript};
 use crate::history::questions::{Question, Tallies};
 use crate::history::record::{Attempt, CopyId, Count, Inquiry, Page, Read};
 use crate::history::spans::{self, Draft, Quote, Scope, TRACES};
@@ -25,6 +25,15 @@ const PAGE_PATIENCE: Duration = Duration::from_secs(90);
 #[derive(Deserialize)]
 struct Outline {
     spans: Vec<Hit>,
+}
+
+/// A way to read a trace.
+#[derive(Clone, Copy)]
+enum View {
+    Whole,
+    Outline,
+    /// Its errors name the finished spans, since all of those have failed.
+    Transcript,
 }
 
 impl Load {
@@ -42,9 +51,11 @@ impl Load {
         }
     }
 
-    fn add_hits(&self, page: &mut Page, hits: &[Hit]) {
+    fn add_hits(&self, page: &mut Page, hits: &[Hit], has_fields: bool) {
         for hit in hits {
-            self.identify(page, &hit.name, |draft, copy| draft.is_hit(copy, hit));
+            self.identify(page, &hit.name, |draft, copy| {
+                draft.is_hit(copy, hit) && (!has_fields || draft.has_cells(hit))
+            });
         }
     }
 
@@ -64,7 +75,7 @@ impl Load {
             page.garbled.push(error.to_string());
             Reply::default()
         });
-        self.add_hits(&mut page, &reply.hits);
+        self.add_hits(&mut page, &reply.hits, search.fields == spans::COLUMNS);
         let is_across = self.teams.iter().all(|team| team.api_key != key);
         let team_of = |copy: &CopyId| Some(&self.teams[self.history.lock().batches[copy.0].team].name);
         if is_across && !reply.hits.iter().map(|hit| hit.team.as_ref()).eq(page.hits.iter().map(team_of)) {
@@ -106,7 +117,9 @@ impl Load {
 
     /// Reads and records all pages of a scope. Returns whether it reached the end.
     async fn search_all(&self, team: usize, scope: Scope, limit: usize, rest: usize, rng: &mut Rng) -> bool {
-        self.read_all(Read { team, scope, ..Read::default() }, scope.search(limit), rest, rng).await.is_some()
+        let fields = if rng.chance(0.3) { spans::COLUMNS.map(String::from).into() } else { Vec::new() };
+        let search = Search { fields, ..scope.search(limit) };
+        self.read_all(Read { team, scope, ..Read::default() }, search, rest, rng).await.is_some()
     }
 
     /// Records a read with all pages of its search. If it reached the end, this returns its number and its snapshot.
@@ -161,33 +174,44 @@ impl Load {
         (pages, snapshot.filter(|_| finished))
     }
 
-    /// Reads a trace, or its outline. Returns whether it was answered.
-    async fn read_trace(&self, team: usize, chapter: u32, trace: u8, outline: bool, node: usize) -> bool {
-        let mut call = Call::trace(&self.teams[team], &spans::trace_id(chapter, trace).to_be_bytes());
-        if outline {
-            call = Call::get(format!("{}?view=outline", call.path), &self.teams[team].api_key);
-        }
+    async fn read_trace(&self, team: usize, chapter: u32, trace: u8, view: View, node: usize) {
+        let whole = Call::trace(&self.teams[team], &spans::trace_id(chapter, trace).to_be_bytes());
+        let get = |rest| Call::get(format!("{}{rest}", whole.path), &self.teams[team].api_key);
+        let (call, running) = match view {
+            View::Whole => (whole, None),
+            View::Outline => (get("?view=outline"), None),
+            View::Transcript => (get("/transcript?text_bytes=20"), Some(false)),
+        };
         let (attempt, body) = self.attempt(node, &call, SILENCE).await;
         let mut page = Page { attempt, ..Page::default() };
         if page.attempt.status == 404 {
             // This says that the trace has no spans, which is an answer to check like any other.
             page.attempt.status = 200;
-        } else if page.attempt.succeeded() && outline {
-            match serde_json::from_slice::<Outline>(&body) {
-                Ok(outline) => self.add_hits(&mut page, &outline.spans),
-                Err(error) => page.garbled.push(error.to_string()),
-            }
-        } else {
-            block_in_place(|| match otlp::Request::decode(body).map(otlp::to_records) {
-                Ok(records) => records.iter().for_each(|record| {
-                    self.identify(&mut page, &record.span.name, |draft, copy| draft.is_record(copy, record));
-                }),
-                Err(error) => page.garbled.push(error.to_string()),
-            });
+        } else if page.attempt.succeeded()
+            && let Err(error) = block_in_place(|| self.add_spans(&mut page, view, &body))
+        {
+            page.garbled.push(error.to_string());
         }
-        let answered = page.attempt.succeeded();
-        self.enter_read(Read { team, scope: Scope::trace(chapter, trace), pages: vec![page], ..Read::default() });
-        answered
+        let scope = Scope { running, ..Scope::trace(chapter, trace) };
+        self.enter_read(Read { team, scope, pages: vec![page], ..Read::default() });
+    }
+
+    fn add_spans(&self, page: &mut Page, view: View, body: &[u8]) -> anyhow::Result<()> {
+        match view {
+            View::Whole => otlp::to_records(otlp::Request::decode(body)?).iter().for_each(|record| {
+                self.identify(page, &record.span.name, |draft, copy| draft.is_record(copy, record));
+            }),
+            View::Outline => self.add_hits(page, &serde_json::from_slice::<Outline>(body)?.spans, false),
+            View::Transcript => {
+                let entries = serde_json::from_slice::<Transcript>(body)?.entries;
+                let mut errors = Vec::from_iter(entries.iter().filter(|entry| entry.kind == "error"));
+                errors.sort_by_cached_key(|entry| self.named(&entry.name).map(|(draft, _)| draft.id.key()));
+                for entry in errors {
+                    self.identify(page, &entry.name, |draft, _| entry.span_id == format!("{:016x}", draft.id.key().2));
+                }
+            }
+        }
+        Ok(())
     }
 
     async fn count(&self, team: usize, query: &str, node: usize) {
@@ -201,7 +225,7 @@ impl Load {
             nap(&mut rng, 200).await;
             let (chapter, node) = (self.some_chapter(team, &mut rng), rng.below(self.nodes()));
             let scope = Scope::around(chapter, &mut rng);
-            match rng.below(10) {
+            match rng.below(11) {
                 _ if let Some(rest) = rest => {
                     _ = self.search_all(team, scope, rng.between(100, 300), rest, &mut rng).await;
                 }
@@ -209,7 +233,10 @@ impl Load {
                 3 => _ = self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await,
                 4 => _ = self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await,
                 5..7 => self.count(team, rng.pick::<&str>(&spans::ALWAYS), node).await,
-                kind => _ = self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, kind == 7, node).await,
+                _ => {
+                    let view = *rng.pick(&[View::Whole, View::Whole, View::Outline, View::Transcript]);
+                    self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, view, node).await;
+                }
             }
         }
     }
