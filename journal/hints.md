@@ -61,7 +61,8 @@ A hint that names another field repeats recorded text, which a sender chose. MCP
 |---|---|
 | Always | `start` after `end`; a blank `name` or `service`; a field of the instrumentation scope; a bare `0.25` without hits; a phrase that starts or ends with punctuation, which only `REGEX` sees (in a query of 128 bytes or more, only with `true`) |
 | With `true`, which the page, the command line and MCP send | `q` is a trace's id; a star in quotes; `@price:0.25` for a double; a compared field with strings of digits. Without hits also: words that are in another field, in other spans of a trace, or in the scope of one of the newest 256 spans; a `name` or `service` that no span has; matches that are dated in 1970 |
-| With `true`, and by default with a field outside `@span` in `sum`, `count_by` or `aggregate` | The above, and totals that leave out strings of digits or other spans of the same traces, as when only the root names a session. Totals that count twice: a parent or an event that repeats a number, a model under two names, a tool's request beside its run |
+| With `true`, and by default with a field outside `@span` in `sum`, `count_by` or `aggregate` | The above, and totals that leave out strings of digits or other spans of the same traces, as when only the root names a session. Totals that count twice: a parent or an event that repeats a number, and in a count of `@tool:=` a tool's request beside its run |
+| Unless `false`, if there is no other | A count by `@model` or `@tool` can have a call twice. That is never tried |
 | By default otherwise | For a search without hits, the likeliest of those causes, untried. For a count of `@tool:=`, that it can have a call twice |
 
 By default the further searches get as long as the first took, from 250 ms to 2 s, and a query with a pattern, a path or a `@call` field gets none.

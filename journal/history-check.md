@@ -419,7 +419,7 @@ got a span that was saved after its key's revocation, since the key was checked 
 
 **The load** is three teams with the same ids and words, and about 1,000 spans a second. Each mostly has several writers. Requests have 1 to 6,000 spans, up to
 12 MB, in one trace or many. Most spans are short, and some have tens of kilobytes or megabytes. Clients resend to other nodes, at once and minutes later; they replace spans, hang up early and
-abandon requests. They delete traces, revoke keys, flush, search, count, read traces and outlines, and page from node to node.
+abandon requests. They delete traces, revoke keys, flush, search, count, read traces, outlines and transcripts, and page from node to node, also with `fields` as a table's export does.
 Other teams come, write and are deleted meanwhile, and at the end every deletion must leave the bucket.
 They also search for phrases of 6-40 words from anywhere inside a span, which must find that span alone until it is replaced.
 Running spans are told from finished ones in eleven ways: by phrases of two, four and six common words, `:=` on a text and on a number,
