@@ -1,14 +1,20 @@
 //! How promptly, and how fast, this node gets its work done. The cluster weighs its nodes by that.
 //!
 //! Slices of work show both. But a node that is stopped between slices leaves its requests in the sockets, where nothing
-//! times them, and an idle one has no slices. So a timer is judged too. See `journal/node-score.md`.
+//! times them, and an idle one has no slices. So a timer is judged too.
+//!
+//! Its twenty samples a second take long to show anything. So when a well node's timer meets a stall, the node follows
+//! its next moments closely. See `journal/node-score.md`.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use crate::Engine;
 
@@ -18,6 +24,10 @@ const PERIOD: Duration = Duration::from_millis(900);
 const LONGEST_WAIT: u64 = 100;
 /// Slices count as if there had been this much more work at full speed, so that a few can't say much.
 const ASSUMED: Duration = Duration::from_millis(20);
+/// A timer that has lost this long has met a stall. One counts as no longer than the second, so a single one says little.
+const STALL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(100));
+/// After it, the speed is measured for so many moments of this length at most, with a timer that has these waits.
+const ONSET: (usize, Duration, Duration) = (6, STALL.1.saturating_mul(2), Duration::from_millis(4));
 
 /// How a node's work fared in the last second or so.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -26,6 +36,13 @@ pub struct Pace {
     pub delay: Duration,
     /// The part of the time that it had a core when it wanted one. A node that is only busy has nearly all.
     pub speed: f64,
+    /// The same in the last fifth of a second, if the node has just become [slow](Self::SLOW).
+    pub sudden: Option<f64>,
+}
+
+impl Pace {
+    /// A lower speed is slow. Healthy nodes differ by about a tenth.
+    pub const SLOW: f64 = 0.8;
 }
 
 #[derive(Default)]
@@ -46,7 +63,22 @@ impl Samples {
     fn pace(mut self) -> Pace {
         let at = self.delays.len() * 9 / 10;
         let delay = if self.delays.is_empty() { Duration::ZERO } else { *self.delays.select_nth_unstable(at).1 };
-        Pace { delay, speed: 1.0 - self.lost.div_duration_f64(self.wanted + ASSUMED) }
+        Pace { delay, speed: 1.0 - self.lost.div_duration_f64(self.wanted + ASSUMED), sudden: None }
+    }
+}
+
+/// One wait for a timer, and the CPU time that the process used meanwhile.
+#[derive(Clone, Copy)]
+struct Nap {
+    late: Duration,
+    took: Duration,
+    cpu: Duration,
+}
+
+impl Nap {
+    /// How much of a stall was not the node's own doing.
+    fn lost(self, stall: Duration) -> Duration {
+        self.took.saturating_sub(self.cpu).min(stall)
     }
 }
 
@@ -72,12 +104,9 @@ impl Pacer {
         self.0.lock().iter_mut().for_each(|period| period.slices.add(waited + lost, wanted, lost));
     }
 
-    /// A timer that is `late` fell, on average, into the middle of a stall. That was the node's own doing as far as it used `cpu`.
-    fn note_timer(&self, late: Duration, took: Duration, cpu: Duration) {
-        self.0
-            .lock()
-            .iter_mut()
-            .for_each(|period| period.timer.add(late, took, took.saturating_sub(cpu).min(2 * late)));
+    /// A timer that is late fell, on average, into the middle of a stall.
+    fn note_timer(&self, nap: Nap) {
+        self.0.lock().iter_mut().for_each(|period| period.timer.add(nap.late, nap.took, nap.lost(2 * nap.late)));
     }
 
     /// The last period's pace, after ending the present one if it is that old.
@@ -90,11 +119,14 @@ impl Pacer {
             last_slices,
         });
         let period = match present.take() {
-            None => after(Pace { delay: Duration::ZERO, speed: 1.0 }, 0),
+            None => after(Pace { delay: Duration::ZERO, speed: 1.0, sudden: None }, 0),
             Some(period) if period.began.elapsed() < age => period,
-            Some(Period { slices, timer, .. }) => {
+            Some(Period { slices, timer, last, .. }) => {
                 let (count, slices, timer) = (slices.delays.len(), slices.pace(), timer.pace());
-                after(Pace { delay: slices.delay.max(timer.delay), speed: slices.speed.min(timer.speed) }, count)
+                after(
+                    Pace { delay: slices.delay.max(timer.delay), speed: slices.speed.min(timer.speed), ..last },
+                    count,
+                )
             }
         };
         present.insert(period).last
@@ -113,17 +145,57 @@ impl Engine {
     }
 
     /// Keeps the pace current, for as long as it runs. While the node `dozes`, it sets the timer only once in a period.
-    pub async fn measure_pace(self, dozes: impl Fn() -> bool) {
+    /// It calls `alarm` whenever there is a new [sudden](Pace::sudden) speed.
+    pub async fn measure_pace(self, dozes: impl Fn() -> bool, alarm: impl Fn()) {
+        let (stalled, mut stalls) = watch::channel(Duration::ZERO);
+        let sample = async {
+            for wait in (1..=LONGEST_WAIT).cycle().step_by(37).map(Duration::from_millis) {
+                let was_well = self.0.pacer.end_period(2 * PERIOD).speed > Pace::SLOW * Pace::SLOW;
+                let nap = self.nap(if dozes() { wait + PERIOD } else { wait }).await;
+                self.0.pacer.note_timer(nap);
+                if was_well && !dozes() && nap.lost(nap.late) > STALL.0 {
+                    stalled.send_replace(nap.lost(nap.late));
+                }
+            }
+        };
+        let follow = async {
+            let show = |speed| self.0.pacer.0.lock().iter_mut().for_each(|period| period.last.sudden = speed);
+            while stalls.changed().await.is_ok() {
+                let mut stall = *stalls.borrow();
+                for _ in 0..ONSET.0 {
+                    let speed = self.speed_for_a_moment(std::mem::take(&mut stall)).await;
+                    if speed >= Pace::SLOW {
+                        break;
+                    }
+                    show(Some(speed));
+                    alarm();
+                }
+                show(None);
+                stalls.mark_unchanged();
+            }
+        };
+        futures::join!(sample, follow);
+    }
+
+    /// The moment begins with a `stall` that has just ended.
+    async fn speed_for_a_moment(&self, stall: Duration) -> f64 {
+        let (mut had, mut lost) = (Duration::ZERO, stall.min(STALL.1));
+        while had + lost < ONSET.1 {
+            let nap = self.nap(ONSET.2).await;
+            // Every timer is up to a millisecond late.
+            let stall = if nap.late > ONSET.2 { nap.lost(nap.late) } else { Duration::ZERO };
+            (had, lost) = (had + (nap.took - stall), lost + stall.min(STALL.1));
+        }
+        had.div_duration_f64(had + lost)
+    }
+
+    async fn nap(&self, wait: Duration) -> Nap {
         // A simulation must not depend on the real process.
         let cpu = || self.0.pool.as_ref().and_then(|_| clock_gettime(ClockId::ProcessCPUTime).try_into().ok());
-        for wait in (1..=LONGEST_WAIT).cycle().step_by(37).map(Duration::from_millis) {
-            self.0.pacer.end_period(2 * PERIOD);
-            let wait = if dozes() { wait + PERIOD } else { wait };
-            let (began, before): (_, Duration) = (Instant::now(), cpu().unwrap_or_default());
-            sleep(wait).await;
-            let took = began.elapsed();
-            self.0.pacer.note_timer(took.saturating_sub(wait), took, cpu().unwrap_or_default().saturating_sub(before));
-        }
+        let (began, before): (_, Duration) = (Instant::now(), cpu().unwrap_or_default());
+        sleep(wait).await;
+        let took = began.elapsed();
+        Nap { late: took.saturating_sub(wait), took, cpu: cpu().unwrap_or_default().saturating_sub(before) }
     }
 }
 
@@ -142,8 +214,8 @@ mod tests {
 
     #[test]
     fn a_busy_node_is_late_and_one_that_loses_its_cores_is_slow_too() {
-        assert_eq!(after(|pacer, ms| pacer.note_timer(ms(25), ms(99), ms(150))), (25, 100.0));
-        assert_eq!(after(|pacer, ms| pacer.note_timer(ms(25), ms(99), ms(10))), (25, 50.0));
+        assert_eq!(after(|pacer, ms| pacer.note_timer(Nap { late: ms(25), took: ms(99), cpu: ms(150) })), (25, 100.0));
+        assert_eq!(after(|pacer, ms| pacer.note_timer(Nap { late: ms(25), took: ms(99), cpu: ms(10) })), (25, 50.0));
         assert_eq!(after(|pacer, ms| pacer.note_slice(ms(30), ms(4), ms(2), false)), (30, 100.0));
         assert_eq!(after(|pacer, ms| pacer.note_slice(ms(30), ms(4), ms(2), true)), (32, 60.0));
     }

@@ -64,6 +64,7 @@ pub enum Service {
     Changed,
     BackUp,
     AllSeats,
+    Reweighed,
 }
 
 impl Service {

@@ -94,10 +94,13 @@ impl Call for Report {
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Reply, Vec<u8>)> {
         let Self { own, relayed, for_deputy } = self;
-        let known = (own.roster, own.assignment);
+        let (known, is_urgent) = ((own.roster, own.assignment), own.pace.sudden.is_some());
         let (roster, assignment) = if let Some(roster) = members.ledger.root.leading(0) {
             let (current, at) = (relayed.into_iter().chain([own]).filter(|it| it.is_current(&roster)), Instant::now());
             members.heard.lock().extend(current.map(|heartbeat| (heartbeat.from.clone(), Heard { heartbeat, at })));
+            if is_urgent {
+                members.must_weigh.notify_one();
+            }
             (roster.since(known.0), roster.assignment.since(known.1))
         } else if for_deputy && members.answered.lock().elapsed() < OUT_OF_TOUCH {
             members
@@ -206,6 +209,7 @@ pub async fn send(members: Arc<Members>) {
         tokio::select! {
             biased;
             () = members.health.changed() => {}
+            () = members.must_report.notified() => {}
             () = members.cx.tasks.tick(length) => {}
         }
     };

@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::join;
 use tidewrack_engine::Class;
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
@@ -44,7 +45,11 @@ pub async fn keep_roster(members: Arc<Members>) {
     let mut term = None;
     loop {
         let round = Instant::now();
-        members.cx.tasks.pause_until_awake(ROUND).await;
+        tokio::select! {
+            biased;
+            () = members.cx.tasks.pause_until_awake(ROUND) => {}
+            _ = join(members.must_weigh.notified(), sleep(ROUND / 4)) => {}
+        }
         let Some(roster) = members.ledger.root.leading(0) else {
             term = None;
             continue;
@@ -70,6 +75,7 @@ pub async fn keep_roster(members: Arc<Members>) {
         for command in change.into_iter().chain(members.better_weights(&roster, term)) {
             members.ledger.root.propose(0, command).await.ok();
         }
+        members.announce_cuts(&roster.assignment);
     }
 }
 

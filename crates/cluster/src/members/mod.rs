@@ -34,7 +34,10 @@ pub use placement::{Placement, mix, takes};
 pub use readiness::{ADDRESS, Leaping};
 pub use same_bucket::compare_buckets;
 use tidewrack_mesh::{Addr, Disk, Journal};
-use tokio::{sync::watch, time::Instant};
+use tokio::{
+    sync::{Notify, watch},
+    time::Instant,
+};
 pub use twins::Run;
 pub use weights::LATE;
 
@@ -89,8 +92,13 @@ pub struct Members {
     pub health: health::Health,
     /// This node's last reported [delay](tidewrack_engine::Pace::delay), and the median node's.
     delays: Mutex<(Duration, Duration)>,
-    /// When it was last late though it had no weight.
-    starved: Mutex<Option<Instant>>,
+    /// Since when it has had no weight, and when it was last late even so.
+    starved: Mutex<[Option<Instant>; 2]>,
+    /// Wakes this node's heartbeat, and the root leader's round, when a node has suddenly become slow.
+    must_report: Notify,
+    must_weigh: Notify,
+    /// Changes with the weights.
+    reweighed: watch::Sender<()>,
     /// Of the large teams in each group that this node leads.
     demands: Mutex<BTreeMap<u32, Vec<(TeamId, Demand)>>>,
     /// What the root leader has heard from each node.
@@ -127,6 +135,9 @@ impl Members {
             health: health::Health::default(),
             delays: Mutex::default(),
             starved: Mutex::default(),
+            must_report: Notify::new(),
+            must_weigh: Notify::new(),
+            reweighed: watch::Sender::default(),
             formed: watch::Sender::new(false),
             boot: cx.random.number(),
             listed_at: Mutex::default(),
@@ -145,6 +156,7 @@ impl Members {
         self.cx.serve::<heartbeat::Report>(self);
         self.cx.serve::<seats::Seats>(self);
         self.cx.serve::<seats::AllSeats>(self);
+        self.cx.serve::<weights::Reweighed>(self);
         self.cx.serve::<Leaping>(self);
         self.cx.serve::<twins::WhoIs>(self);
         self.cx.serve::<health::Echo>(self);
@@ -158,8 +170,9 @@ impl Members {
         self.cx.tasks.keep_running(space::tend(self.cx.clone(), self.disk.clone(), self.journal.clone()));
         health::start(self);
         self.cx.tasks.keep_running(dozing::tend(self.clone()));
-        let cx = self.cx.clone();
-        self.cx.tasks.keep_running(self.cx.engine.clone().measure_pace(move || cx.tasks.dozes()));
+        let (cx, members) = (self.cx.clone(), self.clone());
+        let (dozes, alarm) = (move || cx.tasks.dozes(), move || members.must_report.notify_one());
+        self.cx.tasks.keep_running(self.cx.engine.clone().measure_pace(dozes, alarm));
         self.cx.tasks.keep_running(weights::follow(self.clone()));
         self.cx.tasks.keep_running(leader::keep_roster(self.clone()));
         self.cx.tasks.keep_running(protection::see_arrivals_through(self.clone()));
@@ -233,6 +246,7 @@ impl Members {
             *self.arrival.lock() = Some(protection::Arrival::at(next.roster.version));
             *self.seats_taken.lock() = None;
         }
+        self.reweighed.send_if_modified(|()| next.roster.assignment.weights != placement.roster.assignment.weights);
         *placement = next;
         drop(placement);
         self.point_at_voters();
@@ -243,6 +257,7 @@ impl Members {
     fn absorb_assignment(&self, since: u64, news: Assignment) {
         let mut placement = self.placement.lock();
         if placement.roster.assignment.version == since {
+            self.reweighed.send_if_modified(|()| news.weights != placement.roster.assignment.weights);
             *placement = Arc::new(placement.reassigned(news));
         }
     }

@@ -1,26 +1,38 @@
 //! One weight for each node, which says how much of its share of work it gets.
 //!
 //! The root leader cuts it when the node's work is both late and slower than the median node's, and raises it a step at a
-//! time. A node that is only busy is not slower, so a load or a fault that all share moves nothing. See `journal/node-score.md`.
+//! time. A node that is only busy is not slower, so a load or a fault that all share moves nothing.
+//!
+//! That takes two heartbeats, and a third for the news. A node that suddenly starves can't wait for those, so it reports out
+//! of turn, and the leader tells the others at once. They then take back what they have with it. See `journal/node-score.md`.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use tidewrack_engine::Pace;
-use tidewrack_mesh::Addr;
-use tokio::time::Instant;
+use tidewrack_mesh::{Addr, Lane};
+use tokio::time::{Instant, timeout};
 
 use super::{HEARTBEAT, Members};
-use crate::ledger::{
-    assignment::FULL_WEIGHT,
-    root::{Roster, Standing},
+use crate::{
+    base::{
+        fault::Outcome,
+        peer::{Call, Service},
+    },
+    ledger::{
+        assignment::{Assignment, FULL_WEIGHT},
+        root::{Roster, Standing},
+    },
 };
 
 /// A node with less leads no group, since each of its commits and barriers would wait for it.
 pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
 /// A node is late if its delay is over this, and over twice the median.
 pub const LATE: Duration = Duration::from_millis(10);
-/// It is slow under this part of the median speed. Healthy nodes differ by about a tenth.
-const SLOW: f64 = 0.8;
+/// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are not slow at all.
+const STARVING: (f64, Duration) = (1.0 / 3.0, Duration::from_millis(100));
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
 const SPARE: usize = 5;
 /// The first raise comes so long after a cut. That doubles, up to the second, with each cut that follows a raise.
@@ -50,6 +62,8 @@ struct Node {
     /// The step that its last report called for, and when that came. It takes two in a row: one may be of a single stall,
     /// or from before the others heard of the last step.
     due: Option<(Option<Step>, Instant)>,
+    /// When the first of its present run of reports came that say that it starves.
+    starving: Option<Instant>,
     /// The last step, and when it was taken.
     last: (Step, Instant),
     hold: Duration,
@@ -61,7 +75,7 @@ impl Weights {
         let (mut known, mut reports) = (std::mem::take(&mut self.nodes), Vec::new());
         for (addr, member) in roster.members.iter().filter(|(_, member)| member.standing == Standing::Serving) {
             let (boot, last) = (member.profile.boot, (Step::Raise, Instant::now()));
-            let new = |weight| Node { boot, weight, due: None, last, hold: Duration::ZERO };
+            let new = |weight| Node { boot, weight, due: None, starving: None, last, hold: Duration::ZERO };
             let node = known.remove(addr).unwrap_or_else(|| new(roster.assignment.weight(addr)));
             self.nodes.insert(addr.clone(), if node.boot == boot { node } else { new(FULL_WEIGHT) });
             reports
@@ -71,6 +85,8 @@ impl Weights {
         let middle = reports.len().saturating_sub(1) / 2;
         reports.sort_by(|a, b| b.1.speed.total_cmp(&a.1.speed));
         let median_speed = reports.get(middle).map_or(1.0, |(_, pace, _)| pace.speed);
+        let well = reports.iter().filter(|(_, pace, _)| pace.sudden.is_none() && pace.speed > 2.0 * STARVING.0);
+        let are_most_well = well.count() > middle;
         reports.sort_by_key(|(_, pace, _)| pace.delay);
         self.median_delay = reports.get(middle).map_or(Duration::ZERO, |(_, pace, _)| pace.delay);
 
@@ -80,7 +96,12 @@ impl Weights {
         for (addr, pace, at) in reports.into_iter().rev() {
             let Some(node) = self.nodes.get_mut(addr) else { continue };
             let before = node.weight;
-            node.judge(pace.delay.div_duration_f64(limit), pace.speed / median_speed, at, spare);
+            let sudden = pace.sudden.filter(|&speed| speed < STARVING.0 && are_most_well);
+            node.starving = sudden.and(node.starving.or(Some(at)));
+            match sudden.zip(node.starving).filter(|(_, since)| at - *since >= STARVING.1) {
+                Some((speed, _)) if before > node.least(speed, spare) => node.take(Step::Cut, node.least(speed, spare)),
+                _ => node.judge(pace.delay.div_duration_f64(limit), pace.speed / median_speed, at, spare),
+            }
             spare = spare.saturating_sub(before.saturating_sub(node.weight).into());
         }
         let cut = self.nodes.iter().filter(|(_, node)| node.weight < FULL_WEIGHT);
@@ -94,28 +115,78 @@ impl Node {
         if self.due.is_some_and(|(_, last)| at < last + HEARTBEAT * 9 / 10) {
             return;
         }
-        let worth = |part: f64| if speed < SLOW { (f64::from(FULL_WEIGHT) * part).round() as u8 } else { FULL_WEIGHT };
-        let least = worth(speed).min(usize::from(self.weight).saturating_sub(spare) as u8);
+        let (least, is_slow) = (self.least(speed, spare), speed < Pace::SLOW);
         let is_held = self.last.0 == Step::Cut && self.last.1.elapsed() < self.hold;
-        let step = if delay > 1.0 && speed < SLOW && self.weight > least {
+        let step = if delay > 1.0 && is_slow && self.weight > least {
             Some(Step::Cut)
         } else {
             // A slow node's delay grows with its load sooner than the others', so it gets less than its speed is worth.
-            (delay <= 0.5 && self.weight < worth(speed * speed) && !is_held).then_some(Step::Raise)
+            let most = if is_slow { worth(speed * speed) } else { FULL_WEIGHT };
+            (delay <= 0.5 && self.weight < most && !is_held).then_some(Step::Raise)
         };
         let confirmed = step.filter(|_| self.due.is_some_and(|(before, _)| before == step));
         self.due = Some((step.xor(confirmed), at));
-        let Some(step) = confirmed else { return };
+        match confirmed {
+            Some(Step::Cut) => self.take(Step::Cut, least.max((f64::from(self.weight) / delay) as u8)),
+            Some(Step::Raise) => self.take(Step::Raise, self.weight + 1),
+            None => {}
+        }
+    }
+
+    /// The weight that it keeps at some speed.
+    fn least(&self, speed: f64, spare: usize) -> u8 {
+        worth(speed).min(usize::from(self.weight).saturating_sub(spare) as u8)
+    }
+
+    fn take(&mut self, step: Step, weight: u8) {
         if (self.last.0, step) == (Step::Raise, Step::Cut) {
             self.hold = if self.last.1.elapsed() > HOLD.1 { HOLD.0 } else { (2 * self.hold).clamp(HOLD.0, HOLD.1) };
         }
-        self.weight =
-            if step == Step::Cut { least.max((f64::from(self.weight) / delay) as u8) } else { self.weight + 1 };
-        self.last = (step, Instant::now());
+        (self.weight, self.last) = (weight, (step, Instant::now()));
+    }
+}
+
+fn worth(part: f64) -> u8 {
+    (f64::from(FULL_WEIGHT) * part).round() as u8
+}
+
+/// Tells a node what has changed since a version of the assignment, ahead of its heartbeat.
+#[derive(Serialize, Deserialize)]
+pub struct Reweighed(u64, Assignment);
+
+impl Call for Reweighed {
+    const SERVICE: Service = Service::Reweighed;
+    const LANE: Lane = Lane::Control;
+    type Server = Members;
+    type Reply = ();
+
+    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        members.absorb_assignment(self.0, self.1);
+        Ok(((), Vec::new()))
     }
 }
 
 impl Members {
+    /// Has the root leader tell those who report to it, if a node has lost all its weight since `before`.
+    pub(super) fn announce_cuts(self: &Arc<Self>, before: &Assignment) {
+        let news = self.ledger.root.leading(0).and_then(|roster| roster.assignment.since(before.version));
+        let is_cut = |(node, &weight): (&Addr, &u8)| weight == 0 && before.weight(node) > 0;
+        let Some(news) = news.filter(|news| news.weights.iter().any(is_cut)) else { return };
+        let (cx, placement, call) = (self.cx.clone(), self.placement(), Reweighed(before.version, news));
+        tokio::spawn(async move {
+            let nodes = placement.sections().filter(|(_, deputy)| deputy.is_none());
+            timeout(HEARTBEAT, join_all(Vec::from_iter(nodes.map(|(node, _)| cx.call(node, &call))))).await.ok();
+        });
+    }
+
+    /// Returns once another node has no weight. What waits there is then done sooner elsewhere.
+    pub async fn until_cut(&self, node: &Addr) {
+        let mut changes = self.reweighed.subscribe();
+        while *node == self.cx.me || self.placement().weight(node) > 0 {
+            changes.changed().await.ok();
+        }
+    }
+
     /// Whether work waits much longer here than on most nodes.
     pub fn is_late(&self) -> bool {
         let (own, median) = *self.delays.lock();
@@ -128,15 +199,18 @@ impl Members {
         let is_idle = self.placement().weight(&self.cx.me) == 0;
         let are_most_prompt = self.delays.lock().1 <= LATE;
         let is_late = are_most_prompt && self.is_late();
-        let mut starved = self.starved.lock();
-        *starved = is_late.then(Instant::now).or(*starved).filter(|at| is_idle && at.elapsed() < HOLD.0);
+        let [cut, starved] = &mut *self.starved.lock();
+        *cut = is_idle.then(|| cut.unwrap_or_else(Instant::now));
+        // Until then, the median may be from before a fault that all share.
+        let is_settled = cut.is_some_and(|at| at.elapsed() > 2 * HEARTBEAT);
+        *starved = is_late.then(Instant::now).or(*starved).filter(|at| is_settled && at.elapsed() < HOLD.0);
         starved.is_some().then(|| format!("{} is starved of CPU, though other nodes are not", self.cx.me))
     }
 }
 
 /// Shows this node's weight, and keeps it from leading while that is low.
 pub async fn follow(members: Arc<Members>) {
-    let mut was_starved = false;
+    let (mut was_starved, mut changes) = (false, members.reweighed.subscribe());
     loop {
         let starvation = members.starvation();
         if !std::mem::replace(&mut was_starved, starvation.is_some())
@@ -151,7 +225,11 @@ pub async fn follow(members: Arc<Members>) {
         if weight < LEADING_WEIGHT {
             members.hand_over_to(LEADING_WEIGHT).await;
         }
-        members.cx.tasks.pause_until_awake(HEARTBEAT / 4).await;
+        tokio::select! {
+            biased;
+            _ = changes.changed() => {}
+            () = members.cx.tasks.pause_until_awake(HEARTBEAT / 4) => {}
+        }
     }
 }
 
@@ -170,7 +248,7 @@ mod tests {
         for second in 0..seconds {
             let report = |addr: &Addr| {
                 let (delay, speed) = pace(second, roster.members.range(..addr).count(), roster.assignment.weight(addr));
-                Some((Pace { delay: Duration::from_millis(delay), speed }, Instant::now()))
+                Some((Pace { delay: Duration::from_millis(delay), speed, sudden: None }, Instant::now()))
             };
             weights.weigh(&roster, report);
             roster.assignment.weights = Arc::new(weights.weigh(&roster, report));
@@ -189,6 +267,21 @@ mod tests {
         ];
         for pace in paces {
             assert_eq!(play(5, 20, pace).await.concat(), [FULL_WEIGHT; 100]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_suddenly_starves_is_cut_at_its_second_report_unless_most_are_slow() {
+        for (others, weight) in [(None, 0), (Some(0.7), FULL_WEIGHT)] {
+            let (roster, mut weights) = (placement(3, 1, 1).roster, Weights::default());
+            let first = roster.members.keys().next().unwrap();
+            let report = |node: &Addr| {
+                let sudden = if node == first { Some(0.1) } else { others };
+                Some((Pace { delay: Duration::ZERO, speed: 1.0, sudden }, Instant::now()))
+            };
+            assert!(weights.weigh(&roster, report).is_empty());
+            sleep(HEARTBEAT / 5).await;
+            assert_eq!(weights.weigh(&roster, report).get(first).unwrap_or(&FULL_WEIGHT), &weight);
         }
     }
 

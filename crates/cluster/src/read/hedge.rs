@@ -85,6 +85,7 @@ impl Reading {
             biased;
             outcome = &mut first => Some(outcome),
             () = self.cx.network.until_quiet(node), if !self.is_overloaded() => None,
+            () = self.members.until_cut(node) => None,
             () = late => None,
         };
         let outcome = match outcome {

@@ -135,7 +135,9 @@ impl<'a> Plan<'a> {
         let of_tails = is_short(&self.search).then(|| Arc::new(self.snapshot.of_tails(&self.search, &self.extents)));
         let (mut nodes, mut tails) = (BTreeMap::<_, &[_]>::new(), Vec::new());
         for &tail in self.extents.iter().filter(|_| of_tails.is_some()) {
-            let is_up = |node: &&_| nodes.contains_key(node) || reading.members.healthy(placement, node);
+            let is_up = |node: &&_| {
+                nodes.contains_key(node) || (reading.members.healthy(placement, node) && placement.weight(node) > 0)
+            };
             if let Some(writer) = self.snapshot.writer(tail).filter(is_up) {
                 nodes.insert(writer, &[]);
                 tails.push(tail);

@@ -142,8 +142,9 @@ impl Snapshot {
                     let holders = self.extent(target.tag).map_or(&[][..], |extent| &extent.replicas);
                     let is_passed_on = self.passed_on.lock().contains(&target.tag);
                     let rank = |&(at, node): &(usize, &Addr)| {
+                        let is_starved = self.placement.weight(node) == 0;
                         let place = succession(&self.placement, (*id, holders), node);
-                        (!healthy(node), (at > 0) != is_passed_on, at > 0 && network.quiet(node), place)
+                        (!healthy(node), is_starved, (at > 0) != is_passed_on, at > 0 && network.quiet(node), place)
                     };
                     let holder = holders.iter().enumerate().filter(|(_, node)| !tried.contains(node)).min_by_key(rank);
                     let (at, holder) =

@@ -480,7 +480,16 @@ impl Attempt {
         while !left.is_empty() {
             let promising = left.iter().position(|(_, is_promising)| *is_promising);
             let (at, may_wait) = (promising.unwrap_or(0), promising.is_none() || left.len() == 1);
-            outcome = self.write_at(left[at].0, write(may_wait), content).await;
+            let node = left[at].0;
+            let is_better_elsewhere = async {
+                members.until_cut(node).await;
+                left.iter().any(|(other, _)| members.fit(&members.placement(), other))
+            };
+            outcome = tokio::select! {
+                biased;
+                outcome = self.write_at(node, write(may_wait), content) => outcome,
+                true = is_better_elsewhere => Err(Fault::elsewhere(format!("{node} is starved of CPU"))),
+            };
             if matches!(outcome, Err(Fault::NoRoom)) {
                 self.gate.full.lock().insert(left[at].0.clone(), Instant::now());
                 left[at].1 = false;

@@ -287,6 +287,38 @@ fn a_node_that_is_starved_of_cpu_stands_aside() {
     });
 }
 
+/// It answers pings and leads on, but its queue of work does not move. The victims include the writer and the root leader.
+#[test]
+fn a_node_that_suddenly_starves_has_its_work_taken_back() {
+    play_with_cold_segments(3, async |world, victim| {
+        world.load_beside(&victim, seconds(1)).await;
+        world.sim.starve(&victim.addr, 8);
+        let slow = victim.addr.clone();
+        world.sim.intercept(move |message| {
+            let is_work = is(message, Service::Ask) || is(message, Service::Write);
+            if is_work && message.to == slow { Verdict::Hold } else { Verdict::Pass }
+        });
+        let took = world.load_beside(&victim, seconds(3)).await;
+        assert!(took < Duration::from_millis(1_500), "{took:?}");
+        world.sim.intercept(|_| Verdict::Pass);
+        world.sim.starve(&victim.addr, 1);
+    });
+}
+
+#[test]
+fn a_single_stall_costs_a_node_no_weight() {
+    play_every_cast(calm(), async |world, [victim, ..]| {
+        for millis in [50, 150, 400, 1_500] {
+            wait(3_000).await;
+            world.sim.pause(&victim.addr);
+            wait(millis).await;
+            world.sim.resume(&victim.addr);
+        }
+        wait(3_000).await;
+        assert_eq!(victim.metric("weight"), 16);
+    });
+}
+
 /// It runs every 40 ms, which misses no deadline. The victims include the writer and the root leader.
 #[test]
 fn a_slow_node_loses_its_work_and_gets_it_back_by_steps() {
