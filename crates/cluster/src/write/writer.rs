@@ -29,6 +29,9 @@ use crate::{
     ledger::{Advice, Part, TeamId},
 };
 
+/// Room for a [`Forward`] after its payload, so that framing copies nothing.
+const USUAL_HEADER: usize = 512;
+
 /// What a writer is told of a part.
 #[derive(Serialize, Deserialize)]
 pub struct Write {
@@ -129,10 +132,11 @@ impl Writing {
                     let message = step_unless(large, work, pack).await?;
                     if message.len() > GIANT_PART { self.cx.counted(message) } else { message }
                 }
-                Content::Packed(packed) => frame(
-                    &Forward(write, Form::Original(packed.codec, packed.inflated), delegation),
-                    packed.bytes.into(),
-                ),
+                Content::Packed(packed) => {
+                    let mut payload = Vec::with_capacity(packed.bytes.len() + USUAL_HEADER);
+                    payload.extend_from_slice(&packed.bytes);
+                    frame(&Forward(write, Form::Original(packed.codec, packed.inflated), delegation), payload)
+                }
             };
             Ok(self.cx.send::<Forward>(node, message).await?.0)
         };

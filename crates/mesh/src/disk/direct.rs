@@ -5,12 +5,13 @@
 //! already, with one direct write each. See `journal/event-loop.md`.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use rustix::fs::OFlags;
+use rustix::io::{pwritev, retry_on_intr};
 
 /// Direct writes are aligned to this, in memory and in the file.
 const BLOCK: usize = 4 << 10;
@@ -20,6 +21,12 @@ const CHUNK: usize = 1 << 20;
 const MOST_AHEAD: u64 = 768 << 10;
 /// A larger append gets no zeros, since writing its length twice would cost more than growing the file.
 const SMALL_APPEND: usize = CHUNK - MOST_AHEAD as usize;
+
+#[repr(align(4096))]
+struct Aligned([u8; 16 * BLOCK]);
+
+/// The source of all zeros ahead, so that no write has to make its own.
+static ZEROS: Aligned = Aligned([0; _]);
 
 /// The end of a file that is open for appending.
 pub(super) struct End {
@@ -57,25 +64,39 @@ impl End {
         let ahead = if end > self.len && bytes <= SMALL_APPEND { end.min(MOST_AHEAD) } else { 0 };
         let stop = (end + ahead).next_multiple_of(BLOCK as u64);
 
-        let mut room = vec![0; CHUNK.min((stop - self.at) as usize) + BLOCK];
+        let mut room = Vec::<u8>::with_capacity(CHUNK.min(bytes) + 2 * BLOCK);
         let aligned = room.as_ptr().addr().wrapping_neg() % BLOCK;
-        let mut parts = std::iter::once(Bytes::from(std::mem::take(&mut self.block))).chain(parts).map(Buf::reader);
-        let (mut part, last_block) = (parts.next(), end - end % BLOCK as u64);
-        for at in (self.at..stop).step_by(CHUNK) {
-            let (chunk, mut filled) = (&mut room[aligned..][..CHUNK.min((stop - at) as usize)], 0);
-            while let Some(reader) = part.as_mut().filter(|_| filled < chunk.len()) {
-                match reader.read(&mut chunk[filled..])? {
-                    0 => part = parts.next(),
-                    read => filled += read,
-                }
+        let (begun, last_block) = (std::mem::take(&mut self.block), end - end % BLOCK as u64);
+        let (mut part, mut parts) = (Some(&begun[..]), parts.iter().map(|part| &part[..]));
+        for at in (self.at..end).step_by(CHUNK) {
+            room.resize(aligned, 0);
+            while let Some(bytes) = part.filter(|_| room.len() < aligned + CHUNK) {
+                let (taken, rest) = bytes.split_at(bytes.len().min(aligned + CHUNK - room.len()));
+                room.extend_from_slice(taken);
+                part = if rest.is_empty() { parts.next() } else { Some(rest) };
             }
-            chunk[filled..].fill(0);
-            self.file.write_all_at(chunk, at)?;
-            if (at..at + filled as u64).contains(&last_block) {
-                self.block = chunk[(last_block - at) as usize..filled].to_vec();
-            }
+            let filled = room.len() - aligned;
+            self.block = room[room.len() - filled % BLOCK..].to_vec();
+            room.resize(aligned + filled.next_multiple_of(BLOCK), 0);
+            self.write_padded(&room[aligned..], at, CHUNK.min((stop - at) as usize))?;
         }
         (self.at, self.len) = (last_block, self.len.max(stop));
+        Ok(())
+    }
+
+    /// Writes whole blocks, and then zeros up to `len` bytes in all.
+    fn write_padded(&self, blocks: &[u8], mut at: u64, len: usize) -> io::Result<()> {
+        let zeros = (blocks.len()..len).step_by(ZEROS.0.len()).map(|from| &ZEROS.0[..ZEROS.0.len().min(len - from)]);
+        let mut slices = Vec::from_iter(std::iter::once(blocks).chain(zeros).map(IoSlice::new));
+        let mut unwritten = &mut slices[..];
+        while !unwritten.is_empty() {
+            let written = retry_on_intr(|| pwritev(&self.file, unwritten, at))?;
+            if written == 0 {
+                return Err(io::ErrorKind::WriteZero.into());
+            }
+            IoSlice::advance_slices(&mut unwritten, written);
+            at += written as u64;
+        }
         Ok(())
     }
 }
