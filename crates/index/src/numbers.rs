@@ -3,9 +3,11 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tidewrack_spans::query::SpanField;
 use tidewrack_spans::text::Number;
 
 use crate::Sum;
+use crate::column::tokens;
 
 /// A number in a form that sorts: the double that is nearest to it, and how far an integer of over 53 bits is from that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -31,6 +33,12 @@ impl Sortable {
         };
         let bits = nearest.to_bits();
         Some(Sortable { nearest: if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }, rest })
+    }
+
+    /// The same for a double that has no sign.
+    #[inline]
+    fn of_unsigned(double: f64) -> Sortable {
+        Sortable { nearest: double.to_bits() | 1 << 63, rest: 0 }
     }
 
     fn double(self) -> f64 {
@@ -103,18 +111,47 @@ impl Default for Numbers {
 }
 
 impl Numbers {
-    /// Those of a column's items. `number` must rise with its item, and give only numbers that a double holds exactly.
-    pub(crate) fn of_column<T: Ord + Copy>(items: &[T], number: impl Fn(T) -> Number, is_listed: bool) -> Numbers {
-        let sortable = |item: T| Sortable::of(number(item)).expect("a column has no NaN");
-        let Some(&first) = items.first() else { return Numbers::default() };
-        let (mut sum, mut least, mut most) = (Sum::default(), first, first);
-        for &item in items {
-            sum.push(number(item));
-            (least, most) = (least.min(item), most.max(item));
+    /// Those of some cells of [`tokens`]. Which have any can't be predicted, so it takes no branch on that.
+    pub(crate) fn of_tokens(cells: &[u32], is_listed: bool) -> Numbers {
+        let (mut count, mut total, mut below_least, mut most) = (0, 0, u32::MAX, 0);
+        for &cell in cells {
+            (count, total) = (count + u32::from(cell > 0), total + u64::from(cell));
+            (below_least, most) = (below_least.min(cell.wrapping_sub(1)), most.max(cell));
         }
-        let nearest = if is_listed { items.iter().map(|&item| sortable(item).nearest).collect() } else { Vec::new() };
-        let list = NumberList { nearest, inexact: Vec::new() };
-        Numbers { count: items.len() as u64, sum, least: sortable(least), most: sortable(most), list }
+        let sortable = |cell| tokens(cell).and_then(Sortable::of);
+        let Some((least, most)) = sortable(below_least.wrapping_add(1)).zip(sortable(most)) else {
+            return Numbers::default();
+        };
+        let mut numbers = Numbers { count: count.into(), least, most, ..Numbers::default() };
+        numbers.sum.push(Number::Int((total - numbers.count) as i64));
+        if is_listed {
+            let (list, mut kept) = (&mut numbers.list.nearest, 0);
+            list.resize(count as usize + 1, 0);
+            for &cell in cells {
+                list[kept] = Sortable::of_unsigned(cell.wrapping_sub(1).into()).nearest;
+                kept += usize::from(cell > 0);
+            }
+            list.pop();
+        }
+        numbers
+    }
+
+    /// Those of some durations in nanoseconds. Each loop is simple enough for vector instructions.
+    pub(crate) fn of_durations(cells: &[u64], is_listed: bool) -> Numbers {
+        let mut numbers = Numbers { count: cells.len() as u64, ..Numbers::default() };
+        numbers.list.nearest.reserve_exact(if is_listed { cells.len() } else { 0 });
+        let mut doubles = [0.0; 128];
+        for cells in cells.chunks(doubles.len()) {
+            let doubles = &mut doubles[..cells.len()];
+            doubles.iter_mut().zip(cells).for_each(|(double, &cell)| *double = SpanField::milliseconds(cell));
+            numbers.sum.push_durations(doubles);
+            let [least, most] = extremes(doubles).map(Sortable::of_unsigned);
+            (numbers.least, numbers.most) = (numbers.least.min(least), numbers.most.max(most));
+            if is_listed {
+                numbers.list.nearest.extend(doubles.iter().map(|&double| Sortable::of_unsigned(double).nearest));
+            }
+        }
+        numbers
     }
 
     /// Adds a number.
@@ -161,6 +198,21 @@ impl Numbers {
     }
 }
 
+/// The least and the greatest of one or more doubles, of which none is NaN.
+fn extremes(doubles: &[f64]) -> [f64; 2] {
+    let (mut least, mut most) = ([doubles[0]; 4], [doubles[0]; 4]);
+    let mut note = |some: &[f64]| {
+        for ((least, most), &double) in least.iter_mut().zip(&mut most).zip(some) {
+            *least = if *least < double { *least } else { double };
+            *most = if *most > double { *most } else { double };
+        }
+    };
+    let (fours, rest) = doubles.as_chunks::<4>();
+    fours.iter().for_each(|four| note(four));
+    note(rest);
+    [least.into_iter().fold(f64::MAX, f64::min), most.into_iter().fold(f64::MIN, f64::max)]
+}
+
 /// The value of a measure.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Measured {
@@ -199,6 +251,45 @@ impl Measured {
             _ => {
                 let (a, b) = (parts(self), parts(other));
                 a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*};
+
+    use super::*;
+    use crate::column::milliseconds;
+
+    /// Equal sums may be held in different ways, so they are compared by taking each number off again.
+    fn check(mut found: Numbers, each: impl Iterator<Item = Number>, is_listed: bool) {
+        let mut expected = Numbers::default();
+        for number in each {
+            expected.push(number, is_listed);
+            for sum in [&mut found.sum, &mut expected.sum] {
+                sum.push(match number {
+                    Number::Int(int) => Number::Int(-int),
+                    Number::Double(double) => Number::Double(-double),
+                });
+            }
+        }
+        assert_eq!(std::mem::take(&mut found.sum).value(), std::mem::take(&mut expected.sum).value());
+        assert_eq!(found, expected);
+    }
+
+    proptest! {
+        #[test]
+        fn a_column_gives_what_its_numbers_give_one_by_one(
+            cells in vec((prop_oneof![any::<u64>(), Just(u64::MAX)], 0..=64_u32), 0..300),
+            (widest, is_listed) in (0..=64_u32, any::<bool>()),
+        ) {
+            for bound in [u32::min, u32::max] {
+                let cells = Vec::from_iter(cells.iter().map(|&(cell, shift)| cell.unbounded_shr(bound(shift, widest))));
+                check(Numbers::of_durations(&cells, is_listed), cells.iter().copied().map(milliseconds), is_listed);
+                let cells = Vec::from_iter(cells.iter().map(|cell| (cell >> 32) as u32));
+                check(Numbers::of_tokens(&cells, is_listed), cells.iter().copied().filter_map(tokens), is_listed);
             }
         }
     }

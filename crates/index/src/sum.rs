@@ -44,6 +44,33 @@ impl Sum {
         }
     }
 
+    /// Adds up to 256 values of `@span.duration_ms`.
+    ///
+    /// Each is a multiple of 2⁻⁷² below 2⁴⁵. So it can be cut into three doubles of 39 bits, whose sums are never rounded.
+    pub(crate) fn push_durations(&mut self, durations: &[f64]) {
+        assert!(durations.len() <= 256);
+        // Adding one of these and taking it off again rounds to a multiple of 2⁶, or of 2⁻³³.
+        const ROUNDING: [f64; 2] = [(3_u64 << 57) as f64, (3 << 18) as f64];
+        let mut sums = [[0.0; 4]; 3];
+        let mut add = |some: &[f64]| {
+            for (lane, &duration) in some.iter().enumerate() {
+                let high = duration + ROUNDING[0] - ROUNDING[0];
+                let middle = duration - high + ROUNDING[1] - ROUNDING[1];
+                sums[0][lane] += high;
+                sums[1][lane] += middle;
+                sums[2][lane] += duration - high - middle;
+            }
+        };
+        let (fours, rest) = durations.as_chunks::<4>();
+        fours.iter().for_each(|four| add(four));
+        add(rest);
+        let [high, middle, low] = sums.map(|lanes| lanes.into_iter().sum::<f64>());
+        self.push(Number::Double(high));
+        let scaled =
+            |part: f64, scale: u32| i128::from((part * (1_u128 << scale) as f64) as i64) << (USUAL_SCALE - scale);
+        self.add_usual(scaled(middle, 33) + scaled(low, USUAL_SCALE));
+    }
+
     #[inline]
     fn add_usual(&mut self, scaled: i128) {
         match self.usual.checked_add(scaled) {

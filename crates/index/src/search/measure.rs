@@ -289,12 +289,12 @@ impl<'a, I: Io> Tally<'a, I> {
             match &values[input] {
                 Values::Column(Column::Tokens(all)) => {
                     numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
-                        Numbers::of_column(present(own), |tokens| Number::Int(tokens.into()), is_listed)
+                        Numbers::of_tokens(own, is_listed)
                     });
                 }
                 Values::Column(Column::Durations(all)) => {
                     numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
-                        Numbers::of_column(own, milliseconds, is_listed)
+                        Numbers::of_durations(own, is_listed)
                     });
                 }
                 Values::Fields(fields) => {
@@ -357,34 +357,23 @@ impl<'a, I: Io> Tally<'a, I> {
 }
 
 /// Sorts the cells of a column by their rows' groups, so that `measure` can keep one group's numbers in registers.
-fn of_each_group<T: Copy>(
+fn of_each_group<T: Copy + Default>(
     cells: &[T],
     (items, places): (&[u32], &[u32]),
     groups: &[Group],
-    measure: impl Fn(&mut [T]) -> Numbers,
+    measure: impl Fn(&[T]) -> Numbers,
 ) -> Vec<Numbers> {
+    if groups.len() == 1 {
+        return vec![measure(cells)];
+    }
     let sizes = groups.iter().map(|group| group.spans as usize);
     let starts = Vec::from_iter(sizes.clone().scan(0, |next, size| Some(std::mem::replace(next, *next + size))));
-    let (mut sorted, mut ends) = (cells.to_vec(), starts.clone());
-    if groups.len() > 1 {
-        for (&cell, &item) in cells.iter().zip(items) {
-            let end = &mut ends[places[item as usize] as usize];
-            sorted[*end] = cell;
-            *end += 1;
-        }
+    let (mut sorted, mut ends) = (vec![T::default(); cells.len()], starts.clone());
+    for (&cell, &item) in cells.iter().zip(items) {
+        let end = &mut ends[places[item as usize] as usize];
+        sorted[std::mem::replace(end, *end + 1)] = cell;
     }
-    starts.into_iter().zip(sizes).map(|(start, size)| measure(&mut sorted[start..][..size])).collect()
-}
-
-/// The numbers of [`tokens`] in those of some cells that have any. Which do can't be predicted, so it takes no branch.
-fn present(cells: &mut [u32]) -> &[u32] {
-    let mut kept = 0;
-    for at in 0..cells.len() {
-        let cell = cells[at];
-        cells[kept] = cell.wrapping_sub(1);
-        kept += usize::from(cell > 0);
-    }
-    &cells[..kept]
+    starts.into_iter().zip(sizes).map(|(start, size)| measure(&sorted[start..][..size])).collect()
 }
 
 /// Counts items until `is_new`, which gets the index of each that had not been counted, returns false. Returns how many it counted.
