@@ -58,6 +58,11 @@ impl Grouping {
     pub fn by(dimensions: impl IntoIterator<Item = Dimension>) -> Grouping {
         Grouping { by: dimensions.into_iter().collect(), numbers: Vec::new() }
     }
+
+    /// How many of the fields whose numbers it lists have columns. Many spans have a number there, and none has several.
+    pub fn listed_columns(&self) -> usize {
+        self.numbers.iter().filter(|(fields, is_listed)| *is_listed && Intrinsic::of(fields).is_some()).count()
+    }
 }
 
 /// A text or none for each dimension, as bytes that sort by one after another, with none last.

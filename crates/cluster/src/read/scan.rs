@@ -131,19 +131,42 @@ impl Scan<'_> {
 
     /// The same for a search that has the annotations which `asked` names.
     pub(super) async fn run_as_it_is(&self, plan: Option<&Plan<'_>>, asked: &Breakdown) -> Outcome<(u64, Facets)> {
-        let first = move |snapshot: Arc<Snapshot>| async move {
-            match plan.filter(|_| Arc::ptr_eq(&snapshot, self.snapshot)) {
-                Some(plan) => plan.tally(self.with_room(asked, 1)).await,
-                None => Box::pin(Plan::new(&snapshot, self.search.clone()).tally(self.with_room(asked, 1))).await,
+        let page = self.with_room(asked, 1);
+        if let Some(fitting) = page.as_ref().and_then(|page| self.may_overflow(page)) {
+            let (spans, facets) = self.step_of_all(plan, &None).boxed().await?;
+            let pages = spans as f64 / fitting;
+            if pages > FEW_PAGES + 1.0 {
+                self.finish(Rest { window: 0..=u64::MAX, spans, asked: asked.clone(), pages }).boxed().await?;
+                return Ok((spans, facets));
             }
-        };
-        let (spans, mut facets) = self.snapshot.step(first).await?;
+        }
+        let (spans, mut facets) = self.step_of_all(plan, &page).await?;
         if let Some(rest) =
             self.into.take((0..=u64::MAX, asked), (spans, &mut facets), Some(&self.snapshot.work)).await?
         {
             self.finish(rest).boxed().await?;
         }
         Ok((spans, facets))
+    }
+
+    /// How many spans have their numbers listed in a page, if the segments have far more. The first step would then be made in vain,
+    /// so it is worth counting the matches first. Only without a query is that sure to cost much less.
+    fn may_overflow(&self, page: &Breakdown) -> Option<f64> {
+        let lists = page.groups.keys().map(Grouping::listed_columns).max().filter(|&lists| lists > 0)?;
+        let fitting = (page.room / size_of::<f64>() / lists).max(1) as f64;
+        let outlines = self.snapshot.current.catalog().segments.outlines();
+        let stored: f64 = outlines.iter().map(|outline| f64::from(outline.spans)).sum();
+        (self.search.query.leaves().next().is_none() && stored / fitting > FEW_PAGES + 1.0).then_some(fitting)
+    }
+
+    async fn step_of_all(&self, plan: Option<&Plan<'_>>, asked: &Option<Breakdown>) -> Outcome<(u64, Facets)> {
+        let tally = move |snapshot: Arc<Snapshot>| async move {
+            match plan.filter(|_| Arc::ptr_eq(&snapshot, self.snapshot)) {
+                Some(plan) => plan.tally(asked.clone()).await,
+                None => Box::pin(Plan::new(&snapshot, self.search.clone()).tally(asked.clone())).await,
+            }
+        };
+        self.snapshot.step(tally).await
     }
 
     async fn finish(&self, rest: Rest) -> Outcome<()> {

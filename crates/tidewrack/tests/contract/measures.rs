@@ -201,6 +201,30 @@ fn a_percentile_is_exact_if_its_numbers_outgrow_a_step() {
 }
 
 #[test]
+fn percentiles_of_columns_are_exact_if_all_spans_fill_many_steps() {
+    const SPANS: u64 = 30_000;
+    let (team, millis) = (SHARED.team(), |at: u64| at * 7919 % 100_003);
+    let sent = |at: u64| {
+        let [start, end] = [0, millis(at)].map(|more| ((at + more) * 1_000_000).to_string());
+        json!({"traceId": trace_id(1 + at / 100), "spanId": span_id(at), "startTimeUnixNano": start, "endTimeUnixNano": end})
+    };
+    (1..=SPANS).step_by(10_000).for_each(|first| team.save((first..first + 10_000).map(sent)));
+    let mut all = Vec::from_iter((1..=SPANS).map(millis));
+    all.sort_unstable();
+    // The further groupings leave each step less room.
+    let ranks = ["span.duration_ms", "call.input_tokens", "call.output_tokens"].map(|field| format!("p95(@{field})"));
+    let measures =
+        Vec::from_iter(ranks.into_iter().chain(["spans".into()]).chain((0..12).map(|at| format!("distinct(@g{at})"))));
+    let count_by = Vec::from_iter((0..16).map(|at| format!("@f{at}")));
+    SHARED.fresh_and_sealed(|| {
+        let reply = team.search(json!({"count": true, "count_by": count_by, "aggregate": {"measures": measures}}));
+        let values = reply["aggregate"]["rows"][0]["values"].as_array().unwrap();
+        assert_eq!(json!(values[..4]), json!([all[28_499] as f64, null, null, SPANS]));
+        assert_eq!(reply["total"], SPANS);
+    });
+}
+
+#[test]
 fn mistakes_are_named() {
     let team = SHARED.team();
     let refused = |aggregate, words| team.post("/v1/search", json!({"aggregate": aggregate})).refused(400, words);
