@@ -99,6 +99,7 @@ impl KeySet {
         let recent = &mut self.recent[..];
         let (index_bits, mut fresh) = (recent.len().trailing_zeros(), 0);
         for at in 0..hashes.len() {
+            prefetch(recent, hashes.get(at + 16).map_or(0, |&later| split(later, index_bits).0));
             // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
             let (hash, (index, tag)) = (hashes[at], split(hashes[at], index_bits));
             let seen = std::mem::replace(&mut recent[index], tag | 1) == tag | 1;

@@ -19,7 +19,7 @@ use crate::budget::{self, Pace};
 use crate::directory::{Directory, Keys};
 use crate::keep::{Keeper, Renumbering};
 use crate::merge::filter_detail;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_all};
 use crate::recipe::{Owner, Run, SKELETON, parts_of};
 use crate::row::Row;
 use crate::segment::{
@@ -290,8 +290,9 @@ impl<'a> Sealer<'a> {
             self.digests = digests(self.tail).await;
         }
         let (mut digests, mut pace, mut tokenizer) = (Vec::new(), Pace::default(), Tokenizer::new());
-        for &(number, has_lead) in &self.placed {
+        for (at, &(number, has_lead)) in self.placed.iter().enumerate() {
             keys.catch_up().await;
+            self.expect_after(at);
             let (led, own) = self.terms_of(number, has_lead);
             if has_lead {
                 keys.add_run(&digests);
@@ -365,12 +366,14 @@ impl<'a> Sealer<'a> {
             total += std::mem::replace(&mut self.counts[term as usize], total);
         }
         let mut lists = vec![0; total as usize + 1];
-        for &(number, has_lead) in &self.placed {
+        let mut pace = Pace::default();
+        for (at, &(number, has_lead)) in self.placed.iter().enumerate() {
+            self.expect_after(at);
             let (led, own) = self.terms_of(number, has_lead);
             let mut position = self.starts[number as usize] - led.len() as u32;
             for terms in std::iter::once(led).chain(own) {
                 position = scatter(terms, position, &mut self.counts, &mut lists);
-                writer.spent(10 + 5 * terms.len()).await?;
+                pace.spent(10 + 5 * terms.len()).await;
             }
         }
 
@@ -482,6 +485,17 @@ impl<'a> Sealer<'a> {
         }
         rows.end_block(&mut writer.tables);
         Ok(rows)
+    }
+
+    /// Hints that the pieces placed after this one, and their terms, will be wanted soon.
+    #[inline]
+    fn expect_after(&self, at: usize) {
+        if let Some(&[(soon, _), .., (later, _)]) = self.placed.get(at + 2..at + 6) {
+            let stream = &self.tail.stream;
+            prefetch(&stream.pieces, later as usize);
+            let piece = &stream.pieces[soon as usize];
+            stream.terms.parts(piece.start..piece.start + piece.len.min(64)).for_each(|(_, terms)| prefetch_all(terms));
+        }
     }
 
     /// The terms that a piece adds to the segment's stream, in parts: those of its lead, and its own.
