@@ -27,6 +27,8 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [merge-cost](merge-cost.md) | Find repeats across a whole merge, and inherit the inputs' filters |
 | [indexer](indexer.md) | Work in batches that fit the cache, and let a deletion copy its grams and sets; keep the format and both merges |
 | [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs |
+| [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency |
+| [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it |
 
 ## Searching
 

@@ -59,7 +59,7 @@ was not built: it would have the same slices, and the scheduler already serves a
 ## Fat link-time optimization
 
 It had gained 3-5% before the acknowledgment. Its last step has one thread, and took 698 s for release 0.2.0 on a busy machine. CI has four minutes to spare, so the profile stays thin.
-`CARGO_PROFILE_RELEASE_LTO=fat` gives it to whoever builds seldom.
+`--profile dist` gives it to whoever builds seldom.
 
 ## All together
 
