@@ -8,6 +8,8 @@
 //! Everything is little-endian, and a gap is the number of positions skipped. Each chunk has its own `k`, so the dense
 //! row of a key that every segment holds costs two or three bits a segment where a lone key costs ten.
 
+use std::ops::Range;
+
 use super::corrupt;
 use crate::Result;
 
@@ -19,6 +21,8 @@ pub const POSITION_BITS: u32 = 56;
 const HEADER: usize = 9;
 const CHUNK: usize = 32;
 const K_BITS: usize = 6;
+/// The unary parts are read as two words of so many bits.
+const UNARY_WORD: usize = 56;
 /// A frame with room after it, so that whole words can be loaded and stored near its end.
 type Padded = [u8; FRAME + 16];
 
@@ -151,6 +155,15 @@ pub fn first(frame: &[u8]) -> u64 {
 
 /// Appends the positions in one frame to `out`. They rise strictly, whatever the bytes.
 pub fn decode(frame: &[u8], out: &mut Vec<u64>) -> Result<()> {
+    decode_chunks::<false>(frame, &(0..u64::MAX), out)
+}
+
+/// The same, but of a chunk that has no `wanted` position it only adds up the gaps. A key's row is in one chunk of about 25.
+pub fn decode_near(frame: &[u8], wanted: &Range<u64>, out: &mut Vec<u64>) -> Result<()> {
+    decode_chunks::<true>(frame, wanted, out)
+}
+
+fn decode_chunks<const SKIPS: bool>(frame: &[u8], wanted: &Range<u64>, out: &mut Vec<u64>) -> Result<()> {
     if !(HEADER..=FRAME).contains(&frame.len()) {
         return Err(corrupt("a frame is cut short"));
     }
@@ -163,37 +176,77 @@ pub fn decode(frame: &[u8], out: &mut Vec<u64>) -> Result<()> {
     out.push(position);
     let mut left = usize::from(u16::from_le_bytes([frame[7], frame[8]]));
     let mut at = 8 * HEADER;
-    while left > 0 {
+    while left > 0 && position < wanted.end {
         let count = left.min(CHUNK);
         let k = word(at) as usize % (1 << K_BITS);
         let (lows, highs) = (at + K_BITS, at + K_BITS + count * k);
         if k >= POSITION_BITS as usize || highs >= 8 * frame.len() {
             return Err(corrupt("a chunk overruns its frame"));
         }
-        // Each one of the unary parts has so many zeros before it in all, which is the sum of the gaps' high parts.
-        let (mut zeros, mut found) = ([0; CHUNK], 0);
+        let unary = |base: usize| word(highs + base) & ((1 << UNARY_WORD) - 1);
+        let end = || {
+            let bits = bits_with_ones([0, UNARY_WORD].map(unary), count)?;
+            Some((bits, position + count as u64 + sum_of_lows(word, lows, k, count) + (((bits - count) as u64) << k)))
+        };
         let mut unary_bits = 0;
-        for base in [0, 56] {
-            let mut unary = word(highs + base) & ((1 << 56) - 1);
-            while unary != 0 && found < count {
-                unary_bits = base + unary.trailing_zeros() as usize + 1;
-                unary &= unary - 1;
-                zeros[found % CHUNK] = (unary_bits - 1 - found) as u64;
-                found += 1;
+        if let Some(end) =
+            (SKIPS && position < wanted.start).then(end).flatten().filter(|&(_, last)| last < wanted.start)
+        {
+            (unary_bits, position) = end;
+        } else {
+            // Each one of the unary parts has so many zeros before it in all, which is the sum of the gaps' high parts.
+            let (mut zeros, mut found) = ([0; CHUNK], 0);
+            for base in [0, UNARY_WORD] {
+                let mut unary = unary(base);
+                while unary != 0 && found < count {
+                    unary_bits = base + unary.trailing_zeros() as usize + 1;
+                    unary &= unary - 1;
+                    zeros[found % CHUNK] = (unary_bits - 1 - found) as u64;
+                    found += 1;
+                }
             }
+            if found < count {
+                return Err(corrupt("a gap has no end"));
+            }
+            let (mut bit, mask, mut without_highs) = (lows, (1 << k) - 1, position);
+            out.extend(zeros[..count].iter().map(|zeros| {
+                without_highs += (word(bit) & mask) + 1;
+                bit += k;
+                without_highs + (zeros << k)
+            }));
+            position = out[out.len() - 1];
         }
-        let (mut bit, mask, mut without_highs) = (lows, (1 << k) - 1, position);
-        out.extend(zeros[..count].iter().map(|zeros| {
-            without_highs += (word(bit) & mask) + 1;
-            bit += k;
-            without_highs + (zeros << k)
-        }));
-        position = out[out.len() - 1];
-        if found < count || position >> POSITION_BITS != 0 {
-            return Err(corrupt("a gap has no end"));
+        if position >> POSITION_BITS != 0 {
+            return Err(corrupt("a gap is too long"));
         }
         at = highs + unary_bits;
         left -= count;
     }
     Ok(())
+}
+
+/// The fewest bits of two unary words that have `count` ones.
+#[inline]
+fn bits_with_ones([mut low, mut high]: [u64; 2], count: usize) -> Option<usize> {
+    let ones = low.count_ones() as usize;
+    if ones >= count {
+        (count..ones).for_each(|_| low ^= 1 << low.ilog2());
+        return Some(low.ilog2() as usize + 1);
+    }
+    (ones + 1..count).for_each(|_| high &= high.wrapping_sub(1));
+    (high != 0).then(|| UNARY_WORD + high.trailing_zeros() as usize + 1)
+}
+
+/// The sum of `count` numbers of `k` bits, from the bit `first` on.
+#[inline]
+fn sum_of_lows(word: impl Fn(usize) -> u64, first: usize, k: usize, count: usize) -> u64 {
+    let mask = (1 << k) - 1;
+    if count < CHUNK || !(4..=14).contains(&k) {
+        return (0..count).map(|at| word(first + at * k) & mask).sum();
+    }
+    // A word has four of them. They are added in two lanes of twice their width, each of which has room for sixteen.
+    let lanes = mask | mask << (2 * k);
+    let fours = (0..CHUNK / 4).map(|at| word(first + 4 * at * k));
+    let sums: u64 = fours.map(|four| (four & lanes) + (four >> k & lanes)).sum();
+    (sums & ((1 << (2 * k)) - 1)) + (sums >> (2 * k))
 }

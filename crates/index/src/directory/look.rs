@@ -272,7 +272,7 @@ impl<'a> Look<'a> {
         if let (None, Some(frames)) = (&self.holders[key], &self.frames[key]) {
             let (wanted, (section, _)) = (self.lookup.keys[key].0, self.row(key));
             if !section.lost.iter().any(|rows| rows.contains(&(wanted.row() as u32))) {
-                self.holders[key] = Some(section.holders(wanted, frames.clone())?);
+                self.holders[key] = Some(section.holders(wanted, frames)?);
             }
         }
         Ok(self.holders[key].as_deref())

@@ -112,11 +112,14 @@ impl Section {
     }
 
     /// For each column, whether it has the key's bit set. `frames` are those located for the key's row, which is not lost.
-    pub fn holders(&self, key: Key, frames: Bytes) -> Result<Vec<bool>> {
+    pub fn holders(&self, key: Key, frames: &[u8]) -> Result<Vec<bool>> {
         let width = width(&self.slot_bits);
         let mut run = key.row() * width;
-        let mut row = Vec::new();
-        Reader::new(frames, run)?.take_below(run + width, |positions| row.extend_from_slice(positions))?;
+        let (wanted, mut row) = (run..run + width, Vec::with_capacity(64));
+        let frames = frames.chunks(FRAME).skip(frames_before(frames, run));
+        for frame in frames.take_while(|frame| frame::first(frame) < wanted.end) {
+            frame::decode_near(frame, &wanted, &mut row)?;
+        }
         let mut row = row.into_iter().peekable();
         let holds = |&bits: &u8| {
             if bits == LEFT_OUT {
@@ -131,6 +134,11 @@ impl Section {
     }
 }
 
+/// How many of some consecutive frames end before a position.
+fn frames_before(frames: &[u8], position: u64) -> usize {
+    frames.chunks(FRAME).skip(1).take_while(|frame| frame::first(frame) <= position).count()
+}
+
 /// Goes through the positions in consecutive frames.
 #[derive(Default)]
 pub struct Reader {
@@ -142,7 +150,7 @@ pub struct Reader {
 impl Reader {
     /// Starts at the first position that is at least `from`.
     pub fn new(mut frames: Bytes, from: u64) -> Result<Reader> {
-        let before = frames.chunks(FRAME).skip(1).take_while(|frame| frame::first(frame) <= from).count();
+        let before = frames_before(&frames, from);
         let mut reader = Reader { frames: frames.split_off(before * FRAME), decoded: Vec::new(), taken: 0 };
         reader.take_below(from, |_| ())?;
         Ok(reader)

@@ -272,6 +272,23 @@ proptest! {
     }
 
     #[test]
+    fn skipping_chunks_loses_no_wanted_position_and_adds_none(positions in rising(), width in 1..4u64) {
+        let mut frames = Vec::new();
+        Encoder::new().encode(&positions, true, &mut frames);
+        for frame in frames.chunks(FRAME) {
+            let mut all = Vec::new();
+            frame::decode(frame, &mut all).unwrap();
+            for start in all.iter().flat_map(|&position| [position.saturating_sub(width - 1), position]).step_by(5) {
+                let (wanted, mut near) = (start..start + width, Vec::new());
+                frame::decode_near(frame, &wanted, &mut near).unwrap();
+                prop_assert!(near.len() < 100 && near.iter().all(|it| positions.binary_search(it).is_ok()));
+                let count = |list: &[u64]| list.partition_point(|&it| it < wanted.end) - list.partition_point(|&it| it < start);
+                prop_assert_eq!(count(&near), count(&all));
+            }
+        }
+    }
+
+    #[test]
     fn the_spline_reaches_both_ends_of_every_frame(firsts in rising(), reach in 0..4u32) {
         let mut fitter = Fitter::new(reach);
         firsts.iter().for_each(|&first| fitter.push(first));
@@ -633,7 +650,7 @@ fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     let holds = |hash| {
         let key = Key { section: 0, hash };
         let range = section.locate(key.row() * section.width()..(key.row() + 1) * section.width(), &[]);
-        section.holders(key, shelf.objects[0].slice(range.start as usize..range.end as usize)).unwrap()[0]
+        section.holders(key, &shelf.objects[0][range.start as usize..range.end as usize]).unwrap()[0]
     };
     assert!((0..4_000_000).step_by(997).all(|index| holds(random(1, index))));
     assert!((0..1000).filter(|&index| holds(random(2, index))).count() < 300);
