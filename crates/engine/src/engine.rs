@@ -260,9 +260,9 @@ impl Engine {
         self.0.prefetch.add((&self.0.runtime, self.account(team, Class::Upkeep)), object, needed, spare)
     }
 
-    /// Whether a prefetch would take a spare range of this length.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.0.reader.has_room_for(bytes)
+    /// The longest range that searches can do without, and that a cache has room for.
+    pub fn spare_room(&self) -> u64 {
+        self.0.reader.spare_room()
     }
 
     /// Whether prefetched tables would only push others out of the caches.

@@ -8,9 +8,8 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt,
     future::{BoxFuture, try_join_all},
-    stream::FuturesUnordered,
 };
 use tidewrack_engine::{Stage, Wait};
 use tidewrack_index::{
@@ -18,10 +17,13 @@ use tidewrack_index::{
     directory::{Directory, Lookup},
 };
 use tidewrack_mesh::Addr;
-use tokio::{sync::OnceCell, time::timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, timeout_at},
+};
 
 use super::{
-    searcher::is_plain,
+    searcher::{Response, is_plain},
     snapshot::Snapshot,
     started::{Kept, Started},
     waves::visit_cost,
@@ -32,29 +34,36 @@ use crate::base::{
 };
 
 /// A keeper answers from its caches. After this long the store is likely to be quicker.
-const KEEPER_PATIENCE: Duration = Duration::from_millis(40);
+const KEEPER_PATIENCE: Duration = Duration::from_millis(45);
 
 pub struct Directories<'a> {
     snapshot: &'a Snapshot,
     search: Arc<Search>,
     started: Arc<Started>,
-    /// Whether the query has a phrase of several words.
-    has_runs: bool,
+    /// If the query has a phrase of several words: how much beyond a directory's words a node like this one would cache.
+    room_for_runs: Option<u64>,
     pub lookup: Arc<Lookup>,
     /// For each of the catalog's directories, which columns may match.
     answers: Vec<OnceCell<Vec<bool>>>,
+}
+
+/// Some directories that one call asks their keeper about, each with its place in the reply.
+pub struct Sifting {
+    call: Kept,
+    pub directories: Vec<(u32, usize)>,
 }
 
 impl<'a> Directories<'a> {
     /// `None` if they can rule out no segment for this search.
     pub fn new(snapshot: &'a Snapshot, search: &Arc<Search>, started: &Arc<Started>) -> Option<Self> {
         let lookup = started.lookup.get_or_init(|| Lookup::new(&search.query, search.filter.trace).map(Arc::new));
+        let has_runs = search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1);
         Some(Self {
             lookup: lookup.clone()?,
             snapshot,
             search: search.clone(),
             started: started.clone(),
-            has_runs: search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1),
+            room_for_runs: has_runs.then(|| snapshot.reading.cx.engine.spare_room()),
             answers: vec![OnceCell::new(); snapshot.current.catalog().listings.len()],
         })
     }
@@ -92,7 +101,7 @@ impl<'a> Directories<'a> {
     }
 
     /// The fit keepers of these segments' directories, each with all that it keeps.
-    pub fn keepers_of(&self, segments: &[u32]) -> Vec<(&'a Addr, &'a [Directory])> {
+    pub fn keepers_of(&self, segments: &[u32]) -> Vec<(&'a Addr, &'a Arc<[Directory]>)> {
         let catalog = self.snapshot.current.catalog();
         let mut is_needed = vec![false; catalog.kept.len()];
         let columns = segments.iter().filter_map(|&segment| catalog.segments.outlines()[segment as usize].column);
@@ -102,18 +111,35 @@ impl<'a> Directories<'a> {
         keepers.into_iter().filter_map(|at| self.keeper(at)).collect()
     }
 
-    fn keeper(&self, at: usize) -> Option<(&'a Addr, &'a [Directory])> {
+    fn keeper(&self, at: usize) -> Option<(&'a Addr, &'a Arc<[Directory]>)> {
         let Snapshot { reading, placement, current, .. } = self.snapshot;
         let (node, directories) = &current.catalog().keepers[at];
-        (*node == reading.cx.me || reading.members.fit(placement, node)).then_some((node, &directories[..]))
+        (*node == reading.cx.me || reading.members.fit(placement, node)).then_some((node, directories))
     }
 
-    /// Ends once those keepers have answered, or have been given up.
-    pub async fn until_sifted(&self, segments: &[u32]) {
-        let directories = self.keepers_of(segments).into_iter().flat_map(|(_, directories)| directories);
-        let mut calls = Vec::from_iter(directories.filter_map(|directory| self.started.kept(directory)));
-        calls.dedup_by(|a, b| a.reply.ptr_eq(&b.reply));
-        FuturesUnordered::from_iter(calls.into_iter().map(|kept| self.sifted(kept))).count().await;
+    /// Groups directories by the calls to their keepers, and leaves out those without one. A team that is sending has about a
+    /// hundred, and waiting for each by itself would cost more than looking into it.
+    pub fn by_call(&self, directories: impl IntoIterator<Item = u32>) -> Vec<Sifting> {
+        let mut calls = Vec::<Sifting>::new();
+        for directory in directories {
+            let Some(call @ Kept { at, .. }) = self.started.kept(self.directory(directory)) else { continue };
+            match calls.iter_mut().find(|known| known.call.reply.ptr_eq(&call.reply)) {
+                Some(known) => known.directories.push((directory, at)),
+                None => calls.push(Sifting { call, directories: vec![(directory, at)] }),
+            }
+        }
+        calls
+    }
+
+    /// Whether a directory is left alone until its keeper has answered.
+    pub fn waits_for_keeper(&self, directory: u32) -> bool {
+        let kept = self.started.kept(self.directory(directory));
+        kept.is_some_and(|kept| kept.reply.peek().is_some() || !self.may_be_beyond_keeper(directory))
+    }
+
+    /// The keeper's answer, unless it fails or is given up.
+    pub async fn sifted(&self, sifting: &Sifting) -> Option<Arc<Response>> {
+        self.answer(sifting.call.clone()).await
     }
 
     /// The directories whose reads began on the last view. Reads of any that have been replaced since are dropped.
@@ -151,7 +177,7 @@ impl<'a> Directories<'a> {
     /// for its keeper to say so would put off the first round of reads.
     fn may_be_beyond_keeper(&self, directory: u32) -> bool {
         let directory = self.directory(directory);
-        self.has_runs && !self.snapshot.reading.cx.engine.has_room_for(directory.stored() - directory.words_end())
+        self.room_for_runs.is_some_and(|room| directory.stored() - directory.words_end() > room)
     }
 
     fn directory(&self, at: u32) -> &Directory {
@@ -168,19 +194,20 @@ impl<'a> Directories<'a> {
         let asked = || self.started.kept(self.directory(directory));
         let ask = || {
             let (node, directories) = self.keeper(keeper)?;
-            self.started.call((self.snapshot, &self.search), node, None, directories);
+            self.started.call((self.snapshot, &self.search), node, None, Some(directories));
             asked()
         };
-        self.sifted(asked().or_else(ask)?).await
+        let call @ Kept { at, .. } = asked().or_else(ask)?;
+        self.answer(call).await?.sifted.get(at)?.clone()
     }
 
-    async fn sifted(&self, Kept { mut reply, at, .. }: Kept) -> Option<Vec<bool>> {
+    async fn answer(&self, Kept { mut reply, sent, .. }: Kept) -> Option<Arc<Response>> {
         let work = &self.snapshot.work;
-        let step = work.trail().step();
-        let passes = loop {
-            match timeout(KEEPER_PATIENCE, &mut reply).await {
-                Ok(Ok(response)) => break response.sifted.get(at)?.clone(),
-                Err(_) if !work.may_hedge() => {}
+        let (step, mut due) = (work.trail().step(), sent + KEEPER_PATIENCE);
+        let response = loop {
+            match timeout_at(due, &mut reply).await {
+                Ok(Ok(response)) => break Some(response),
+                Err(_) if !work.may_hedge() => due = Instant::now() + KEEPER_PATIENCE,
                 _ => {
                     step.waited_for(Wait::Retry);
                     break None;
@@ -188,7 +215,7 @@ impl<'a> Directories<'a> {
             }
         };
         step.was(Stage::Directories);
-        passes
+        response
     }
 
     /// Reads a directory once for both views.

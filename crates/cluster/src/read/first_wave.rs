@@ -16,6 +16,7 @@ use tidewrack_index::{
     directory::{Directory, Lookup},
 };
 use tidewrack_mesh::SHORT_REPLY;
+use tidewrack_spans::SpanKey;
 
 use super::{
     Reading,
@@ -36,7 +37,7 @@ pub struct FirstWave {
     pub search: Arc<Search>,
     pub tails: Option<Arc<OfTails>>,
     /// The node gives no answer for one that it would have to read.
-    pub directories: Vec<Directory>,
+    pub directories: Arc<[Directory]>,
     /// Whether they are from a confirmed view, so that those that are not cached are worth fetching.
     pub is_confirmed: bool,
 }
@@ -60,7 +61,8 @@ pub struct TailPage {
     pub batches: u32,
     /// In order, each with its batch.
     pub hits: Vec<(u32, Hit)>,
-    pub may_have_more: bool,
+    /// There may be others after this key.
+    pub more_after: Option<SpanKey>,
 }
 
 impl Reading {
@@ -106,6 +108,8 @@ impl OfTails {
         for (extent, pinned) in tails {
             let page = self.page(*extent, pinned, &mut search, io).await?;
             if fits(&mut room, &page) {
+                // If the page goes further than this tail's answer, the node is called again anyway. Its older tails can wait for that.
+                search.until = page.more_after;
                 pages.push((page, pinned));
             }
         }
@@ -132,19 +136,28 @@ impl OfTails {
     async fn page(&self, extent: u64, pinned: &Pinned, search: &mut Search, io: &Reader) -> index::Result<TailPage> {
         let (batches, open) = (pinned.batches(), self.open.iter().find(|(id, _)| *id == extent));
         let committed = open.map_or(if extent < self.first_new { batches } else { 0 }, |&(_, count)| count);
-        search.limit = if committed < batches { 2 * self.share } else { self.share };
         let (tail, saved) = (&Lender::default(), &vec![1; batches as usize]);
-        let find = async {
-            let all = Visible { snapshot: 1, ..Visible::default() };
-            let found = Source::Tail { tail, saved }.search(io, search, &all).await?;
-            let tail = tail.tail();
-            Ok(Vec::from_iter(found.hits.into_iter().map(|hit| (tail.batch_of(&hit.place), hit))))
-        };
-        let mut hits = pinned.lend(tail, find).await?;
+        let mut hits = Vec::new();
+        for limit in [self.share, 2 * self.share] {
+            search.limit = limit;
+            let find = async {
+                let all = Visible { snapshot: 1, ..Visible::default() };
+                let found = Source::Tail { tail, saved }.search(io, search, &all).await?;
+                let tail = tail.tail();
+                Ok(Vec::from_iter(found.hits.into_iter().map(|hit| (tail.batch_of(&hit.place), hit))))
+            };
+            hits = pinned.lend(tail, find).await?;
+            // Only what is very common, and so is quickly found, tends to be in the few batches that are not known to be committed.
+            if hits.len() < limit || hits.iter().all(|(batch, _)| *batch < committed) {
+                break;
+            }
+        }
         let enough = (1..).zip(&hits).filter(|(_, (batch, _))| *batch < committed).nth(self.share - 1);
         let (found, kept) = (hits.len(), enough.map_or(hits.len(), |(count, _)| count));
         hits.truncate(kept);
-        Ok(TailPage { extent, batches, hits, may_have_more: kept < found || found >= search.limit })
+        let last = hits.last().filter(|_| kept < found || found >= search.limit).map(|(_, hit)| hit.key);
+        let more_after = last.into_iter().chain(search.until).min_by(|a, b| search.order.compare(a, b));
+        Ok(TailPage { extent, batches, hits, more_after })
     }
 }
 

@@ -1,27 +1,29 @@
 //! Carries out one search: asks the sources and the directories that [`Waves`] names, and tells it what they answer.
 
-use std::{collections::BTreeMap, future::pending, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::{pending, ready},
+    ops::RangeInclusive,
+    pin::pin,
+    sync::Arc,
+};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewrack_engine::Work;
 use tidewrack_index::{Breakdown, Facets, Hit, Order, Search};
-use tokio::time::sleep_until;
 
 use super::{
     Reading,
     best::Best,
-    directories::Directories,
+    directories::{Directories, Sifting},
     early_snippets::EarlySnippets,
     gathered::{Room, hits_memory},
-    searcher::{Operation, Question, SHORT_PAGE, is_plain},
+    searcher::{Operation, Question, Response, SHORT_PAGE, is_plain},
     snapshot::Snapshot,
     started::Started,
     waves::{Source, Waves},
 };
 use crate::{Caller, base::fault::Outcome};
-
-/// How long the store is left alone while the read barrier and the tails answer.
-const HEAD_START: Duration = Duration::from_millis(5);
 
 type Hits = Vec<(u32, Hit)>;
 
@@ -50,6 +52,8 @@ enum Event<'a> {
     },
     Listed(u32, &'a [bool]),
     Narrowed(u32, Vec<bool>),
+    /// A keeper has answered, or has been given up.
+    Sifted(Option<Arc<Response>>, Sifting),
     KeepersAnswered,
 }
 
@@ -106,7 +110,7 @@ impl<'a> Plan<'a> {
     async fn start<T>(&self) -> T {
         self.send_first_wave();
         let page = async {
-            sleep_until(self.started.at + HEAD_START).await;
+            self.started.head_start(&self.search).await;
             _ = Box::pin(self.find_page()).await;
         };
         futures::join!(self.started.all_tails(), page);
@@ -133,17 +137,18 @@ impl<'a> Plan<'a> {
     fn send_first_wave(&self) -> Vec<u32> {
         let Snapshot { reading, placement, .. } = self.snapshot;
         let of_tails = is_short(&self.search).then(|| Arc::new(self.snapshot.of_tails(&self.search, &self.extents)));
-        let (mut nodes, mut tails) = (BTreeMap::<_, &[_]>::new(), Vec::new());
+        let (mut nodes, mut tails) = (BTreeMap::new(), Vec::new());
         for &tail in self.extents.iter().filter(|_| of_tails.is_some()) {
             let is_up = |node: &&_| {
                 nodes.contains_key(node) || (reading.members.healthy(placement, node) && placement.weight(node) > 0)
             };
             if let Some(writer) = self.snapshot.writer(tail).filter(is_up) {
-                nodes.insert(writer, &[]);
+                nodes.insert(writer, None);
                 tails.push(tail);
             }
         }
-        nodes.extend(self.directories.iter().flat_map(|directories| directories.keepers_of(&self.segments)));
+        let keepers = self.directories.iter().flat_map(|directories| directories.keepers_of(&self.segments));
+        nodes.extend(keepers.map(|(node, directories)| (node, Some(directories))));
         for (node, directories) in nodes {
             self.started.call((self.snapshot, &self.search), node, of_tails.as_ref(), directories);
         }
@@ -218,6 +223,9 @@ impl<'a> Plan<'a> {
         let (mut waves, mut best) = (Waves::new(search, sources.collect()), Best::new(search));
         let mut room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, search.limit);
         let (mut snippets, mut events) = (EarlySnippets::new(self.snapshot, search), self.open(&mut waves));
+        let mut head_start = pin!(self.started.head_start(search));
+        // The calls to keepers that are awaited, and the directories that are left alone meanwhile.
+        let (mut keepers, mut kept) = (0, BTreeSet::new());
         while let Some(step) = waves.step() {
             // The hits of the last view may be gone from the confirmed one, so nothing that outlasts it may rest on them.
             let (until, page) = if self.early.is_some() { (None, &[][..]) } else { (best.until(), best.kept()) };
@@ -232,10 +240,17 @@ impl<'a> Plan<'a> {
                 events.extend(self.snapshot.by_searcher(step.wave).map(|sources| self.ask(question.clone(), sources)));
             }
             if let Some(directories) = &self.directories {
-                events.extend(step.directories.iter().map(|&at| look(directories, at)));
                 if !step.directories.is_empty() {
-                    // Any sooner, and segments that their keepers have just ruled out would be searched on the off chance.
-                    events.push(directories.until_sifted(&self.segments).map(|()| Ok(Event::KeepersAnswered)).boxed());
+                    let others: BTreeSet<_>;
+                    (kept, others) = step.directories.iter().partition(|&&at| directories.waits_for_keeper(at));
+                    events.extend(others.into_iter().map(|at| look(directories, at)));
+                    for call in directories.by_call(step.directories) {
+                        events.push(async { Ok(Event::Sifted(directories.sifted(&call).await, call)) }.boxed());
+                        keepers += 1;
+                    }
+                    if keepers == 0 {
+                        events.push(ready(Ok(Event::KeepersAnswered)).boxed());
+                    }
                 }
                 for (at, stake) in waves.doubted(|stake| directories.lookup.is_worth_again(stake)) {
                     let again = directories.look_again(at, stake);
@@ -246,7 +261,7 @@ impl<'a> Plan<'a> {
                 biased;
                 Some(event) = events.next() => Some(event),
                 Some(()) = snippets.next() => None,
-                () = sleep_until(self.started.at + HEAD_START), if step.is_head_start => {
+                () = &mut head_start, if step.is_head_start => {
                     waves.end_head_start();
                     None
                 }
@@ -270,6 +285,22 @@ impl<'a> Plan<'a> {
                     }
                     Event::Listed(directory, passes) => waves.listed(directory, passes),
                     Event::Narrowed(directory, passes) => waves.narrowed(directory, &passes),
+                    Event::Sifted(response, call) => {
+                        for (directory, at) in call.directories {
+                            match (response.as_ref().and_then(|it| it.sifted.get(at)?.as_ref()), &self.directories) {
+                                (Some(passes), _) => waves.listed(directory, passes),
+                                (None, Some(directories)) if kept.contains(&directory) => {
+                                    events.push(look(directories, directory));
+                                }
+                                (None, _) => {}
+                            }
+                        }
+                        keepers -= 1;
+                        if keepers == 0 {
+                            // After the looks that caches answer, or segments that those rule out would be searched on the off chance.
+                            events.push(ready(Ok(Event::KeepersAnswered)).boxed());
+                        }
+                    }
                     Event::KeepersAnswered => waves.keepers_answered(),
                 }
                 event = events.next().now_or_never().flatten();

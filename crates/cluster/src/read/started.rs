@@ -14,6 +14,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use futures::{
@@ -23,25 +24,29 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tidewrack_index::{
-    Hit, Search,
+    Hit, Order, Search,
     directory::{Directory, Lookup},
 };
 use tidewrack_mesh::Addr;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::{
     first_wave::{FirstWave, OfTails},
     searcher::{Ask, Operation, Question, Response},
     snapshot::Snapshot,
+    waves::may_be_rare,
 };
 use crate::base::fault::Outcome;
+
+/// How long the store is left alone while the read barrier and the tails answer: at least, and if they seem to have the page.
+const HEAD_START: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(60));
 
 /// An answer that may have come already.
 pub type Pending<T> = Shared<BoxFuture<'static, Outcome<T>>>;
 type Hits = Vec<(u32, Hit)>;
 
 pub struct Started {
-    pub at: Instant,
+    at: Instant,
     /// What it looks for in directories.
     pub lookup: OnceLock<Option<Arc<Lookup>>>,
     /// The calls of the first wave that ask for tails.
@@ -58,6 +63,7 @@ pub struct Kept {
     pub reply: Pending<Arc<Response>>,
     /// The directory's place in it.
     pub at: usize,
+    pub sent: Instant,
     pub is_confirmed: bool,
 }
 
@@ -81,11 +87,15 @@ impl Started {
         (snapshot, search): (&Snapshot, &Arc<Search>),
         node: &Addr,
         tails: Option<&Arc<OfTails>>,
-        directories: &[Directory],
+        directories: Option<&Arc<[Directory]>>,
     ) {
         let (mut of_tails, mut kept) = (self.tails.lock(), self.kept.lock());
         let tails = tails.filter(|_| !of_tails.contains_key(node)).cloned();
-        let directories = Vec::from_iter(directories.iter().filter(|it| !kept.contains_key(&it.object.id)).cloned());
+        let is_new = |directory: &Directory| !kept.contains_key(&directory.object.id);
+        let mut directories = directories.cloned().unwrap_or_default();
+        if !directories.iter().all(is_new) {
+            directories = directories.iter().filter(|directory| is_new(directory)).cloned().collect();
+        }
         if tails.is_none() && directories.is_empty() {
             return;
         }
@@ -102,9 +112,9 @@ impl Started {
             spent.lock().add(response.remote);
             Ok(Arc::new(response))
         };
-        let reply = call.boxed().shared();
+        let (reply, sent) = (call.boxed().shared(), Instant::now());
         for (at, directory) in wave.directories.iter().enumerate() {
-            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, is_confirmed });
+            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent, is_confirmed });
         }
         if wave.tails.is_some() {
             of_tails.insert(node.clone(), reply);
@@ -122,13 +132,34 @@ impl Started {
         calls.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
+    /// Ends when it is time to read from the store beside the first wave. What tails have much of is in every segment too,
+    /// so the searches that need no segment are also those whose segments would cost the most.
+    pub async fn head_start(&self, search: &Search) {
+        sleep_until(self.at + HEAD_START.0).await;
+        let mut calls = FuturesUnordered::from_iter(self.tails.lock().values().cloned());
+        let (asked, mut answered, mut hits) = (calls.len(), 0, 0);
+        // A rare phrase takes the most rounds, so it waits only on evidence.
+        let is_urgent = may_be_rare(search) && calls.iter().all(|call| call.peek().is_none());
+        if asked == 0 || search.order != Order::Newest || is_urgent {
+            return;
+        }
+        let until_sparse = async {
+            while hits * asked >= search.limit * answered {
+                let Some(answer) = calls.next().await else { return std::future::pending().await };
+                hits += answer.iter().flat_map(|answer| &answer.tails).map(|page| page.hits.len()).sum::<usize>();
+                answered += 1;
+            }
+        };
+        _ = timeout_at(self.at + HEAD_START.1, until_sparse).await;
+    }
+
     pub fn kept(&self, directory: &Directory) -> Option<Kept> {
         self.kept.lock().get(&directory.object.id).cloned()
     }
 
     /// Lets keepers be asked again about what they lacked before the view was confirmed.
     pub fn forget_lacking(&self) {
-        self.kept.lock().retain(|_, Kept { reply, at, is_confirmed }| {
+        self.kept.lock().retain(|_, Kept { reply, at, is_confirmed, .. }| {
             *is_confirmed || !matches!(reply.peek(), Some(Ok(response)) if response.sifted.get(*at) == Some(&None))
         });
     }

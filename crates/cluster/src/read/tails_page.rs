@@ -140,8 +140,8 @@ impl Snapshot {
         shares.hits.extend(page.hits.iter().filter(stands).map(|(_, hit)| (tail, hit.clone())));
         if saved.iter().skip(page.batches as usize).any(is_past) {
             shares.doubts.push((tail, None));
-        } else if page.may_have_more {
-            shares.doubts.push((tail, page.hits.last().map(|(_, hit)| hit.key)));
+        } else if page.more_after.is_some() {
+            shares.doubts.push((tail, page.more_after));
         }
     }
 

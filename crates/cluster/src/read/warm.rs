@@ -101,7 +101,7 @@ impl Tables {
 
     fn fetch(self, cx: &Context) -> Prefetching {
         let Object { id, len } = self.object;
-        if self.is_optional && !cx.engine.has_room_for(self.needed.end - self.needed.start) {
+        if self.is_optional && self.needed.end - self.needed.start > cx.engine.spare_room() {
             return Prefetching::default();
         }
         cx.engine.prefetch(object_maker(id).0, (id, len), (self.needed, self.whole), self.spare)

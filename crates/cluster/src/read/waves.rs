@@ -74,6 +74,11 @@ pub fn visit_cost(text: u64) -> f64 {
     2.0 + (text as f64).sqrt() / 2_048.0
 }
 
+/// Whether the query has a phrase that can be in every segment, and yet be rare in each.
+pub fn may_be_rare(search: &Search) -> bool {
+    search.query.positive_phrases().iter().any(|phrase| phrase.tokens.len() > 2)
+}
+
 /// What to start now, beside all that is under way.
 #[derive(Default)]
 pub struct Step {
@@ -103,7 +108,6 @@ pub struct Waves {
     passed: u64,
     ruled_out: u64,
     segments_ruled_out: u64,
-    /// Whether the query has a phrase that can be in every segment, and yet be rare in each.
     may_be_rare: bool,
     /// The directories that have answered, until they are asked again.
     trusted: BTreeSet<u32>,
@@ -135,7 +139,7 @@ impl Waves {
             passed: 0,
             ruled_out: 0,
             segments_ruled_out: 0,
-            may_be_rare: search.query.positive_phrases().iter().any(|phrase| phrase.tokens.len() > 2),
+            may_be_rare: may_be_rare(search),
             trusted: BTreeSet::new(),
             is_head_start: true,
             has_asked_directories: false,

@@ -195,10 +195,10 @@ impl Reader {
             && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
     }
 
-    /// Whether the largest cache has room for so many bytes that searches can do without.
-    pub fn has_room_for(&self, bytes: u64) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.has_room_for_tables() && 4 * bytes <= disk.capacity())
-            || (self.memory.has_room_for_tables() && 4 * bytes <= self.memory.capacity() as u64)
+    /// The longest range that searches can do without, and that the largest cache has room for.
+    pub fn spare_room(&self) -> u64 {
+        let on_disk = self.disk.as_ref().filter(|disk| disk.has_room_for_tables()).map_or(0, DiskCache::capacity);
+        on_disk.max(if self.memory.has_room_for_tables() { self.memory.capacity() as u64 } else { 0 }) / 4
     }
 
     /// Whether more tables would only push others out of the caches.

@@ -52,7 +52,7 @@ impl Prefetch {
         spare: Range<u64>,
     ) -> Prefetching {
         let (mut steps, mut begun) = (self.steps.lock(), Prefetching::default());
-        let spare = Some(spare).filter(|spare| self.reader.has_room_for(spare.end.saturating_sub(spare.start)));
+        let spare = Some(spare).filter(|spare| spare.end.saturating_sub(spare.start) <= self.reader.spare_room());
         // Putting a footer together from pages takes several times as long as a count of its segment.
         let whole = Some(needed.end.saturating_sub(whole)..needed.end)
             .filter(|range| whole <= BYTES as u64 && self.reader.keeps_whole(id, range));
@@ -80,7 +80,7 @@ impl Prefetch {
 
     async fn fetch(self: Arc<Self>, account: Arc<Account>, (id, len): (u128, u64), range: Range<u64>, reuse: Reuse) {
         let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
-        if (reuse != Reuse::Spare || self.reader.has_room_for(0)) && self.lacks(id, &range, reuse) {
+        if (reuse != Reuse::Spare || self.reader.spare_room() > 0) && self.lacks(id, &range, reuse) {
             // It is only a hint: the search that needs the range will meet the failure again.
             self.reader.read(&account, (id, len), std::slice::from_ref(&range), reuse, false).await.ok();
         }

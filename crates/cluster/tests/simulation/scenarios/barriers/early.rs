@@ -70,6 +70,32 @@ fn the_store_is_read_while_the_barrier_is_late_and_not_again() {
 }
 
 #[test]
+fn a_page_that_tails_fill_reads_nothing_unless_they_are_very_late() {
+    play(3, calm(), async |world| {
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        world.seal_each(1..=2).await;
+        let spans = [61, 60].map(|second| Version::new(1, second, second * 1_000_000_000));
+        world.send(&world.any(), &spans).await;
+        for (held, reads) in [(30, false), (90, true)] {
+            let mut segments = 0;
+            for via in world.machines() {
+                world.timed(&via, newest(2)).await;
+                world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
+                let release = async {
+                    wait(held).await;
+                    world.let_everything_pass();
+                };
+                let (reply, ..) = tokio::join!(world.timed(&via, newest(2)), release).0;
+                assert_hits(&reply, &spans);
+                segments += reply.segments_read;
+            }
+            assert_eq!(segments > 0, reads, "held {held} ms");
+        }
+    });
+}
+
+#[test]
 fn one_call_gets_a_tails_hits_with_their_snippets_and_asks_its_nodes_directories() {
     play(3, calm(), async |world| {
         world.seal_each(1..=2).await;
@@ -181,6 +207,33 @@ fn a_late_barrier_brings_a_cutoff_that_has_moved_either_way() {
             assert_hits(&late().await, &[span(4), span(2), aged(3, 15)]);
         });
     }
+}
+
+#[test]
+fn tails_of_one_node_that_overlap_give_every_page_exactly() {
+    play(3, Config { seal_after: seconds(1), ..calm() }, async |world| {
+        let (via, mut all) = (&world.any(), Vec::new());
+        let searches = async {
+            for tail in 0..3 {
+                let mut spans = Vec::from_iter((1..=6).map(|id| span(3 * id + tail)));
+                world.send(via, &spans).await;
+                // Replaced copies fill the tail's share in either order.
+                for at in [0, 5].repeat(4) {
+                    spans[at] = finished(spans[at]);
+                    world.send(via, &spans[at..=at]).await;
+                }
+                all.extend(spans);
+                for order in [Order::Oldest, Order::Newest] {
+                    all.sort_by(|a, b| order.compare(&a.key, &b.key));
+                    for limit in 1..=all.len() {
+                        assert_hits(&world.timed(via, Question { order, ..newest(limit) }).await.0, &all[..limit]);
+                    }
+                }
+                wait(2_500).await;
+            }
+        };
+        tokio::join!(world.bucket.outage(seconds(20)), searches);
+    });
 }
 
 #[test]
