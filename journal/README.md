@@ -160,7 +160,8 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left |
-| [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what might spare them a round |
+| [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round |
+| [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared |
 
 ## Bugs
 
