@@ -12,7 +12,7 @@ A cell has the median and the slowest of three tries in ms, with those of 0.2.0 
 | Gap | Cause | Now |
 |---|---|---|
 | **`annotate` took 2 to 5 s to change an annotation,** and HTTP 4 ms | The command names a revision, so its first try gets a 412. A request of one span leaves its place in line to the next that is the very same copy. But each try of an annotation has a new time, so each waited behind the last | 44-96 ms in a debug build. A refused annotation gives its place up. Letting any copy inherit it would let rivals take each other's places |
-| A count by `@model` takes twice as long as in 0.2.0 | Probably the searches for [hints](hints.md). It was not timed without them | Left |
+| A count by `@model` takes twice as long as in 0.2.0 | The searches for its hint | That is [no longer tried](hints.md#counts-by-an-alias), and the count takes the CPU that it did |
 | Counting a pattern without a word takes 6 s on 2 GB, and `@tool` or a path into JSON over 1 s | They read the text of every candidate | Left |
 
 These were not timed: gRPC and log records, waiting for new spans, backups and recovery, and the page's transcript, live mode and download.

@@ -88,6 +88,37 @@ They were timed only together, in three alternating runs on the same million spa
 A fourth run, not paired, gave 10.5, 23.8, 31.5 and 68. The earlier build is quicker here than in the first table, so much of that table's gap was the machine's load or a cluster that had just been loaded.
 Sums of durations miss the goal: each is divided to a double and added exactly in 128 bits. Ten million numbers outgrow a page, so they take windows and the spill.
 
+## A third pass
+
+| The profile showed | The change |
+|---|---|
+| Adding each duration in 128 bits: 24% of a sum | Each is cut into three doubles of 39 bits, whose sums are exact, in loops that vectorize: 14%. Tokens are added without first being packed |
+| A percentile of ten million listed them all, found that they did not fit, and began again in windows | If the segments have several pages of spans, a search without a query counts them first. With a query the count could cost as much as it saves |
+
+These are two alternating runs without LTO, on eight cores that a busy machine had set aside. ClickHouse was up to half slower there than in the second pass.
+
+| ns of CPU a span | a million: before | after | ten million: before | after | goal |
+|---|---|---|---|---|---|
+| tokens by model | 24.7; 22.4 | 23.7; 23.1 | 15.6; 15.4 | 15.7; 15.1 | 15 |
+| time by tool | 34.5; 31.3 | 27.5; 26.4 | 24.8; 24.3 | 20.9; 21.3 | 15 |
+| p95 by model and hour | 63; 61 | 54; 59 | 132; 130 | 89; 84 | 50 |
+
+So the new sums gain 3 to 6 ns for durations and nothing for tokens, and counting first about 40. **All three still miss their goals.**
+
+- Of a million, about 7 ns a span are the search's fixed cost. The rest is spread over passes through batches that outgrow a core's cache: sorting by group takes 18%, decoding 13% and copying blocks 8%.
+- A percentile of ten million spends 31% in the kernel and 10% copying, as every number goes through a socket and the spill. Sources could send only each group's top twentieth, if they were first told the groups' sizes.
+  By an estimate that takes 45 ns. It was not built, and would not hold for groups that are pooled across teams.
+
+## The columns' share of ingest
+
+The nodes of a release build of `20d7ef64` were profiled with call stacks. A sample counts if it is in or under the code that derives calls, or that writes or merges their tables. What is inlined elsewhere, such as a log record's three numbers, is missed.
+
+| | Samples | Share |
+|---|---|---|
+| 1 GB of generated traces, with seals and merges | 17 of 10,051 | 0.2% |
+| 500,000 spans of 0.6 KB, likewise | 85 of 8,821 | 1.0% |
+| Nine bursts, beside 5 MB/s of ingest | 0 of 14,514 | |
+
 ## Against 0.2.0
 
 - The same million tiny spans store 359.2 MB for 349.3, or 2.8% more, in one run. `ingest --size 1500MB` stores 17.6-17.8% for 17.5-17.8%, and real traces 9.8% for 9.7%.

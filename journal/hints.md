@@ -39,6 +39,24 @@ The two versions are separate runs, so compare within a row.
 
 So a small sum still pays about half again by default, and over twice the CPU. A program that sends many should say `false`. No burst was timed.
 
+## Counts by an alias
+
+Trying their hint made a count by `@model` [twice as slow as in 0.2.0](feature-times.md). Three nodes had eight cores of their own. Each cell is the median CPU-ms of 15 searches.
+
+| | 0.2.0 | `false` | default | `true` | untried: default | `true` |
+|---|---|---|---|---|---|---|
+| 1 GB of generated traces | 57 | 62 | 119 | 222 | 54 | 56 |
+| 25 MB of real ones | 7.3 | 8.5 | 25.7 | 30.7 | 7.8 | 8.1 |
+
+| Option | Verdict |
+|---|---|
+| One search for the sample with its values, in place of up to four | It alone took 36 CPU-ms of the gigabyte. Even 20 hits without values took 19, since the first wave reads all ten segments |
+| Take the sample beside the count | It saves no CPU, and could take memory that the count needs |
+| Count by `@call.model` in the same scan, and compare | Nearly free with columns, but four times the count on what 0.2.0 stored |
+| **Say it untried** | Free, and it misses no double count. Data without one gets the hint too, but its advice still holds, since `@call.model` is far quicker |
+
+The advice for a sum depends on the cause, so those are still tried. Of the gigabyte, a sum of an attribute takes 51-52 CPU-ms with `false`, as in 0.2.0, 84-97 by default and 145-148 with `true`.
+
 ## Scopes
 
 | Way | Outcome |

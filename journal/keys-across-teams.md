@@ -50,5 +50,20 @@ A release build of `4701e789` without LTO was no faster, beside other programs o
 | `p95` and `traces` by name | 838-996 | **1,302-1,479** |
 | 10,000 hits | 744-901 | **1,008-1,459** |
 
-**So those two miss it by up to half.** One node coordinates all 900 searches, at about 1 ms of CPU each, and its profile is flat: the largest item is the allocator, with an eighth. The pool takes 4%, and ranking ends at once.
+**So on shared cores those two miss it by up to half.** One node coordinates all 900 searches, at about 1 ms of CPU each, and its profile is flat: the largest item is the allocator, with an eighth. The pool takes 4%, and ranking ends at once.
 Other nodes could coordinate small teams and send their groups to the pool. By an estimate that saves two fifths on three nodes. It was not built, since it needs a second path for teams whose groups are too large to send.
+
+### On cores of their own
+
+`experiments/teams/across.py` has as many teams and spans, and gives each node two cores for itself. It asks each node once, and checks every answer. The ranges are of two runs of `20d7ef64`, one of them without LTO.
+
+| ms | Sealed | With the unsealed |
+|---|---|---|
+| A top 20 | 156-369 | 113-156 |
+| With its count | 357-484 | 368-408 |
+| `p95` and `traces` by name | 192-279 | 288-384 |
+| 10,000 hits | 688-833, and once **1,021** | 434-582 |
+
+Nothing had been made quicker. The earlier runs had no script, so their spans may have differed too.
+
+For 10,000 hits the probe fetches 40,500 keys. With 24,300 the sealed teams took 628-646 ms for 688-736, and 6% less CPU, but the others 436-780 for 434-524. That was not kept: uneven teams would need a further round more often.
