@@ -93,4 +93,9 @@ fn a_table_has_typed_columns_and_whole_texts() {
     let rows = Vec::from_iter(file.get_row_iter(None).unwrap().map(|row| row.unwrap().to_string()));
     assert!(rows[0].ends_with(r#"int: null, cost: 0.5, @status: "x", tags: [], output: "short"}"#), "{}", rows[0]);
     assert!(rows[1].ends_with(&format!(r#"int: 1, cost: 1.0, @status: "1", tags: [true, false], output: "{long}"}}"#)));
+
+    let file = cluster.run(&["export", "--table", "parquet", "--fields", "call.input_tokens"]).stdout;
+    let file = SerializedFileReader::new(bytes::Bytes::from(file)).unwrap();
+    let tokens = file.metadata().file_metadata().schema_descr().column(9);
+    assert_eq!(tokens.physical_type().to_string(), "INT64", "no span has any");
 }

@@ -237,7 +237,10 @@ pub async fn export(
     let mut columns = Vec::from(FIXED.map(|(name, kind)| Column { name: name.into(), kind, is_list: false }));
     for (field, Seen { kind, is_list, .. }) in fields.iter().zip(seen) {
         let name = if FIXED.iter().any(|(name, _)| name == field) { format!("@{field}") } else { field.clone() };
-        columns.push(Column { name, kind: kind.unwrap_or(Kind::Text), is_list });
+        // Tokens can be added up even if no span has any.
+        let if_empty =
+            if matches!(field.as_str(), "call.input_tokens" | "call.output_tokens") { Kind::Int } else { Kind::Text };
+        columns.push(Column { name, kind: kind.unwrap_or(if_empty), is_list });
     }
 
     let mut file = file.into_inner()?;
