@@ -9,7 +9,23 @@ searches read dozens of young directories, spent most of their CPU in tails, and
 ## One quiet machine
 
 `growth --sizes 24GB --each 12 --bursts 8` on 32 cores, with release builds of `751130b` and `eef5e79` in turn, three times each. All 1,441 answers of each run were checked and right.
-The top-20 p99 went from 383, 395 and 409 ms to **274, 278 and 278**. [Performance](../docs/performance.md#a-live-team) has the other totals. Each cell here is old, then new, as ranges.
+The top-20 p99 went from 383, 395 and 409 ms to **274, 278 and 278**.
+
+| | `eef5e79` | floor | goal | `751130b` |
+|---|---|---|---|---|
+| top 20: p99, ms | 274-278 | 269-284 | 300 | 383-409 |
+| its median | 26-30 | | | 126-133 |
+| p99 with empty caches | 336-350 | | 450 | 517-590 |
+| p99 with a count | 329-413 | | 1,000 | 368-426 |
+| mean store requests; with second copies | 24.5-26.1; 49.0-52.1 | | 40 | 37.8-43.0 |
+| those of an absent word | 0.1 | | 8 | 13.2-14.3 |
+| mean KB | 717-785 | 37 | | 687-758 |
+| mean CPU ms of all nodes | **22.2-25.4** | 1.5-3.4 | 6 | 38.6-49.6 |
+| ingest: CPU-ms a MB, with merges | **41.9-43.6** | 5.5 | 16 | 53.6-58.0 |
+| acknowledgments: p99, ms, before the bursts; in them | **111-127; 97-110** | | 100 | 163-179; 168-188 |
+| stored, of all input, with 9-11% of that still unsealed | **21.1-21.3%** | | 19% | 21.0-21.7% |
+
+Each cell below is old, then new, as ranges.
 
 | | p99, ms | requests, before copies | KB | its floor | CPU ms |
 |---|---|---|---|---|---|

@@ -64,5 +64,5 @@ A keeper's patience now counts from its call, so that the two don't add up. The 
 ## Wrong guesses
 
 - That the store's client and its signing would be large. Small teams read little.
-- That variants could be compared after separate loads. Real traces ended in three to seven segments, and ten such clusters at once overloaded their cores. Those runs are void.
+- That variants could be compared after separate loads. Real traces ended in three to seven segments, and ten such clusters at once overloaded their cores. Those runs are void: without any change, their p99 was 380 ms in forty teams and 3.4 s in one.
 - That the slow fleet could be profiled beside compilers. Ingest took 55 CPU-ms a MB there, and the fleet collapsed before its first burst: 2,321 of 5,223 searches failed.
