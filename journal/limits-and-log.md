@@ -45,4 +45,23 @@ A release build of `4701e789` then got 80 such bursts, in the order off, on, on,
 | Off | 8.74 ± 0.26 s | 1,050 ± 74 ms | 2,683 ± 91 ms |
 | On | 9.02 ± 0.24 s | 1,123 ± 77 ms | 2,782 ± 98 ms |
 
-The log may make a burst 3% worse. Both runs put its CPU at 2 to 3%, but their noise is as large as that. **So the budget is not shown to be kept,** which would take an idle machine.
+The log may make a burst 3% worse. Both runs put its CPU at 2 to 3%, but their noise is as large as that.
+
+### On cores of their own
+
+```sh
+python experiments/teams/log_cost.py HARNESS FOLDER --size 1GB --memory-limit 2GiB --ingest-rate 2MB --caches 10%stored --bursts 37 \
+  --node-cores 0-5 --nodes-apart --store-cores 6 --load-cores 7
+```
+
+That ran once on a release build of `20d7ef64`, while the machine's other cores were busy. All 22,200 answers were right.
+
+| Means, with their standard errors | The nodes' CPU | Median | p99 |
+|---|---|---|---|
+| Off, 17 bursts | 7.00 ± 0.17 s | 164 ± 3 ms | 274 ± 8 ms |
+| On, 16 bursts | 7.25 ± 0.14 s | 164 ± 3 ms | 270 ± 2 ms |
+| Each over its neighbour without the log | +4.3 ± 1.6% | -0.3 ± 1.2% | -0.2 ± 2.3% |
+
+One burst without the log had a p99 of 399 ms. Without that pair, the log adds 1.8% to the p99. **So the burst's time keeps the budget, and its CPU probably does not.**
+
+A first try had 1,900 tiny segments, and ingest kept adding more. Its p99 wandered from 316 to 2,052 ms, with spikes whether the log was on or off, so it shows nothing.
