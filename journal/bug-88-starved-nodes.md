@@ -37,7 +37,7 @@ A wrong guess was that a wait for the node's own lane counts as lag, and makes i
 ## Cost
 
 A node that is short of CPU, or was in the last ten seconds or so, takes up to 2.5 s to find a frozen peer dead. One that was killed still refuses connections at once.
-A trial takes 15 ms of CPU, at most once a second.
+A trial takes 15 ms of CPU, at most once a second, and [less often](thousand-nodes.md#handshakes) while trials keep failing.
 
 ## What is left
 

@@ -58,6 +58,28 @@ Each of those nodes counts 12 TB in a burst, as the mean one of a hundred would 
 No answer was wrong. The last two runs lacked memory and cores: at 54 TB twelve nodes shared eleven cores, top 20s beside counts took 5.6 s and cold ones 15, and 11 of 701 searches failed.
 With 900 teams on six nodes, 413 of 1,201 failed. There a boolean top 20 that was answered took 12 ms of CPU, so the 171 of an earlier run did not recur, and is not explained.
 
+## The few top 20s that visit every segment
+
+Searches still failed at 54 TB with 16 cores to themselves: 10 of 841, each refused for 30 s. Twelve nodes shared twelve cores and cached 0.06%, and a burst with counts took 278 CPU-seconds.
+Sorting the replies by cost showed that the means hid two kinds of top 20, which no small team notices.
+
+| | Cause | Change | By itself |
+|---|---|---|---|
+| `tests NOT "py test"`, and one like it among 110 booleans | Boilerplate has both words, so nothing matches. A page follows the first word's positions, for snippets, through all of every segment. A count takes two sets | Once matches have proved scarce, a page asks the sets too (`index/src/search/by_sets.rs`) | In seven segments, 618 and 319 CPU-ms became 15 and 10. Their counts take 2. Fifteen other queries cost about the same as before |
+| A rare phrase that thousands of segments pass in vain | Waves doubled only when nothing was under way. Searchers answer one by one, so that never happened, and twenty segments were read at a time. One search took 343 rounds and 29 s | Waves also grow beside what is under way, once the failed cost is worth a round | In the planner's model, 2,000 such segments take 8 waves for 77. With 19 hits found they take 27 for 157 |
+
+The first may be the boolean of 171 ms above. The planner's tests missed the second since their waves landed whole.
+
+| When waves grow, in that model | Waves with 0, 12 and 19 hits found |
+|---|---|
+| While more is needed with a chance over a half | 8, 15, 81 |
+| Always | 8, 9, 10; but any search would ask two more segments for each that answers |
+| **While that chance times the failed cost exceeds a round** | 8, 12, 27; and searches of under 18 full segments are as before |
+
+Asking the sets first in every search was rejected: it is a round more for the booleans that fill their page at once.
+
+Such searches stay dear where footers are not cached. With caches of 0.03% on starved cores, three of 1,120 top 20s read 0.6-5.9 GB each, and made 41% of all requests. Three others failed.
+
 ## What binds
 
 - **A top 20 makes 2.8 times the requests at 54 TB as at 0.5,** against a goal of two. It has nine directories for four, and there most tables were not cached.

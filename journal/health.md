@@ -52,7 +52,7 @@ bucket that fails for all, or a cluster that is overloaded everywhere, makes no 
 | The node can't | Its test | It fails `/readyz` after | Until it passes again |
 |---|---|---|---|
 | reach the bucket | A read of each endpoint that has answered nothing for a second, or only reads shorter than one that it still owes. It repeats that read, and a peer must pass it eight times of eight | about 2 s | It hands over what it leads, and sends searches, resend checks, seals and merges back to be done elsewhere. It still votes and keeps its logs, so the cluster can lose another node. |
-| pass large packets | 16 KiB to one of four peers and back, twice a second; if that fails, to half of those that answer, on new connections. An overloaded node gives no verdict | 1.5 to 3 s | It closes its connections to other nodes, and counts as down. Its own clients get a 503. |
+| pass large packets | 16 KiB to one of four peers and back, twice a second; if that fails both before and after a small echo passes, to half of those that answer, on new connections. An overloaded node gives no verdict | 1.5 to 3 s | It closes its connections to other nodes, and counts as down. Its own clients get a 503. |
 | write to the bucket | Once a write has been forbidden or has failed twice running, one whose condition can't hold | about 2 s after that | As without the bucket. |
 | write to its disk | A small write each second must succeed. Neither it nor a write of spans may take 1.5 s | 3 to 4 s | As without the bucket. |
 | find room for its journal | Whether the free space is a sixteenth above the [ledger's reserve](../docs/deployment.md#the-data-folder) | about 2 s | It hands over what it leads, and gets no new searches or writes from others. It still seals. |

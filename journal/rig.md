@@ -91,3 +91,8 @@ On the way the rig showed that a start went on fetching tables into caches that 
 - **Full segments were to follow each other in time.** Each spans about 3.5 times the distance to the next, since merges take seals of several writers and a root span starts long before it ends. Aliases keep that overlap.
 - **The store was to be cheap.** At 5 TB a burst with counts, beside the nodes' prefetching, read 4 GB and filled its four cores. A fifth of that was copying, which is now done once. The rig prints its own CPU beside the nodes'.
 - **A socket was to be all that a read holds open.** The store also opens an alias's empty file and its original, and ran out of files at 54 TB. It now keeps the originals open.
+
+## A smaller rig
+
+62 GB with 1,800 searches took 80 CPU-minutes and 16 GB of disk. It made two needles, and five segments of 7-12 GB for aliases. So 54 TB is 5,677 segments in ten directories, where the design has 4,900 in about eight.
+That makes each count and each look at the directories dearer than on a rig of 105 GB, and the searches are others, so figures of two rigs can't be compared. It was not compared with its real load.

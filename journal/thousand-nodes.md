@@ -52,11 +52,37 @@ The idle figures are from 15 s after the start, while voters were probably still
 Probes now back off with the time since the last call, and newcomers test rarely. The harness also starts 128 at a time. `tidewrack up --nodes 1000` does not, and still failed on 16 busy cores, without TLS.
 
 **With TLS they then collapsed as the load began,** and stayed so. The profile was `connect`, handshakes and the trial of starvation. By the code, a late echo makes a node and its witnesses open about 60 connections a second, which makes more echoes late.
-That test now tries the other standing connections first, gives no verdict on an overloaded node, and rests. The run that succeeded had twice the cores and no TLS, so **it does not show that this is cured.**
+That test now tries the other standing connections first, gives no verdict on an overloaded node, and rests. That was not enough.
+
+## Handshakes
+
+Run again with TLS on 16 cores, the thousand collapsed a second after the load began, and had 344,000 sockets 100 s later. The seeds fell silent first, then the groups' other voters.
+The log and the code gave four things that got dearer for being late. The first two would also strike separate machines, when all dial one new leader.
+
+| What fed itself | Now | By itself |
+|---|---|---|
+| A handshake was given up after 450 ms and begun again, so a crowded node worked on dead ones | Calls fail as before, but the handshake goes on for 3 s, and later calls take it over | A peer whose handshakes take 1.5 s was never reached, and now is |
+| A call to a leader that took 250 ms, or met a former leader, dialled all of the group's old and new voters | It asks those that are connected, and dials one other at a time | One dial in the unit test, for three |
+| Every late echo began a test of the links, with dozens of handshakes | A small echo must pass first | Under two a second in the simulation |
+| The trial of starvation takes 15 ms a second, which is 15 cores for a thousand | Its pause doubles while it fails, up to 8 s | Not measured |
+
+Counting the listener's greeting as a sign of life was rejected: a node that has withdrawn, or that drops large packets, sends that too.
+
+**On 16 cores the thousand still collapse,** with all four changes. Other work ran on the machine's other 16. One run each:
+
+| Load | Outcome |
+|---|---|
+| 900 teams at 45 MB/s | It collapsed as the load began, and had 180,000 sockets when it was stopped 21 s later |
+| The rig's largest team, with caches of 70 MB and 15 MB/s | Saturated for a minute while half had joined, and recovered. By the first search they had read 54 GB, for 9 GB of cache in the team's home. It collapsed in the first burst |
+
+There a thousand idle nodes take 3.1-3.8 cores, and 250 nodes under a quarter of the load took 3.1. So by arithmetic the load alone needs about 12 of the 16, before its first handshakes.
+Once 1,300 threads are runnable, the kernel gives the store and each leader about 1% of a core. By the code, leases then lapse, every node stops dozing and asks the root voters, and that keeps the machine full.
+No profile of a collapse was obtained, so that last step is an inference.
 
 ## Wrong guesses
 
 - That the 15 idle handshakes were between nodes. By the code two were, and the rest were to the store.
+- That ending the repeated handshakes would end the collapse on 16 cores.
 - That messages were the idle cost. The profile of an idle thousand is wake-ups: `epoll`, the timer wheel and the scheduler.
 
 ## What is left
@@ -71,4 +97,10 @@ That test now tries the other standing connections first, gives no verdict on an
 A seed had 2,153, since every node calls it as it joins, and an idle connection lasted two minutes. A node now keeps 384 connections from peers that have been idle for 5 s, and asks the dialers of others to close them.
 Closing them itself could fail a call on its way, and so cost an extent a holder. A shorter life for all would make small clusters shake hands at the start of each burst.
 
-Connections that are in use have no bound, so a thousand that join at once still reach that number for some seconds. **The thousand were not run again as part of this change,** with or without TLS.
+Connections that are in use have no bound of their own, but follow the rate of work and not the number of nodes. While a thousand joined with TLS, 128 at a time, the busiest seed's open files stopped growing at half of them:
+
+| Nodes started | 128 | 270 | 416 | 607 | 772 | 910 | 1,000 | while 900 teams are made | 20 s later |
+|---|---|---|---|---|---|---|---|---|---|
+| The most open files of a node | 150 | 621 | 928 | 1,048 | 1,030 | 1,007 | 890 | 1,249 | 523 |
+
+In a collapse every node calls the voters, and one had 2,019.
