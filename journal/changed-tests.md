@@ -135,3 +135,15 @@ A model tester that wrote none of the product read these, and planted no bugs.
 | `recall.rs`, the history check's `upgrade`, the limits in `request_log.rs` | More assertions | Stricter |
 | `warm.rs`, `schedule.rs`, `losses/versions.rs`, `test_manual.py`, `test_rescue.py` | Other constructors, helpers and page names | The same |
 | `experiments/measures/compare.py` | Four more questions, and a folder that can be used again | Stricter: its comparison of answers is unchanged |
+
+## Since `20d7ef64`
+
+The same tester read these.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `models_and_tools_that_count_twice` | A count by `@model` must have its hint even if nothing counts twice. It had to have none | Follows a documented change: that hint no longer says anything about the data. `hint: false` and other fields must still have none |
+| Floods of trace reads in `overload` | They compare the spans' number and bytes, and not the reply's length | As strict for spans and for cut replies. Resources and scopes are compared only in the first read. The old rule failed right answers |
+| `layers.rs` | A file under `earlier/` has the layer of the folder that it came from | The same |
+| The history check | It also reads transcripts, and checks fields of hits | Stricter. Each other kind of read is a tenth rarer |
+| `index`: `paths`; `exact.rs`; `deploy/check` | More cases | Stricter |

@@ -13,3 +13,11 @@ An oracle that follows the docs agreed on all of 1,539 searches for `@tool:=`, o
 About one span in 3,000 tells the two oracles apart for that query, which would explain the earlier pass.
 
 The old oracle also judged `TRACE` anew on later pages after an expiry, against the rules of [paging](../docs/api.md#paging).
+
+## What the new oracle found
+
+It also has computed fields, annotations and grouped measures, and found a real wrong answer. A later page keeps expired spans, so that it can judge `TRACE(...)` as the first did, and hides them by its filter.
+The scan for a key such as `TRACE(@field)` had no filter, so its rows showed their values. It took a cursor, such a key, an expiry between pages, and either `TRACE` in the query or a search by trace, oldest first.
+
+That scan now starts at the present cutoff. Judging keys as the first page did would also have been consistent, but would show text that has expired.
+`a_later_page_groups_by_no_value_of_an_expired_span` failed before the fix. No release had the bug.
