@@ -80,9 +80,30 @@ Asking the sets first in every search was rejected: it is a round more for the b
 
 Such searches stay dear where footers are not cached. With caches of 0.03% on starved cores, three of 1,120 top 20s read 0.6-5.9 GB each, and made 41% of all requests. Three others failed.
 
+## On an idle machine
+
+`013c79de` has those two changes among many others, and `4701e789` has neither. Each ran once at each size, the newer first. [Scale](../docs/scale.md#the-full-size-addressed) has the setting.
+That rig was built anew, so it has other searches, and may lack the two kinds above.
+
+| older, newer | 0.5 TB | 5 TB | 54 TB |
+|---|---|---|---|
+| Top-20 p99 without counts, ms | 304, 289 | 320, **476** | 404, **933** |
+| Its requests | 18.5, 19.3 | 21.3, 21.4 | 41.6, 39.7 |
+| Cores for ingest, before those bursts | | 4.2, **6.2** | 4.1, **5.8** |
+| Top-20 p99 beside counts | 318, 314 | 472, **545** | 9,427, 6,881 |
+| The slowest count | 548, 560 | 1,218, 569 | 22,222, 13,052 |
+| That burst's GB | 0.4, 0.4 | 1.5, 0.6 | 55, 12 |
+| Top-20 p99, cold | 387, 359 | 670, 494 | 4,945, **9,447** |
+| Acknowledgments' p99 | 183, 177 | 162, **494** | 3,328, **7,497** |
+
+No search of either failed or was wrong. **Why the newer is worse in the bold cells is not known.** Each of its runs was the first to use so much of the virtual machine's memory, which may be dear, and at 0.5 TB the two agree.
+But no pair ran in the other order, so a regression is not ruled out. Nor is it known what made counts cheaper.
+
 ## What binds
 
-- **A top 20 makes 2.8 times the requests at 54 TB as at 0.5,** against a goal of two. It has nine directories for four, and there most tables were not cached.
+- **A top 20 makes 2.06 times the requests at 54 TB as at 0.5,** against a goal of two. That follows the rig's draw: the older build had 2.25 there and 2.8 on an earlier rig. On a third, with ten directories, the newer had 4.2, or 2.5 without its three dearest searches.
+  A passage asks twelve keys of each directory, and most tables were never cached at 54 TB.
+- **One machine has neither the cores nor the memory for 54 TB.** The design's caches would be 600 GB. With them, 5 TB costs a top 20 only a tenth more requests than 0.5.
 - **The slowest top 20s at 5 TB take four to eleven rounds.** They are rare phrases that need a second wave, and passages that many segments pass in vain.
 - **Caches need 0.26% of the input:** 0.19% of tables, which get three quarters. A map on disk costs CPU: at 0.5 TB a boolean's count took 2.8 ms a segment, and at 5 TB from memory 1.7, though not for the same searches.
 - **A pair with a word past rank 255** reads up to 8 MB and takes 20 ms in each segment. That is the layout's.

@@ -36,7 +36,7 @@ So a node leaves its list, and has the answer in its next round.
 
 ## Measured
 
-[The docs](../docs/scale.md#a-thousand-processes) have today's figures. On the same machine, one run each; the host was busier during today's runs.
+[The docs](../docs/scale.md#a-thousand-processes) have today's figures. These are from before the work on handshakes, without TLS. On the same machine, one run each; the host was busier during today's runs.
 
 | 100 nodes | 0.2.0 | now |
 |---|---|---|
@@ -79,6 +79,18 @@ There a thousand idle nodes take 3.1-3.8 cores, and 250 nodes under a quarter of
 Once 1,300 threads are runnable, the kernel gives the store and each leader about 1% of a core. By the code, leases then lapse, every node stops dozing and asks the root voters, and that keeps the machine full.
 No profile of a collapse was obtained, so that last step is an inference.
 
+**On 32 cores, the light load needs none of the four.** Both builds ran it once with TLS, and neither collapsed. The host withheld 483 CPU-seconds during the newer one's run and that of its hundred, and under 10 during the older one's.
+
+| 1,000 nodes | `4701e789` | `013c79de` |
+|---|---|---|
+| Cores: idle; under load | 2.0; 4.6 | 3.8; 6.2 |
+| Top-20 p99 of two bursts, ms | 263, 237 | 210, 201 |
+| With a zone frozen; after its return | 425; 229 | 671; 247 |
+| Sockets with peers at the end: all; the most of a node | 137,000; 2,514 | 87,000; 1,208 |
+
+The older also lacks the bound on [idle connections](#sockets), so the fewer sockets are not these changes' alone. Dialling one lead at a time waits about 200 ms for each that is frozen, which may be the 671.
+With the rig's largest team the newer collapsed there too, after its first bursts, at 22 cores on average. That run's logs were not kept.
+
 ## Wrong guesses
 
 - That the 15 idle handshakes were between nodes. By the code two were, and the rest were to the store.
@@ -89,8 +101,8 @@ No profile of a collapse was obtained, so that last step is an inference.
 
 - A group's leader has a connection from each node with clients of its teams, and so has a large team's writer. Only routing clients by team bounds that. A joining node calls the seeds and every leader.
 - The thread that watches memory and the disk cache's still wake four or five times a second.
-- The thousand's bursts were slower than the hundred's. Most of their calls need a new connection, which may be why.
-- A team of full size has not been searched on the thousand.
+- With a zone frozen, the thousand's burst is slower than the hundred's. Two dials at once have not been tried.
+- The collapse with a team of full size. Next to try are cores of their own for the store and the voters, which would tell one machine's limit from the design's.
 
 ## Sockets
 
