@@ -89,7 +89,7 @@ No profile of a collapse was obtained, so that last step is an inference.
 | Sockets with peers at the end: all; the most of a node | 137,000; 2,514 | 87,000; 1,208 |
 
 The older also lacks the bound on [idle connections](#sockets), so the fewer sockets are not these changes' alone. Dialling one lead at a time waits about 200 ms for each that is frozen, which may be the 671.
-With the rig's largest team the newer collapsed there too, after its first bursts, at 22 cores on average. That run's logs were not kept.
+With the rig's largest team the newer collapsed there too: ingest had failed after 275 s, at 22 cores on average. That run's logs were not kept.
 
 ## Wrong guesses
 
