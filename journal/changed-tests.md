@@ -147,3 +147,4 @@ The same tester read these.
 | `layers.rs` | A file under `earlier/` has the layer of the folder that it came from | The same |
 | The history check | It also reads transcripts, and checks fields of hits | Stricter. Each other kind of read is a tenth rarer |
 | `index`: `paths`; `exact.rs`; `deploy/check` | More cases | Stricter |
+| `stability backlog` | Its last full rate is measured with teams of unequal sizes, and can be at most 1.2 times the first | It asserts no rate. Shares of that rate can't be compared with earlier ones |

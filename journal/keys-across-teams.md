@@ -67,3 +67,8 @@ Other nodes could coordinate small teams and send their groups to the pool. By a
 Nothing had been made quicker. The earlier runs had no script, so their spans may have differed too.
 
 For 10,000 hits the probe fetches 40,500 keys. With 24,300 the sealed teams took 628-646 ms for 688-736, and 6% less CPU, but the others 436-780 for 434-524. That was not kept: uneven teams would need a further round more often.
+
+## An independent check
+
+A model tester that wrote none of it sent about 12,600 requests to `20d7ef64`, while each node was killed in turn. They covered every route and MCP tool, cursors, `at` and `after`, with 324 followers and 1,350 requests
+by revoked or expired keys. **Nothing leaked.** The docs were wrong that a snapshot passes between a team's own key and a key across teams: it gets a 400.
