@@ -445,6 +445,30 @@ during a flush. Nodes reach each other and the store through a proxy, which hold
 
 Its clients send TCP keepalives, so that a connection to a machine that has lost power is not taken for a hanging node. The probe that stands for an SDK sends none.
 
+## The last check of 0.3.0
+
+A model tester ran these on a release candidate. All but the floods ran at once on eight cores, so their times mean little. Only the harness is in the repository.
+
+| Check | Covered | Wrong or lost |
+|---|---|---|
+| `history`, seed 800 on five nodes, and 801 on three with `--memory-cache 8MiB` | [See the docs](../docs/testing.md#the-history-check). The slowest request to a spared node took 6.05 s | 0 |
+| HTTP and gRPC clients of five nodes, whose disks drop or tear unflushed sectors at a power cut | 18 faults, 2,534 reads | 0 |
+| Pages, totals and cursors against brute force | 11,593 pages | 0 |
+| The query language against [an oracle from the docs](count-off-by-one.md) | 1,535 searches, 569 with measures and 550 with annotations; 13 kills, 11 changes of retention | 0 |
+
+`overload --size 200MB` ran once on each of two builds, on three nodes of two cores. The runs are not alike, and two figures got worse. Whether the changed door did that was not tested.
+
+| | `20d7ef64`: 1 GiB, 5 s, reserved cores | The candidate: 2 GiB, 4 s, unreserved cores |
+|---|---|---|
+| Others' median under `cheap` and `counts` | 0.89x, 0.82x | 0.77x, 0.80x |
+| Under `tiny-spans` | 1.31x | **1.97x** |
+| Under `big-spans` | not run | 1.30x |
+| `instant`: p50 and p99, ms | 458, 1,463 | **1,350, 1,739** |
+| The longest wait of an admitted search, ms | 1,746 | 1,507 |
+| A node's peak memory, MiB | 483 | 1,090 |
+
+Some commits earlier, `3c5a21d2` gave 2,355 pages and 195 searches rightly with the index's thresholds shrunk. One try got a 503 without any fault, on a machine at a load of 100.
+
 ## Before release 0.2.0
 
 The runs below are from before the fixes of release 0.2.0. They had a load without `TRACE`, patterns, sums or a retention, and mostly one writer a team.
