@@ -293,6 +293,11 @@ impl Door {
         self.control.lock().refusing.is_some_and(|(_, last)| last.elapsed() < FORGET_AFTER)
     }
 
+    /// Whether requests wait for a place, here or in their clients.
+    pub fn has_backlog(&self) -> bool {
+        self.places.usage().waiting > 0 || self.is_refusing()
+    }
+
     pub fn is_closed_to(&self, account: &Account) -> bool {
         !self.places.has_room(account, 1) && !self.has_room_to_wait(account)
     }

@@ -75,8 +75,17 @@ impl Engine {
     pub fn new(limits: Limits, store: Store) -> io::Result<Engine> {
         let runtime = Handle::try_current().map_err(io::Error::other)?;
         let (shares, cores) = (Shares::of(limits.memory), limits.cores.max(1));
+        let (least, target) = (2 * cores, Duration::from_millis(200));
+        let quick = Shape { usual: 256, cores, least, most: 1024, light: 4, target, patience: SEARCH_PATIENCE };
+        let long = Shape { usual: 12 + 2 * cores, least: 2, most: 256, light: 1, target: 2 * target, ..quick };
+        let ingest = Door::new(Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2, None);
+        let searches = Door::new(quick, limits.seed, Some(ingest.clone()));
         let pacer = Arc::<Pacer>::default();
-        let pool = if limits.inline { None } else { Some(Arc::new(Pool::new(cores, &runtime, pacer.clone())?)) };
+        let pool = if limits.inline {
+            None
+        } else {
+            Some(Arc::new(Pool::new(cores, &runtime, pacer.clone(), searches.clone())?))
+        };
         let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
         let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
         let disk = limits.disk_cache.filter(|_| !limits.inline).and_then(|(folder, size)| {
@@ -88,14 +97,10 @@ impl Engine {
         let flights = Flights::new(store.clone(), read_slots(limits.memory), cores);
         let reader =
             Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });
-        let (least, target) = (2 * cores, Duration::from_millis(200));
-        let quick = Shape { usual: 256, cores, least, most: 1024, light: 4, target, patience: SEARCH_PATIENCE };
-        let long = Shape { usual: 12 + 2 * cores, least: 2, most: 256, light: 1, target: 2 * target, ..quick };
-        let ingest = Door::new(Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2, None);
         Ok(Engine(Arc::new(Parts {
             store,
             shares,
-            searches: Door::new(quick, limits.seed, Some(ingest.clone())),
+            searches,
             scans: Door::new(long, limits.seed ^ 1, None),
             ingest,
             memory: Memory::new(shares, cache),

@@ -30,6 +30,7 @@ use tokio::{runtime::Handle, time::Instant};
 use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
+    door::Door,
     fair::{Class, FairQueue, Ticket},
     pace::Pacer,
     thread_clock::ThreadClock,
@@ -184,15 +185,17 @@ pub(crate) struct Pool {
     shared: Arc<Shared>,
     cores: usize,
     spawned: AtomicU64,
+    /// The door for searches, which keeps the queue here short by having them wait outside.
+    searches: Arc<Door>,
 }
 
 impl Pool {
-    pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>) -> io::Result<Self> {
+    pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>, searches: Arc<Door>) -> io::Result<Self> {
         let (queue, loops) = (FairQueue::new(HEAD_START.as_nanos()), runtime.metrics().num_workers());
         let state = State { queue, cores, loops, ..State::default() };
         let (state, idle, after_slice) = (Mutex::new(state), Default::default(), OnceLock::new());
         let shared = Arc::new(Shared { state, idle, runtime: runtime.clone(), after_slice, pacer });
-        let pool = Self { shared, cores, spawned: AtomicU64::new(0) };
+        let pool = Self { shared, cores, spawned: AtomicU64::new(0), searches };
         for _ in 0..cores {
             let shared = pool.shared.clone();
             std::thread::Builder::new().name("pool".into()).stack_size(8 << 20).spawn(move || shared.serve())?;
@@ -249,7 +252,7 @@ impl Pool {
 
     /// Whether searches wait so long for their turns that doing anything twice would only add to that.
     pub fn is_late(&self) -> bool {
-        self.shared.state.lock().delay > LATE
+        self.searches.has_backlog() || self.shared.state.lock().delay > LATE
     }
 
     /// The pool's use now, and the CPU time that each class has had.

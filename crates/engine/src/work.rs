@@ -178,11 +178,14 @@ impl Work {
             refusal = self.overdue(), if self.class() == Class::Search => Err(refusal.into()),
             () = self.only_left(Duration::ZERO) => {
                 self.promote();
-                // A request that a slow store made too long may well be in time on another try.
-                let is_store_slow = self.engine.0.reader.flights.are_slow();
-                Err(if is_store_slow { Late::Stalled } else { self.account.deadline().cause() })
+                Err(self.unless_store_is_slow(self.account.deadline().cause()))
             }
         }
+    }
+
+    /// Why a request ends whose waits have made it too long. If the store is slow, it may well be in time on another try.
+    pub fn unless_store_is_slow(&self, cause: Late) -> Late {
+        if self.engine.0.reader.flights.are_slow() { Late::Stalled } else { cause }
     }
 
     /// Ends once the request has been stopped for the memory that it holds. [`Self::within`] heeds that by itself.

@@ -114,8 +114,11 @@ impl Pace {
             let (own, all) = (own - before.0, all.saturating_sub(before.1));
             let is_crowded =
                 all.saturating_sub(own) > own.max(self.began.elapsed() / 4) || engine.store().is_pushing_back();
-            if self.computes_beyond(limit) || !is_crowded && self.starts_beyond(limit) {
+            if self.computes_beyond(limit) {
                 return Late::TooLong(LONGEST_READ).into();
+            }
+            if !is_crowded && self.starts_beyond(limit) {
+                return work.unless_store_is_slow(Late::TooLong(LONGEST_READ)).into();
             }
             if is_crowded && Instant::now() + self.hoped_for() + 2 * LOOK_EVERY > limit {
                 return Error::BUSY.into();

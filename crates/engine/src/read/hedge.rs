@@ -26,12 +26,14 @@ pub(super) struct Hedging {
     delay: Duration,
     median: Duration,
     usual_median: Option<Duration>,
+    /// A bit for each of the last reads, which is set if it took longer than [`LONGEST_ROUND`].
+    were_slow: u8,
 }
 
 impl Hedging {
     pub fn new() -> Self {
         let latencies = Vec::with_capacity(SAMPLES);
-        Self { latencies, observed: 0, delay: FIRST_DELAY, median: Duration::ZERO, usual_median: None }
+        Self { latencies, observed: 0, delay: FIRST_DELAY, median: Duration::ZERO, usual_median: None, were_slow: 0 }
     }
 
     /// Whether reads have lately taken clearly longer than they usually do.
@@ -39,9 +41,10 @@ impl Hedging {
         self.usual_median.is_some_and(|usual| self.median > usual.mul_f64(QUEUING.0).max(usual + QUEUING.1))
     }
 
-    /// Whether most reads have lately been too slow to earn their requests time.
+    /// Whether over a quarter of the last few reads were too slow to earn their requests time. The median would take a minute
+    /// to show that for a scan which reads one source at a time.
     pub fn is_slow(&self) -> bool {
-        self.median > LONGEST_ROUND
+        self.were_slow.count_ones() > u8::BITS / 4
     }
 
     /// How long to wait for a read.
@@ -51,6 +54,7 @@ impl Hedging {
 
     /// Notes how long a successful request took. Large ones say little about the store's latency.
     pub fn observe(&mut self, bytes: usize, latency: Duration) {
+        self.were_slow = self.were_slow << 1 | u8::from(latency > LONGEST_ROUND + transfer(bytes));
         if transfer(bytes) > self.delay / 8 {
             return;
         }

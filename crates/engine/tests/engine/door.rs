@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use tidewrack_engine::{Class, Engine, Overloaded, Stats};
+use futures::{FutureExt, future::join_all};
+use tidewrack_engine::{Class, Engine, Limits, Overloaded, Stats};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{engine, limits};
@@ -276,4 +276,14 @@ async fn a_crowd_of_cheap_scans_is_not_refused_for_costly_ones_that_have_left() 
     sleep(ms(2000)).await;
     let outcomes = send(&engine, 100, ms(50), |_| Search { team: 1, scan: true, store: ms(0), cpu: ms(5) }).await;
     assert_eq!(outcomes.iter().filter(|outcome| outcome.queued.is_err()).count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_hedged_while_searches_wait_at_the_door() {
+    let engine = engine(Limits { inline: false, ..limits() });
+    let inside = Vec::from_iter(std::iter::from_fn(|| engine.admit(1, Class::Search).now_or_never()?.ok()));
+    let mut waiting = Box::pin(engine.admit(1, Class::Search));
+    assert!(futures::poll!(&mut waiting).is_pending() && !inside[0].may_hedge());
+    drop(waiting);
+    assert!(inside[0].may_hedge());
 }

@@ -96,6 +96,18 @@ fn a_scan_that_cannot_finish_within_its_limit_is_refused_on_its_estimate() {
 }
 
 #[test]
+fn a_scan_that_only_a_slow_store_makes_too_long_may_be_tried_again() {
+    play_with_many_segments(SEGMENTS, async |world| {
+        let _taken = world.take_step_memory(256 << 10).await;
+        world.bucket.set_weather(510..530, 0.0);
+        let (total, took) = world.count_via(&world.any()).await;
+        assert!(matches!(total, Err(Error::Unavailable(_))) && took < seconds(5), "{total:?} after {took:?}");
+        world.bucket.set_weather(5..10, 0.0);
+        assert_eq!(world.count_via(&world.any()).await.0, Ok(SEGMENTS));
+    });
+}
+
+#[test]
 fn a_large_team_gets_no_more_time_for_searchers_that_do_not_answer() {
     play_with_many_segments(SEGMENTS, async |world| {
         world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
