@@ -1,0 +1,103 @@
+# What sets the time of a large burst
+
+## The problem
+
+On [slow cores](slow-cores.md), one build answered the burst of 2,160 searches at a p99 of [2.0, 5.4 and 11.6 s](against-0.2.0.md#a-later-build-alone). The goal is 2 s.
+This entry explains the spread. It does not cure it.
+
+## The floor
+
+One slow fleet got twelve such bursts, 15 s apart, while every node's metrics were read each second. Compilers had the machine's other half. No search failed, and none of the 1,689 that were checked was wrong.
+The *cost* is the CPU-seconds charged to searches in the burst's first 7 s. The settings are explained [below](#what-was-tried).
+
+| at second | setting | cost | floor, s | p99, s | refused at the door | after being let in |
+|---|---|---|---|---|---|---|
+| 50 | none | 6.2 | 0.25 | 0.28 | 0 | 0 |
+| 110 | pass over | 7.2 | 0.4 | 0.59 | 0 | 0 |
+| 65 | pass over, wider door | 7.4 | 0.5 | 0.65 | 0 | 0 |
+| 35 | pass over | 8.5 | 0.9 | 1.6 | 176 | 0 |
+| 80 | pass over small segments | 8.7 | 1.0 | 2.2 | 387 | 1 |
+| 95 | none | 9.1 | 1.2 | 1.7 | 136 | 0 |
+| 140 | none | 9.5 | 1.4 | 2.1 | 269 | 3 |
+| 125 | pass over, wider door | 10.5 | 1.8 | 2.4 | 789 | 14 |
+| 155 | pass over small segments | 11.0 | 2.0 | 2.9 | 754 | 12 |
+| 170 | pass over | over 11.9 | over 2.4 | 7.5 | 1,605 | 454 |
+| 185 | pass over, wider door | 13.2 | 3.0 | 4.6 | 2,134 | 137 |
+| 200 | none | over 14.2 | over 3.4 | 9.7 | 1,875 | 757 |
+
+While a burst arrives, searches get about 2.3 of the 5.8 cores, whatever they cost. So the floor is the cost divided by 2.3, less the burst's 3 s, plus 0.25 s for one search.
+That subtraction is the spread: a cost that rises by half takes the p99 from 0.3 s to 2. The goal needs a cost of about 9, or 4.2 ms for a search. The cost grows with the corpus, and with anything that slows the machine.
+
+Up to a cost of 11 the p99 is 1.1 to 2.1 times the floor. Beyond it, three things add to that:
+
+- Hundreds of admitted searches run out of their 1.9 s, and are done again.
+- The doors fall to their narrowest, and refused clients wait for up to 5 s. Four seconds into the burst at 170, the nodes used 4.4 cores, and searches soon only 0.9-1.1.
+- The doors keep the pool's queue short, so nodes took themselves for unloaded, and sent up to 1,700 second copies a second.
+
+## What was tried
+
+| | result | kept |
+|---|---|---|
+| No second copy or hedge while searches wait at the door or are being refused | In a lasting overload, none of either in four periods of 7 s, against 0-565 copies and 36-136 hedges in three. The exception was 32 hedges in one period; those for quiet nodes remain. No gain in p99 was shown | yes |
+| *Pass over* a searcher whose wait is over twice the median | No clear gain: on slow cores all nodes are full | no |
+| A *wider door*, which narrows by half at most and gives hints 40% as long | 1.3-1.5 times the floor, where no setting gave 1.1-1.5 below a cost of 11. In a lasting overload it gave up to twice the refusals | no |
+
+The two patches are in [`experiments/scheduler`](../experiments/scheduler/README.md).
+
+I first took one hot node for the cause. In a burst of 9,000 on cores that were not slowed, one node used 1.8 cores and had the only queue, while the others used 0.7-1.7. It searched most of the segments.
+The slow fleet has no such node. The run that was to test passing over on fast cores is void: ingest took 53 CPU-ms a MB, the nodes got under half of their cores, and searches failed with every setting.
+
+## A slower machine collapses
+
+In another slow fleet ingest took 45 CPU-ms a MB, where the first took 27. I did not find out why. The first burst, which had the old behaviour, was not answered before the next came, and neither were the others.
+**Of 17,486 searches, 6,207 failed after 30 s.** The cluster answered 110-200 a second, and refused 70-130 more after letting them in. Ingest kept 82-96 of its 90 MB/s, with acknowledgments of up to 8.8 s. No checked answer was wrong.
+
+The doors were at or near their least, which is 13 places with the headroom. My reading is that this is too many once the slowest writer leaves searches a tenth of a core. A lower least was not tried.
+
+## Ten times capacity
+
+With a corpus of 2 GB in place of 300 MB, a search costs more, and 18,000 connections can offer ten times the best rate. Each row is one run of `stability surge`. Compilers shared the first one's cores, and had the machine's other half in the second.
+
+| | best answers a second | answered, % of that | ingest kept, % | its p99, ms | normal after | refusals: median; p99 |
+|---|---|---|---|---|---|---|
+| the goal | | 90 | 98 | | 5 s | |
+| `4701e789` | 969 | **73** | 98 | 312 | 1 s | 6; 1,153 |
+| with nothing sent twice | 1,315 | **73** | 99 | 354 | 0 s | 4; 1,955 |
+
+The answers were worth about one of the six cores, and the slowest had waited 1.9 s. How the rest divides between ingest, refusals and unfinished searches was not measured.
+
+## A backlog
+
+`stability backlog` now measures the full rate again at its end, when there are seals and merges to do. In one run of `4701e789` beside compilers, it was 187 MB/s at first, at 18.2 CPU-ms a MB, and 168 at the end, at 22.8.
+
+| after | % of the first rate | of the last | CPU-ms a MB | normal after |
+|---|---|---|---|---|
+| a flood | 87 | 97 | 23.0 | 11 s |
+| a freeze of a third | 58 | **65** | 30.6 | **over 20 s** |
+
+So a flood's gap was mostly in the measure, and a freeze's is real. The nodes used only 3.3-3.8 of their six cores even at the full rate, so something else limited this run.
+
+## Starved nodes
+
+[Bug 88's test](bug-88-starved-nodes.md) ran once with each door, side by side. Such nodes measure their own speed at 0.03-0.08.
+
+| the door for writes | saved from 24 connections | from 200 |
+|---|---|---|
+| as it is | 211 | 19 |
+| no more places than the speed is worth | 173 | 28 |
+| counts the time without a core as queueing | 100 | 66 |
+| both | 250 | 17 |
+| four writes of a team at most | 213 | 43 |
+
+Not even four places cure it, so none was kept. In some periods a node's delay was 3 to 7 s, which points at the pool's threads of low priority.
+
+## What could be deleted
+
+| | |
+|---|---|
+| The door's case for when nobody has left | Deleted. Such a search now waits up to 1.4 s for its refusal |
+| The trial of starvation | It stays. Without it `starved_nodes_do_not_take_each_other_for_dead` failed in one run of two |
+| The writers' pressure | It stays, for [the earlier run](write-backlog.md#which-patches-matter) that failed without it |
+| Whether the store is slow | It stays, and now also turns the 400 for a scan's pace into a 503. It goes by the last eight reads, since the median moves only every 64. No test covers that refusal |
+
+`cluster`, `engine` and `mesh` have as many constants as before, about 900.
