@@ -20,7 +20,7 @@ use tokio::{sync::oneshot, time::Instant};
 use crate::{
     Charge, Late, Map, Overloaded, Share, Work,
     account::{Account, InPhase, Phase},
-    fair::{Class, FairQueue, Ticket},
+    fair::{Class, FairQueue, Pressing, Ticket},
     memory::Root,
 };
 
@@ -81,6 +81,8 @@ struct State {
     used: Grant,
     held: Map<(Class, u32), usize>,
     queue: FairQueue<Waiter>,
+    /// Only for memory. At a door no work can be lost yet, and reads of a full link take longer in this order.
+    pressing: Pressing,
     /// If set, those who have waited this long go first, whatever their teams have had.
     urgent_after: Option<Duration>,
     /// When each waiter becomes urgent.
@@ -146,7 +148,9 @@ impl State {
     }
 
     fn enqueue(&mut self, waiter: Waiter, urgent: bool) -> Ticket {
+        let waited = self.share.map(|_| waiter.waiting.account.waited());
         let ticket = self.queue.push(waiter.waiting.account.flow(), waiter);
+        waited.inspect(|&waited| self.pressing.insert(ticket, waited));
         let after = if urgent { Some(Duration::ZERO) } else { self.urgent_after };
         self.urgent_at.extend(after.map(|after| (ticket, Instant::now() + after)));
         ticket
@@ -157,7 +161,12 @@ impl State {
         let urgent = urgent.and_then(|(&ticket, _)| Some((ticket, self.queue.get(ticket)?)));
         let (ticket, first) = urgent.or_else(|| {
             // One who waits for their own team holds up nobody else.
-            self.queue.heads().find(|(_, waiter)| !self.would_be_heavy(&waiter.waiting.account, waiter.amount))
+            let may_go = |(_, waiter): &(Ticket, &Waiter)| !self.would_be_heavy(&waiter.waiting.account, waiter.amount);
+            let fair = self.queue.heads().find(may_go)?;
+            self.pressing
+                .first(&self.queue)
+                .filter(|first| fair.0.class == Class::Search && may_go(first))
+                .or(Some(fair))
         })?;
         if let Some(grant) = self.in_main(first.amount.min(self.size.main)) {
             return Some((ticket, grant));
@@ -172,6 +181,7 @@ impl State {
         while let Some((ticket, grant)) = self.next_grant() {
             let Some(waiter) = self.queue.take(ticket) else { break };
             self.urgent_at.remove(&ticket);
+            self.pressing.take(ticket);
             let account = &waiter.waiting.account;
             self.hold(account, grant);
             account.attain(GRANT_SERVICE);
@@ -208,6 +218,7 @@ impl Budget {
             used: Grant::default(),
             held: Map::default(),
             queue,
+            pressing: Pressing::default(),
             urgent_after: None,
             urgent_at,
             waited: Duration::ZERO,
@@ -330,6 +341,7 @@ impl Drop for Queued<'_> {
         self.budget.change(|state| {
             state.waited += self.since.elapsed();
             state.urgent_at.remove(&self.ticket);
+            state.pressing.withdraw(self.ticket);
             state.queue.withdraw(self.ticket)
         });
     }

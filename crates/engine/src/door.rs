@@ -2,6 +2,7 @@
 //!
 //! A request's cost is unknown when it arrives, and its bottleneck may be on another node. So the door measures the
 //! effect instead: the number of places follows the time that admitted requests spent queued inside, here or elsewhere.
+//! It narrows when some wait too long, but never to fewer places than the rate of answers needs. See `journal/large-burst.md`.
 //! The rest wait outside in fair order, holding nothing. One whose wait would be too long is refused at once.
 
 use std::{
@@ -23,20 +24,26 @@ use crate::{
     Map,
     account::Account,
     budget::{Budget, Permit, Size},
+    deadline::WAIT_LIMIT,
+    departures::{Departure, Departures},
     fair::Class,
     flood::{FloodLimit, Load},
 };
 
 pub(crate) const SEARCH_PATIENCE: Patience = Patience {
-    expected: Duration::from_millis(600),
+    expected: Duration::from_millis(1100),
+    passed: Duration::from_millis(600),
     overloaded: Duration::from_millis(150),
     longest: Duration::from_millis(1400),
     stuck: Duration::from_millis(1400),
     of_a_team: 256,
 };
+/// A scan needs more of its time for the queues inside.
+pub(crate) const SCAN_PATIENCE: Patience = Patience { expected: SEARCH_PATIENCE.passed, ..SEARCH_PATIENCE };
 /// A write's bytes have crossed the network before the door sees it, and a refused one only comes again, out of order.
 pub(crate) const WRITE_PATIENCE: Patience = Patience {
     expected: Duration::from_millis(2000),
+    passed: Duration::from_millis(2000),
     overloaded: Duration::from_millis(2000),
     longest: Duration::from_millis(2500),
     stuck: Duration::MAX,
@@ -46,8 +53,10 @@ pub(crate) const WRITE_PATIENCE: Patience = Patience {
 const MOST_WAITING: usize = 1024;
 /// After this long without crowding, what an overload taught no longer applies.
 const FORGET_AFTER: Duration = Duration::from_secs(1);
+/// The door is not too wide while requests wait this long inside on average, however long a few have waited.
+const MEAN_WAIT: Duration = Duration::from_millis(80);
 const SHORTEST_HINT: Duration = Duration::from_millis(50);
-const LONGEST_HINT: Duration = Duration::from_secs(4);
+const LONGEST_HINT: Duration = Duration::from_secs(2);
 
 /// Refusing costs CPU too, and clients that ignore hints could make it take all there is. So once a team's refusals
 /// are booked this far ahead, they get only one part in so many of the cores. That holds back each of its connections,
@@ -75,8 +84,10 @@ pub struct Overloaded {
 /// How long a request may wait for a place.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Patience {
-    /// It is refused if its wait is expected to be longer. One that has waited longer all the same is passed by no more newcomers.
+    /// It is refused if its wait is expected to be longer.
     expected: Duration,
+    /// One that has waited this long is passed by no more newcomers.
+    passed: Duration,
     /// The same once refusals have lasted for [`FLOODING`], or are booked that far ahead. That is no burst that a queue could
     /// absorb. A short one keeps the places full, and leaves those admitted nearly all their allowance for the queues inside.
     overloaded: Duration,
@@ -96,6 +107,8 @@ pub(crate) struct Shape {
     pub cores: usize,
     pub least: usize,
     pub most: usize,
+    /// Places beyond those that the rate of answers needs, so that the rate can rise.
+    pub spare: usize,
     /// The least that a team may have inside, whatever the others do.
     pub light: usize,
     /// The queueing inside to aim for: enough to keep every budget busy.
@@ -115,22 +128,15 @@ impl Shape {
 struct Control {
     shape: Shape,
     places: f64,
-    /// The mean time that a place is held, and the mean number held meanwhile.
-    stay: Duration,
-    company: f64,
-    /// When the door was last empty, and how many have left since. Those before say nothing of what these cost.
+    /// When the door was last empty, and who has left since. Those before say nothing of what these cost.
     busy_since: Instant,
-    have_left: u32,
-    /// The mean time spent queued inside.
-    queued: Duration,
-    /// The same with the wait for a place.
+    departures: Departures,
+    /// The mean time spent waiting for a place, and queued inside.
     waited: Duration,
     flood: FloodLimit,
     /// What the places were last set to.
     size: Size,
     last_crowded: Instant,
-    /// When a request last missed the target.
-    last_miss: Instant,
     /// The first and the last of the present run of refusals.
     refusing: Option<(Instant, Instant)>,
     /// When the last of those refused is due back: of all, and of each team.
@@ -143,38 +149,41 @@ struct Control {
 }
 
 impl Control {
+    /// The mean time that a place is held.
+    fn stay(&self) -> Duration {
+        self.departures.stay().unwrap_or(self.shape.target)
+    }
+
     /// The time between two places coming free, by Little's law. Long stays in a crowd don't mean a slow node.
     fn gap(&self) -> Duration {
-        self.stay.div_f64(self.places.max(self.company))
+        self.stay().div_f64(self.places.max(self.departures.company()))
     }
 
     /// How long so many turns will take. Until somebody has left, all that is known is how long the first has stayed.
     fn wait_for(&self, turns: usize, now: Instant) -> Duration {
         match now - self.busy_since {
-            _ if self.have_left > 0 => self.gap() * turns as u32,
+            _ if self.departures.stay().is_some() => self.gap() * turns as u32,
             stayed if stayed >= self.shape.patience.stuck => stayed,
             stayed => stayed.div_f64(self.places) * turns as u32,
         }
     }
 
-    /// Learns from a request that was one of `inside`, and spent `queued` of its `stay` waiting.
-    fn left(&mut self, inside: usize, stay: Duration, queued: Duration, now: Instant) {
-        self.have_left = (self.have_left + 1).min(16);
-        self.stay = (self.stay * (self.have_left - 1) + stay) / self.have_left;
-        self.queued = (self.queued * 15 + queued) / 16;
-        self.company = (self.company * 15.0 + inside as f64) / 16.0;
+    /// Learns from a request that has left.
+    fn left(&mut self, departure @ Departure { inside, queued, .. }: Departure, now: Instant) {
+        self.departures.add(departure, now);
         if queued > self.shape.target {
-            // Queueing is proportional to the number inside, so this many would have met the target.
+            // If queueing is proportional to the number inside, this many would have met the target.
             let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
             self.places -= (self.places - fitting).max(0.0) / 6.0;
-            (self.last_crowded, self.last_miss) = (now, now);
-        } else if inside as f64 >= self.places * 0.75 && now - self.last_miss >= self.shape.target / 2 {
-            // Short requests go first and so meet the target in any crowd. They must not outvote those that miss it.
+            self.last_crowded = now;
+        } else if inside as f64 >= self.places * 0.75 && self.departures.queued() < MEAN_WAIT / 2 {
             // A miss shows only after several targets. However quickly others come and go, the places may not double before that.
-            let pace = self.stay.div_duration_f64(2 * self.shape.target).min(1.0);
+            let pace = self.stay().div_duration_f64(2 * self.shape.target).min(1.0);
             self.places += 0.5 * pace * (1.0 - queued.div_duration_f64(self.shape.target));
         }
-        self.places = self.places.clamp(self.shape.least as f64, self.shape.most as f64);
+        // A wait behind writes or on one slow node is no shorter in a smaller crowd, and would close the door on idle cores.
+        let needed = self.departures.places_for(MEAN_WAIT) + self.shape.spare as f64;
+        self.places = self.places.max(needed).clamp(self.shape.least as f64, self.shape.most as f64);
     }
 
     /// Books a refused request a time to come back: after the queue has drained, and after those refused before it.
@@ -224,20 +233,16 @@ pub(crate) struct Door {
 impl Door {
     pub fn new(shape: Shape, seed: u64, writes: Option<Arc<Door>>) -> Arc<Self> {
         let places = shape.usual as f64;
-        let (stay, now, due_back) = (shape.target, Instant::now(), Map::default());
+        let (now, due_back) = (Instant::now(), Map::default());
         let control = Control {
             shape,
             places,
-            stay,
-            company: 0.0,
             busy_since: now,
-            have_left: 0,
-            queued: Duration::ZERO,
+            departures: Departures::since(now),
             waited: Duration::ZERO,
             flood: FloodLimit::default(),
             size: shape.size(places, usize::MAX),
             last_crowded: now,
-            last_miss: now,
             refusing: None,
             all_due_back: now,
             due_back,
@@ -245,7 +250,7 @@ impl Door {
             teams_next_refusal: Map::default(),
             seed,
         };
-        let places = Budget::with_urgency(control.size, shape.patience.expected);
+        let places = Budget::with_urgency(control.size, shape.patience.passed);
         Arc::new(Self {
             places,
             refused: AtomicU64::new(0),
@@ -259,10 +264,9 @@ impl Door {
         let (arrived, is_empty, mut longest) = (Instant::now(), self.places.usage().used == 0, Duration::ZERO);
         self.adjust(|control, now| {
             if is_empty {
-                (control.busy_since, control.have_left) = (now, 0);
-                (control.stay, control.queued) = (control.stay.min(control.shape.target), Duration::ZERO);
+                (control.busy_since, control.departures) = (now, Departures::since(now));
             }
-            if now - control.last_crowded > FORGET_AFTER + control.stay {
+            if now - control.last_crowded > FORGET_AFTER + control.stay() {
                 control.places = control.places.max(control.shape.usual as f64);
             }
             longest = control.shape.patience.longest;
@@ -272,10 +276,20 @@ impl Door {
             None if self.has_room_to_wait(account) => timeout(longest, self.places.acquire(account, 1)).await.ok(),
             None => None,
         };
+        let permit = permit.filter(|_| self.has_time_to_finish(account));
         let Some(permit) = permit else { return Err(self.turn_away(account).await) };
         account.admitted();
         let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
         Ok(Place { door, account, inside, arrived, since: Instant::now(), _permit: permit })
+    }
+
+    /// Whether the wait for its place has left a request enough for the queues inside. A refusal here loses no work. Only a door
+    /// that lets requests expect a long wait has to ask.
+    fn has_time_to_finish(&self, account: &Account) -> bool {
+        let (waited, control) = (account.waited(), self.control.lock());
+        let Shape { patience, target, .. } = control.shape;
+        waited.min(patience.expected) <= patience.passed
+            || waited + control.departures.long_wait() + target <= WAIT_LIMIT
     }
 
     /// A refusal, which is held back if its team gets very many.
@@ -318,7 +332,7 @@ impl Door {
         control.last_crowded = Instant::now();
         // Headroom can let in more than the target allows, and what is lost inside can't be spent out here too.
         let patience = control.shape.patience;
-        let excess = control.queued.saturating_sub(control.shape.target).min(patience.expected / 2);
+        let excess = control.departures.long_wait().saturating_sub(control.shape.target).min(patience.expected / 2);
         let now = control.last_crowded;
         let wait = control.wait_for(turns, now);
         let lasting =
@@ -383,11 +397,11 @@ pub(crate) struct Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let queued = self.account.queued_inside();
+        let (queued, is_overdue) = (self.account.queued_inside(), self.account.waited() >= WAIT_LIMIT);
         let inside = self.inside.max(self.door.places.usage().used);
         self.door.adjust(|control, now| {
             control.waited = (control.waited * 15 + queued + (self.since - self.arrived)) / 16;
-            control.left(inside, now - self.since, queued, now);
+            control.left(Departure { inside, stay: now - self.since, queued, is_overdue }, now);
         });
         if let Some(writes) = &self.door.writes {
             writes.searched(&self.account, self.since.elapsed(), self.door.requests());

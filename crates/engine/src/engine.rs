@@ -20,7 +20,7 @@ use crate::{
     Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
-    door::{CHEAP_REFUSAL, Door, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
+    door::{CHEAP_REFUSAL, Door, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
     memory::Memory,
     metrics::Metrics,
     pace::Pacer,
@@ -76,8 +76,18 @@ impl Engine {
         let runtime = Handle::try_current().map_err(io::Error::other)?;
         let (shares, cores) = (Shares::of(limits.memory), limits.cores.max(1));
         let (least, target) = (2 * cores, Duration::from_millis(200));
-        let quick = Shape { usual: 256, cores, least, most: 1024, light: 4, target, patience: SEARCH_PATIENCE };
-        let long = Shape { usual: 12 + 2 * cores, least: 2, most: 256, light: 1, target: 2 * target, ..quick };
+        let quick =
+            Shape { usual: 256, cores, least, most: 1024, spare: least, light: 4, target, patience: SEARCH_PATIENCE };
+        let long = Shape {
+            usual: 12 + 2 * cores,
+            least: 2,
+            most: 256,
+            spare: 0,
+            light: 1,
+            target: 2 * target,
+            patience: SCAN_PATIENCE,
+            ..quick
+        };
         let ingest = Door::new(Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2, None);
         let searches = Door::new(quick, limits.seed, Some(ingest.clone()));
         let pacer = Arc::<Pacer>::default();

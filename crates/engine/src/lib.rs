@@ -11,6 +11,7 @@ mod budget;
 mod cache;
 mod deadline;
 mod demand;
+mod departures;
 mod door;
 mod engine;
 mod fair;

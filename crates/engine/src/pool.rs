@@ -31,7 +31,7 @@ use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     door::Door,
-    fair::{Class, FairQueue, Ticket},
+    fair::{Class, FairQueue, Pressing, Ticket},
     pace::Pacer,
     thread_clock::ThreadClock,
 };
@@ -44,6 +44,8 @@ const LONG_QUEUE: usize = 32;
 const SLICE: Duration = Duration::from_micros(500);
 /// While the steps of searches wait longer than this on average, the node has no CPU for doing anything twice.
 const LATE: Duration = Duration::from_millis(10);
+/// That mean is forgotten once no search has had a step, or waited for one, for this long.
+const DELAY_HOLDS: Duration = Duration::from_millis(100);
 /// The threads have stalled if they leave short steps undone for a tick of this length.
 const STALL: Duration = Duration::from_millis(50);
 
@@ -89,6 +91,7 @@ impl Job {
 #[derive(Default)]
 struct State {
     queue: FairQueue<Job>,
+    pressing: Pressing,
     cores: usize,
     loops: usize,
     /// How many workers of each kind are in a slice.
@@ -102,8 +105,8 @@ struct State {
     is_watched: bool,
     /// Until when the threads get no short steps.
     stalled_until: Option<Instant>,
-    /// The moving mean of how long the steps of searches wait.
-    delay: Duration,
+    /// The moving mean of how long the steps of searches wait, and when the last began.
+    delay: Option<(Duration, Instant)>,
     waited: Duration,
     spent: [Duration; 3],
     turns: [u64; 2],
@@ -119,7 +122,9 @@ impl State {
         if job.account.class == Class::Upkeep || self.busy() + self.queue.len() >= self.cores {
             job.waiting = Some(job.account.enter(Phase::Waiting));
         }
-        self.queue.insert(job.account.flow(), job.number, job);
+        let waited = job.waiting.as_ref().map(|_| job.account.waited());
+        let ticket = self.queue.insert(job.account.flow(), job.number, job);
+        waited.inspect(|&waited| self.pressing.insert(ticket, waited));
     }
 
     /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
@@ -135,6 +140,7 @@ impl State {
     /// The most deserving job for each kind of worker, and of all.
     fn next(&self) -> ([Option<Ticket>; 2], Option<Ticket>) {
         let (mut on_upkeep, mut next, mut first) = (self.on_upkeep, [None; 2], None);
+        let mut pressing = self.pressing.first(&self.queue);
         for (ticket, job) in self.queue.first_heads(self.cores + 1) {
             if ticket.class == Class::Upkeep {
                 on_upkeep += 1;
@@ -142,8 +148,11 @@ impl State {
                     continue;
                 }
             }
-            next[self.place(ticket, job) as usize].get_or_insert(ticket);
-            first.get_or_insert(ticket);
+            for (ticket, job) in pressing.take_if(|_| ticket.class == Class::Search).into_iter().chain([(ticket, job)])
+            {
+                next[self.place(ticket, job) as usize].get_or_insert(ticket);
+                first.get_or_insert(ticket);
+            }
         }
         (next, first)
     }
@@ -158,7 +167,9 @@ impl State {
         let (next, first) = self.next();
         // A thread that is awake can start a short step sooner than a loop can be told to.
         let takes_any = worker == Worker::Thread && self.stalled_until.is_none();
-        let job = self.queue.take(if takes_any { first } else { next[worker as usize] }?)?;
+        let ticket = if takes_any { first } else { next[worker as usize] }?;
+        let job = self.queue.take(ticket)?;
+        self.pressing.take(ticket);
         self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
         let waited = job.since.elapsed();
         self.running[worker as usize] += 1;
@@ -166,9 +177,15 @@ impl State {
         self.on_upkeep += usize::from(job.account.class == Class::Upkeep);
         self.waited += waited;
         if job.account.class == Class::Search {
-            self.delay = (self.delay * 31 + waited) / 32;
+            self.delay = Some(((self.delay(job.since + waited) * 31 + waited) / 32, job.since + waited));
         }
         Some(job)
+    }
+
+    /// How long the steps of searches wait. What the last ones say ends with their queue.
+    fn delay(&self, now: Instant) -> Duration {
+        let holds = |at| self.queue.has_any(Class::Search) || now - at < DELAY_HOLDS;
+        self.delay.filter(|&(_, at)| holds(at)).map_or(Duration::ZERO, |(delay, _)| delay)
     }
 }
 
@@ -252,7 +269,7 @@ impl Pool {
 
     /// Whether searches wait so long for their turns that doing anything twice would only add to that.
     pub fn is_late(&self) -> bool {
-        self.searches.has_backlog() || self.shared.state.lock().delay > LATE
+        self.searches.has_backlog() || self.shared.state.lock().delay(Instant::now()) > LATE
     }
 
     /// The pool's use now, and the CPU time that each class has had.

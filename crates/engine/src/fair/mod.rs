@@ -9,10 +9,13 @@
 //!
 //! Writes wait for seals, and nothing waits for a merge. So a team's seals queue as a team of their own, which pays little.
 
+mod pressing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::pressing::Pressing;
 use crate::Map;
 
 /// What a request is for. Each class has its own memory, and a share of the CPU and of the store's requests.
@@ -155,6 +158,11 @@ impl<T> FairQueue<T> {
     /// How many items one team has waiting.
     pub fn len_of(&self, class: Class, team: u32) -> usize {
         self.lanes[class as usize].teams.get(&team).map_or(0, |team| team.items.len())
+    }
+
+    /// Whether a class has any item waiting.
+    pub fn has_any(&self, class: Class) -> bool {
+        !self.lanes[class as usize].waiting.is_empty()
     }
 
     /// How many items would be served up to and including one more of this team's, if all cost the same.

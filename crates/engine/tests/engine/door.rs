@@ -139,6 +139,34 @@ async fn a_lasting_overload_of_uneven_searches_leaves_no_long_queue_outside() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_burst_ends_when_its_work_does_though_some_searches_wait_on_a_slow_node() {
+    // The cores do 400 a second.
+    for (count, floor) in [(1_600, ms(4_000)), (2_400, ms(6_000)), (4_800, ms(12_000))] {
+        let (engine, start) = (engine(limits()), Instant::now());
+        let client = async |engine: Engine, index: u32, due| {
+            let search = async || {
+                let work = engine.admit(one_of_forty(index).min(one_of_forty(!index)), Class::Search).await?;
+                let queued = work.past().waited + ms(if index.is_multiple_of(8) { 400 } else { 0 });
+                sleep(ms(250) + queued - work.past().waited).await;
+                work.charge_remote(Stats { queued, ..Stats::default() });
+                let _core = work.reserve(engine.shares().search / 2).await?;
+                sleep(ms(5)).await;
+                Ok(())
+            };
+            sleep_until(due).await;
+            while let Err(Overloaded { retry_after }) = search().await {
+                sleep(retry_after).await;
+            }
+            Instant::now()
+        };
+        let send = |index| tokio::spawn(client(engine.clone(), index, start + ms(3_000) * index / count));
+        let mut ends = Vec::from_iter(join_all((0..count).map(send)).await.into_iter().map(|end| end.unwrap() - start));
+        let end = *ends.select_nth_unstable(count as usize * 99 / 100).1;
+        assert!(end < floor + ms(1_000), "{end:?} for {floor:?} of work");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn hints_spread_a_refused_crowd_over_the_time_that_it_needs() {
     let engine = engine(limits());
     let search = |_| Search { team: 1, scan: false, store: ms(100), cpu: ms(5) };

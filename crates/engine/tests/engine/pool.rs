@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
-use tidewrack_engine::{Class, Engine, Limits};
+use tidewrack_engine::{Class, Engine, Limits, Past};
 use tokio::{sync::oneshot, task::JoinSet};
 
 use crate::{engine, limits};
@@ -150,6 +150,42 @@ async fn a_team_with_one_task_gets_as_much_as_one_with_two_hundred() {
     };
     // In order of arrival the flood would get 200 steps for each of ours.
     assert!(engine.work(2, Class::Search).run(counted).await < 10 * 20_000);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_has_waited_long_goes_first_but_only_if_several_teams_are_late() {
+    let waited = |millis| Past { waited: Duration::from_millis(millis), ..Past::default() };
+    for (teams, their_wait, others_steps) in [(2, 400, 1.0..4.0), (8, 0, 4.0..16.0), (8, 400, 0.1..1.0)] {
+        let (engine, steps, mut others) = (threaded(), Arc::new(AtomicU64::new(0)), JoinSet::new());
+        for team in 1..=teams {
+            for _ in 0..4 {
+                let (work, steps) = (engine.work(team, Class::Search).inherit(waited(their_wait)), steps.clone());
+                others.spawn(async move { work.run(compute(u64::MAX, steps)).await });
+            }
+        }
+        tokio::task::yield_now().await;
+        let late = engine.work(0, Class::Search).inherit(waited(1_000));
+        let counted = async move {
+            let before = steps.load(Relaxed);
+            compute(20_000, Arc::default()).await;
+            steps.load(Relaxed) - before
+        };
+        let for_each_of_its_own = late.run(counted).await as f64 / 20_000.0;
+        assert!(others_steps.contains(&for_each_of_its_own), "{for_each_of_its_own} beside {teams} teams");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_return_once_the_queue_has_gone() {
+    let (work, (go_on, stall)) = (threaded().work(1, Class::Search), std::sync::mpsc::channel::<()>());
+    let mut both = Box::pin(futures::future::join(work.run(async move { _ = stall.recv() }), work.run(async {})));
+    assert!(futures::poll!(&mut both).is_pending());
+    tokio::time::advance(Duration::from_secs(1)).await;
+    drop(go_on);
+    both.await;
+    assert!(!work.may_hedge());
+    tokio::time::advance(Duration::from_secs(1)).await;
+    assert!(work.may_hedge());
 }
 
 #[tokio::test]
