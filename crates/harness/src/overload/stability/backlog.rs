@@ -12,10 +12,12 @@ use crate::bench::Bench;
 const IN_FLIGHT: usize = 32;
 /// The share of the full rate that the teams then send. A backlog can be gone one and a half times its length later.
 const LOAD: f64 = 0.6;
+/// What they offer at the end, which is more than can be saved.
+const OFFERED: f64 = 1.2;
 
 pub async fn run(bench: &mut Bench, options: &Options) -> anyhow::Result<()> {
     let (_pinned, period) = (bench.cluster.pin_load()?, options.period());
-    let full = full_rate(bench, period).await?;
+    let full = full_rate(bench, period, None).await?;
     println!("the teams now send {:.0} MB/s", LOAD * full);
 
     let feed = bench.start_feed(Some(LOAD * full * 1e6), shape(bench, AGENTS))?;
@@ -36,8 +38,8 @@ pub async fn run(bench: &mut Bench, options: &Options) -> anyhow::Result<()> {
     let thaw = (Instant::now(), cpu_by_second(bench, watched).await);
 
     let writes = Timeline::of_writes(&bench.stop_feed(feed).await?);
-    // The cluster had next to no seals or merges to do the first time.
-    let full_later = full_rate(bench, period).await?;
+    // The first time, the cluster had no merges to do, and no team was large enough to need several writers.
+    let full_later = full_rate(bench, period, Some(OFFERED * full * 1e6)).await?;
     for (cause, (ended, cpu)) in [("a flood of writes", flood), ("a freeze of a third", thaw)] {
         let later = ended..ended + watched;
         let normal = writes.normal_after(&later, calm);
@@ -58,9 +60,10 @@ pub async fn run(bench: &mut Bench, options: &Options) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The MB a second that are saved when each acknowledgment brings the next write.
-async fn full_rate(bench: &mut Bench, period: Duration) -> anyhow::Result<f64> {
-    let feed = bench.start_feed(None, shape(bench, IN_FLIGHT))?;
+/// The MB a second that are saved when each acknowledgment brings the next write. The teams have their usual shares of
+/// what is `offered`, or else equal ones.
+async fn full_rate(bench: &mut Bench, period: Duration, offered: Option<f64>) -> anyhow::Result<f64> {
+    let feed = bench.start_feed(offered, shape(bench, IN_FLIGHT))?;
     sleep(LEAD_IN).await;
     let (began, before) = (Instant::now(), bench.cluster.cpu_seconds());
     sleep(period).await;
