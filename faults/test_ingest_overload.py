@@ -1,6 +1,7 @@
 """Ingest keeps up with a load that it can take, and recovers from a backlog."""
 
 import itertools
+import math
 import os
 import time
 
@@ -127,6 +128,37 @@ def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(r
         missed(f"the nodes were too starved to compare with: 24 connections got {usual}")
     flooded = write(200, 20)
     expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
+
+
+@bug(300)
+@takes(20, cores=3)
+def test_a_node_that_begins_to_starve_delays_writes_no_more_than_a_dead_one(rig):
+    """It runs for 10 ms of each 100, and no client talks to it. Twelve teams make 100 writes a second."""
+    site = rig.cluster()
+    keys, others = site.teams(12), site.at(0, 2)
+
+    def p99(seconds):
+        began = now()
+
+        def write(n):
+            sleep_until(began + n / 100)
+            reply = others.post(keys[n % 12], [span(n + 1, int(began) + 1, {"text": prose(500)})])
+            return reply.seconds if reply.ok else math.inf
+
+        return sorted(side_by_side(100 * seconds, write))[99 * seconds - 1]
+
+    p99(2)
+    starved = background(p99, 4)
+    while not starved.done():
+        site.pause(1)
+        time.sleep(0.09)
+        site.resume(1)
+        time.sleep(0.01)
+    site.kill(1)
+    p99(1)
+    slow, dead = starved.result(), p99(3)
+    assert slow < 2.5, f"writes waited {slow:.1f} s for a starving node"
+    expect(slow <= 1.2 * dead, f"the p99 was {1000 * slow:.0f} ms, and {1000 * dead:.0f} ms with the node dead")
 
 
 @takes(30)
