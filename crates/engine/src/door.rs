@@ -405,6 +405,9 @@ impl Drop for Place {
         });
         if let Some(writes) = &self.door.writes {
             writes.searched(&self.account, self.since.elapsed(), self.door.requests());
+        } else if self.account.class == Class::Ingest {
+            let cpu = self.account.total().cpu;
+            self.door.control.lock().flood.wrote(cpu);
         }
     }
 }

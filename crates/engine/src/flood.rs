@@ -14,6 +14,10 @@ const DOMINANCE: usize = 3;
 const STANDING_QUEUE: Duration = Duration::from_millis(10);
 /// The limit ends so long after another team's last search.
 const KEPT: Duration = Duration::from_secs(10);
+/// Writes that take more CPU time than this fill a node so many at a time.
+const LARGE: (Duration, f64) = (Duration::from_millis(1), 2.0);
+/// With searches this close together, a limit that is too low soon rises.
+const FREQUENT: Duration = Duration::from_millis(500);
 
 /// What is at a node's doors, inside or waiting.
 pub(crate) struct Load {
@@ -38,11 +42,14 @@ pub(crate) struct FloodLimit {
     usual: Duration,
     /// The limit, and when it ends.
     limit: Option<(f64, Instant)>,
+    last_search: Option<Instant>,
+    /// The moving mean of a write's CPU time, on all nodes.
+    write_cpu: Duration,
 }
 
 impl Default for FloodLimit {
     fn default() -> Self {
-        Self { usual: Duration::from_millis(1), limit: None }
+        Self { usual: Duration::from_millis(1), limit: None, last_search: None, write_cpu: Duration::ZERO }
     }
 }
 
@@ -52,10 +59,15 @@ impl FloodLimit {
         self.limit.filter(|(_, end)| now < *end).map_or(usize::MAX, |(limit, _)| limit as usize)
     }
 
+    pub fn wrote(&mut self, cpu: Duration) {
+        self.write_cpu = (self.write_cpu * 3 + cpu) / 4;
+    }
+
     /// Learns from a search that read nothing from the store. One that takes twice the usual time starts a limit, which then
     /// settles where one in six takes half as long again: the node doesn't see all of a search's waits.
     pub fn searched(&mut self, team: u32, took: Duration, cpu: Duration, load: Option<Load>, now: Instant) {
         let flood = load.filter(Load::is_flood);
+        let is_frequent = self.last_search.replace(now).is_some_and(|last| now - last < FREQUENT);
         // What is slow beside a single write is not slow because of the flood.
         if flood.is_none() || self.get(now) == 1 {
             let factor = if took > self.usual + cpu { 1.05 } else { 1.0 / 1.05 };
@@ -68,7 +80,10 @@ impl FloodLimit {
                 let limit = self.limit.filter(|(_, end)| now < *end).map_or(f64::INFINITY, |(limit, _)| limit);
                 let borne = if limit < flood.writes as f64 { 1.5 } else { 2.0 };
                 let is_slow = took > (self.usual + cpu).mul_f64(borne);
-                let limit = if is_slow { (limit.min(flood.inside as f64) / 2.0).max(1.0) } else { limit * 1.15 };
+                // Halving its way down to what large writes need would take several more slow searches.
+                let most = if limit.is_infinite() && is_frequent && self.write_cpu > LARGE.0 { LARGE.1 } else { limit };
+                let limit =
+                    if is_slow { (limit.min(flood.inside as f64) / 2.0).clamp(1.0, most) } else { limit * 1.15 };
                 self.limit = Some((limit, now + KEPT));
             }
         }

@@ -28,6 +28,8 @@ const ASSUMED: Duration = Duration::from_millis(20);
 const STALL: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(100));
 /// After it, the speed is measured for so many moments of this length at most, with a timer that has these waits.
 const ONSET: (usize, Duration, Duration) = (6, STALL.1.saturating_mul(2), Duration::from_millis(4));
+/// A stall of over a period is a pause, unless it comes this soon after another.
+const BETWEEN_PAUSES: Duration = Duration::from_secs(10);
 
 /// How a node's work fared in the last second or so.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -89,6 +91,8 @@ struct Period {
     /// Of the period before.
     last: Pace,
     last_slices: usize,
+    /// When a stall of over a period last ended.
+    paused: Option<Instant>,
 }
 
 /// It has a period once [`Engine::measure_pace`] runs.
@@ -104,29 +108,36 @@ impl Pacer {
         self.0.lock().iter_mut().for_each(|period| period.slices.add(waited + lost, wanted, lost));
     }
 
-    /// A timer that is late fell, on average, into the middle of a stall.
     fn note_timer(&self, nap: Nap) {
-        self.0.lock().iter_mut().for_each(|period| period.timer.add(nap.late, nap.took, nap.lost(2 * nap.late)));
+        let Some(period) = &mut *self.0.lock() else { return };
+        if nap.late > PERIOD
+            && period.paused.replace(Instant::now()).is_none_or(|at| at.elapsed() > nap.took + BETWEEN_PAUSES)
+        {
+            // One pause says nothing of how the node is now, and its backlog would seem to confirm it.
+            (period.began, period.slices, period.timer) = (Instant::now(), Samples::default(), Samples::default());
+        } else {
+            // A timer that is late fell, on average, into the middle of a stall.
+            period.timer.add(nap.late, nap.took, nap.lost(2 * nap.late));
+        }
     }
 
     /// The last period's pace, after ending the present one if it is that old.
     fn end_period(&self, age: Duration) -> Pace {
-        let (mut present, after) = (self.0.lock(), |last, last_slices| Period {
+        let (mut present, after) = (self.0.lock(), |last, last_slices, paused| Period {
             began: Instant::now(),
             slices: Samples::default(),
             timer: Samples::default(),
             last,
             last_slices,
+            paused,
         });
         let period = match present.take() {
-            None => after(Pace { delay: Duration::ZERO, speed: 1.0, sudden: None }, 0),
+            None => after(Pace { delay: Duration::ZERO, speed: 1.0, sudden: None }, 0, None),
             Some(period) if period.began.elapsed() < age => period,
-            Some(Period { slices, timer, last, .. }) => {
+            Some(Period { slices, timer, last, paused, .. }) => {
                 let (count, slices, timer) = (slices.delays.len(), slices.pace(), timer.pace());
-                after(
-                    Pace { delay: slices.delay.max(timer.delay), speed: slices.speed.min(timer.speed), ..last },
-                    count,
-                )
+                let (delay, speed) = (slices.delay.max(timer.delay), slices.speed.min(timer.speed));
+                after(Pace { delay, speed, ..last }, count, paused)
             }
         };
         present.insert(period).last
@@ -210,6 +221,17 @@ mod tests {
         (0..20).for_each(|_| round(&pacer, Duration::from_millis));
         let pace = pacer.end_period(Duration::ZERO);
         (pace.delay.as_millis(), (100.0 * pace.speed).round())
+    }
+
+    #[test]
+    fn one_pause_is_forgotten_but_not_the_next() {
+        let (pacer, took) = (Pacer::default(), 3 * PERIOD);
+        pacer.end_period(Duration::ZERO);
+        let seen = [(); 3].map(|()| {
+            pacer.note_timer(Nap { late: took, took, cpu: Duration::ZERO });
+            pacer.end_period(Duration::ZERO).delay
+        });
+        assert_eq!(seen, [Duration::ZERO, took, took]);
     }
 
     #[test]

@@ -31,8 +31,8 @@ use crate::{
 pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
 /// A node is late if its delay is over this, and over twice the median.
 pub const LATE: Duration = Duration::from_millis(10);
-/// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are not slow at all.
-const STARVING: (f64, Duration) = (1.0 / 3.0, Duration::from_millis(100));
+/// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are well.
+const STARVING: (f64, Duration) = (0.2, Duration::from_millis(100));
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
 const SPARE: usize = 5;
 /// The first raise comes so long after a cut. That doubles, up to the second, with each cut that follows a raise.
@@ -85,7 +85,7 @@ impl Weights {
         let middle = reports.len().saturating_sub(1) / 2;
         reports.sort_by(|a, b| b.1.speed.total_cmp(&a.1.speed));
         let median_speed = reports.get(middle).map_or(1.0, |(_, pace, _)| pace.speed);
-        let well = reports.iter().filter(|(_, pace, _)| pace.sudden.is_none() && pace.speed > 2.0 * STARVING.0);
+        let well = reports.iter().filter(|(_, pace, _)| pace.sudden.is_none() && pace.speed > Pace::SLOW * Pace::SLOW);
         let are_most_well = well.count() > middle;
         reports.sort_by_key(|(_, pace, _)| pace.delay);
         self.median_delay = reports.get(middle).map_or(Duration::ZERO, |(_, pace, _)| pace.delay);

@@ -291,6 +291,23 @@ async fn a_flood_of_writes_is_let_in_only_as_far_as_other_teams_searches_stay_qu
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_slow_search_limits_a_flood_of_large_writes_and_only_halves_one_of_small() {
+    for (cpu, limit) in [(ms(3), 2), (ms(0), 16)] {
+        let (engine, mut writes) = (engine(limits()), Vec::new());
+        drop(engine.admit(2, Class::Search).await);
+        for _ in 0..48 {
+            writes.push(engine.admit(1, Class::Ingest).await.unwrap());
+        }
+        writes.drain(32..).for_each(|work| work.charge_remote(Stats { queued: ms(50), cpu, ..Stats::default() }));
+        let search = engine.admit(2, Class::Search).await;
+        sleep(ms(10)).await;
+        drop((search, writes));
+        let tries = join_all((0..32).map(|_| tokio::time::timeout(ms(1), engine.admit(1, Class::Ingest)))).await;
+        assert_eq!(tries.iter().flatten().flatten().count(), limit);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_large_writer_is_no_flood_without_a_queue_or_beside_a_burst_or_to_itself() {
     assert_eq!(writes_let_in(ms(2), 2, 0).await, 100);
     assert_eq!(writes_let_in(ms(20), 2, 40).await, 100);
