@@ -32,7 +32,7 @@ pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
 /// A node is late if its delay is over this, and over twice the median.
 pub const LATE: Duration = Duration::from_millis(10);
 /// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are well.
-const STARVING: (f64, Duration) = (0.2, Duration::from_millis(100));
+const STARVING: (f64, Duration) = (0.25, Duration::from_millis(100));
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
 const SPARE: usize = 5;
 /// The first raise comes so long after a cut. That doubles, up to the second, with each cut that follows a raise.
