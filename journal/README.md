@@ -94,7 +94,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 
 | Entry | Decision |
 |---|---|
-| [large-burst](large-burst.md) | A large burst's time follows its CPU cost. Ten times capacity, and cures that did not help |
+| [large-burst](large-burst.md) | A large burst's time follows its CPU cost. The door keeps the places that its rate needs, and late searches go first |
 | [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it |
 | [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof |
 | [node-score](node-score.md) | One weight for each node, from how its work fares |

@@ -3,7 +3,7 @@
 ## The problem
 
 On [slow cores](slow-cores.md), one build answered the burst of 2,160 searches at a p99 of [2.0, 5.4 and 11.6 s](against-0.2.0.md#a-later-build-alone). The goal is 2 s.
-This entry explains the spread. It does not cure it.
+The spread has two parts: the searches' cost, and what the door added to that. [The last section](#a-door-that-keeps-the-cores-busy) changes the door. All figures before it are of the earlier one.
 
 ## The floor
 
@@ -95,9 +95,58 @@ Not even four places cure it, so none was kept. In some periods a node's delay w
 
 | | |
 |---|---|
-| The door's case for when nobody has left | Deleted. Such a search now waits up to 1.4 s for its refusal |
+| The door's case for when nobody has left | It stays. Without it such a search waits 1.4 s for its refusal, and the contract test `a_connection_outlives_its_refusals…` failed once |
 | The trial of starvation | It stays. Without it `starved_nodes_do_not_take_each_other_for_dead` failed in one run of two |
 | The writers' pressure | It stays, for [the earlier run](write-backlog.md#which-patches-matter) that failed without it |
-| Whether the store is slow | It stays, and now also turns the 400 for a scan's pace into a 503. It goes by the last eight reads, since the median moves only every 64. No test covers that refusal |
+| Whether the store is slow | It stays, and now also turns the 400 for a scan's pace into a 503. It goes by the last eight reads, since the median moves only every 64. |
 
 `cluster`, `engine` and `mesh` have as many constants as before, about 900.
+
+## A door that keeps the cores busy
+
+### What was wrong
+
+Three slow nodes got 1,600 searches, while their metrics were read twice a second. The p99 was 7.5 s.
+
+1. **Fair order starved what the door had let in.** The slowest node's queue grew to 600 steps. A door's 57 searches stayed inside, and up to 208 a second then ran out of time.
+2. **The door took every long wait for its own doing.** It narrowed by the target over the wait, for each search that missed the target, and grew only after 100 ms without a miss. But a wait behind writes, or on one slow node,
+   is hardly shorter in a smaller crowd. So the doors fell to four places and stayed there. Searches got 0.7-0.9 cores where they had 1.1-1.2.
+3. **Hints were worked out at that rate,** so clients stayed away for up to 5 s while nobody waited at the door.
+
+The second needs no cluster. In `a_burst_ends_when_its_work_does…`, two simulated cores get a burst in which one search in eight waits 400 ms elsewhere.
+
+### What was changed
+
+| | |
+|---|---|
+| A floor | The door keeps the places that its rate of finished searches needs at a mean wait of 80 ms, by Little's law, and two more for each core. It grows quickly only under half of that wait |
+| Patience | A top 20 may expect to wait 1.1 s outside, in place of 0.6, and so keeps its place in line. After 0.6 s it is let in only if the recent waits inside leave it time to finish |
+| Late searches first | Once four teams have a search that has waited 300 ms, the one that has waited longest gets three turns in four, for the CPU and memory |
+| Hints | 2.5 s at most, in place of 5 |
+| Hedges | The pool's mean wait is forgotten 100 ms after its queue has gone. It used to stand until more searches came, which then went without copies |
+
+In that test, 99% were answered after so many seconds. A run stops at its first failure.
+
+| seconds of work | 4 | 6 | 12 |
+|---|---|---|---|
+| the earlier door | 13.4 | | |
+| patience, and hints half as long | 13.0 | | |
+| the floor alone | 4.6 | 7.8 | |
+| the floor and patience | 4.5 | 6.9 | 14.4 |
+| and hints half as long | 4.5 | 6.9 | 14.4 |
+
+The last column is the test's own fault: a team could use only one of its cores. With a smaller largest team the figures are 4.2, 6.7 and 12.4.
+Shorter hints gain nothing with one door. They were kept for the idle seconds that six doors showed, and were not measured apart there.
+
+### What failed
+
+| | |
+|---|---|
+| The floor without late searches first | In a lasting overload, 1-9 costly searches of 35,000 starved, and 66 at a mean wait of 100 ms |
+| Late searches first for the store's reads too | A burst on a full link took 1.59 times what its reads need, in place of 1.42 |
+| The earlier rule for growth beside the floor | The door swung, and 10-286 searches waited out their time in front of it |
+| Spare places for scans | They finished 62 of 80 in place of 76 |
+| Counting searches that ran out of time in the rate | A real door widened from 23 places to 73 in the second in which 451 did so |
+| A crowd of any four teams in the queue | Not kept, by argument: one team's flood would then pass three quiet teams |
+
+### On real nodes
