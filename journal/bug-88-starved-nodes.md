@@ -69,6 +69,26 @@ A second attempt, on a busy machine, with one run for each figure:
 So a narrow door is enough if it is narrow in time. The third row would let an outage or a large upload narrow it for all teams. The fourth would not, but was not shown to help, and had no run of the old door beside it.
 Neither was kept. Holding refusals back for 4 s made no clear difference.
 
+## A third attempt
+
+The pool's threads of low priority are not the cause. With every thread and busy program at one priority, two runs saved 65 and 108 from 24 connections, and 6 and 39 from 200.
+
+From 24 connections a write stays 1.2-4.4 s, of which the door saw under 0.1 s as queueing. Its holders take 0.4-0.9 s, and its commit 0.2-2.7 s. So the door is wide when the flood comes, and narrows only
+when the first writes meet their deadlines. After that, a write that has waited 2 s for its place has too little time left.
+
+| saved in 20 s: from 24 connections; from 200 | one run each | later, with the machine's other cores full |
+|---|---|---|
+| as it is | 63; 1 | 2; 0 and 0; 0 |
+| two places | 3; 8 | |
+| no wait for a place, and refusals held for 2 s | 30; 2 | |
+| two places, and refusals held | 143; 69 | 0; 19 |
+| all three | 53; 60 | |
+| all three, and no thread at a low priority | 183; 113 | 0; 0 |
+| [two to four places and held refusals, on a node that finds itself starved](../experiments/starved) | | 0-78; 0-36 in 14 runs |
+
+A narrow door and held refusals help only together, and only while the ledger works. In the last column it often did not, with any door. In one such run three nodes reported delays of up to 3-17 s, and
+52 changes of voters failed for want of a leader. My reading is that Raft's own calls and elections take a voter's whole share of the core. Nothing was kept. The next thing to try is heartbeats and elections that slow down with the node.
+
 ## Tests
 
 `starved_nodes_do_not_take_each_other_for_dead` in `faults/test_ingest_overload.py`, the unit tests of `turns.rs` and `starvation.rs`, and the simulation's

@@ -230,6 +230,37 @@ The same quota and load on `4701e789`, one run each, side by side on cores that 
 At 10% the first 10 s also refused 9 writes and 16 searches. By the code, what binds is still the time until the weight is cut and known.
 That node turned ready ten times. One report in which the median node was late sufficed for that, and no longer does. That change is not measured.
 
+### The first second
+
+Timing requests by the second in which they were sent showed two causes of those 4 s. The weight was cut 3.0-3.5 s after the quota began. And what had been sent to the node by then stayed there until its deadline, since the node
+still answered pings.
+
+| change | why |
+|---|---|
+| After a stall, a node that was well measures its speed every 200 ms with a fine timer, and reports out of turn | The usual timer has two or three samples in that time. This lasts 1.2 s at most, so a slow cluster gets few more heartbeats |
+| Two such reports under a quarter cut its weight, if most nodes are well | One stall counts as 100 ms at most, so it can't do that |
+| The root leader tells the others of a cut to 0 at once | That took up to another second |
+| A gateway then sends a waiting part to the next writer, and a search hedges. Tails are asked of other holders | Nothing else ends those waits |
+
+The changes were measured only together. The load is that of the tables above, on cores of its own.
+
+| the first 10 s at 10% | writes: p99; longest, ms | searches | refused |
+|---|---|---|---|
+| before, two runs | 4,702; 4,719 and 4,702; 4,717 | 2,349; 3,497 and 2,167; 3,611 | 53 and 50 |
+| with a third as the threshold, two runs | 349; 781 and 408; 856 | 661; 928 and 505; 851 | 0 |
+| with a fifth | 163; 504 | 190; 335 | 0 |
+| killed, beside the first row and the third | 113; 161 and 45; 89 | 439; 555 and 216; 230 | 0 |
+
+The machine was slower for the first row. [The manual's table](../docs/overload.md#slow-nodes-and-backlogs) is of the build with a fifth.
+
+With a third, a node lost its weight while its cluster started on crowded cores, in two runs of two. With a fifth, the simulation's node at an eighth was missed, since the timer's own waits count as time that it had. So the
+threshold is a quarter, which was not timed on real nodes.
+
+**The goal is still missed in the first 10 s.** Their p99 is 16 writes, and more than that reach the node in the half second that it takes to tell starving from a stall. Only a second copy of each late part could hide those. A node with a quota is also still
+tried on real work, which may be why searches took 1.26 times as long in the next 20 s.
+
+Two other ways were rejected by reasoning. A starving node could withdraw from the network, but then its vote is lost when another fails. Or it could refuse work itself, but it may be the only live holder of a batch.
+
 ## The rules in 0.3.0
 
 Each node has a *weight* from 0 to 16, and gets that many sixteenths of its share of teams, traces, searches and merges. Every second it reports how long its work waited to run, and for what part
@@ -238,8 +269,10 @@ of the time it had a core when it wanted one.
 | When | Then |
 |---|---|
 | In two reports running, its delay is over 10 ms and twice the median, and its speed under 0.8 of the median | Its weight is divided by the factor by which it is late. A node that is only busy, or a slowness that all share, changes no weight |
+| Its speed drops under a quarter for 400 ms, while most nodes are well | It loses all its weight at once. At 0, callers take back the parts and searches that wait there |
+| It is paused once, for a second or more | Nothing, unless another pause follows within 10 s |
 | The weight is under 8 | It hands over what it leads, and a part of its segments. `TidewrackNodeSlow` fires after five minutes |
-| The weight is 0 | Others seal its extents. It still votes and holds logs. It fails `/readyz` if it has been late in the last 8 s, and most nodes are not |
+| The weight is 0 | Others seal its extents. It still votes and holds logs. From 2 s later, it fails `/readyz` if it has been late in the last 8 s, and most nodes are not |
 | It is prompt again | From 8 s after the cut, it gains 1 every 2 s. That wait doubles, up to 256 s, whenever a cut follows a raise |
 
 A fifth of all weight can be taken away, or one node's, and nodes that are down count toward that. Beyond it a node keeps what its speed is worth.

@@ -210,6 +210,20 @@ searching without the store, and slowly. Floods of searches are not limited: the
 
 The steady writer lost 6% of one round to a stall of the machine, when only 256 of a team's writes could wait. With 768 it has lost none.
 
+### The start of a flood of large writes
+
+Halving from 32 places to two takes four slow searches, which is half of a flood's first second. So the first cut now goes straight to two, if writes take over 1 ms of CPU each. Small writes need dozens of places, and are still halved.
+So are all writes while searches are rare, since only quick searches raise a limit that is too low.
+
+| six rounds of that second each | others' median | writes saved |
+|---|---|---|
+| halving | 1.33-**2.12x** | 467-733 |
+| cuts by how slow the search was, and by how much the writes queue | 1.19-**2.12x** | 463-725 |
+| every cut to one place | 1.19-1.49x | 380-604 |
+| **the first cut to two** | 1.23-1.44x | 445-595 |
+
+The fault test's own two rounds then gave 1.7x and 1.4x. It had also passed before the change, at 2.0x and 1.4x.
+
 ## Starved nodes
 
 Beside 30 busy programs on one core, the first build took a peer for dead 6 and 7 times in two runs, and saved 1 write in 20 s where 0.2.0's scheduling saved 72-132. Its loops ran for 1.1 s in place of 4.2.

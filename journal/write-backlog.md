@@ -33,6 +33,24 @@ One slow writer would also narrow the doors of all gateways, until its share of 
 
 Both passed in one run with the scheduler and the tick, and in one more with this change too. They are no longer expected to fail. Ingest has become cheaper, so their rates now leave the nodes more to spare, and that may be much of the cure.
 
+## What the full rate is
+
+One run had a freeze's backlog drain at 65% of the full rate, on 3.5 of six cores. Three more on cores of their own did not show those idle cores:
+
+| the last full rate is of | first; last full rate, MB/s | after a flood: % of each; cores; CPU-ms a MB; s until normal | after a freeze |
+|---|---|---|---|
+| equal teams | 316; 337 | 81, 76; 5.2; 20.6; 15 | 83, 78; 5.6; 21.2; 5 |
+| equal teams | 318; 306 | 83, 87; 5.3; 19.9; 13 | 83, 86; 5.7; 21.8; 5 |
+| the backlog's teams | 371; 304 | 72, 88; 5.4; 20.1; over 20 | 70, 86; 5.5; 21.2; 16 |
+
+- **Part of the gap was the benchmark's.** Its full rate came from teams that all sent alike, on a cluster with no merges to do. The backlog is of Zipf teams, and ends with the largest alone, whose requests are split among writers.
+  The last full rate is now taken with those teams. It cost 17.9 CPU-ms a MB, and the first 13.5. The load is still 60% of the first.
+- **The backlog was no dearer than the steady traffic around it.** In the second run that took about 4.5 cores for 191 MB/s, or 23 CPU-ms a MB.
+- **Cores idle in the seconds in which the tails' memory is full.** Writes then wait for seals, which may use only one of a node's two threads. Such a second saved about half as much as the others. That was not changed.
+
+The 65% is unexplained. It is what a cut of the thawed node's weight would give. That node's first report had a speed of 0.07, and its second was late from the backlog, at a speed of 0.86. With 0.68 it would have been cut, for 8 s and a slow return.
+So a node now forgets a single pause. No run showed that cut, before the change or after.
+
 ## What is left
 
 One run of `stability backlog` on three nodes, beside builds on the machine's other half, found a full rate of 297 MB/s. A flood's backlog drained at 84% of that and was gone after 13 s, and a freeze's at 71% and after 10 s.
