@@ -150,3 +150,35 @@ Shorter hints gain nothing with one door. They were kept for the idle seconds th
 | A crowd of any four teams in the queue | Not kept, by argument: one team's flood would then pass three quiet teams |
 
 ### On real nodes
+
+**No gain is shown there, and the goal is missed.** Each row is one burst on slow cores, without link-time optimization except on three nodes, and with the machine's other half busy. *Worth* is the CPU that the answers report, which is
+about two thirds of the cost above. The prototype had the floor, patience and late searches first, and its settings changed between bursts.
+
+| door | nodes | searches | ingest, CPU-ms a MB | worth, s | p99, s | refused after being let in |
+|---|---|---|---|---|---|---|
+| earlier | 3 | 1,600 | | 4.4 | 7.5 | 225 |
+| earlier | 3 | 2,160 | | 7.3 | 12.1 | 520 |
+| prototype | 6 | 2,600 | 53 | 7.7 | 3.9 | 18 |
+| earlier | 6 | 2,600 | 53 | 10.8 | 10.6 | 492 |
+| prototype, with *pass over* | 6 | 2,600 | 53 | 14.4 | 12.2 | 407 |
+| **as kept** | 6 | 2,160 | 36 | 12.9 | **12.3** | 557 |
+
+In the last run no search failed, and none of the 3,049 that were checked was wrong. Its small bursts took 268, 285, 274 and 1,056 ms. During the large one the nodes used 4.8-5.9 cores, and searches got 1.2-2.0 of them.
+
+The prototype's fleet got eleven more such bursts, 14 s apart. They overlapped, and with every setting the nodes fell behind: **3,959 of 36,693 searches failed after 30 s.** Where I looked, the cores were over 95% busy.
+
+| a surge of ten times | best answers a second | answered, % of that | worth, cores | answers' median; p99, ms | refused after being let in, a second |
+|---|---|---|---|---|---|
+| the earlier door | 1,375 | 117 | 1.43 | 43; 1,444 | 0-50 throughout |
+| the prototype | 1,570 | 95 | 1.66 | 252; 2,365 | 241 for two seconds, and then none |
+
+Each is one run. The door as kept was not run. The earlier door gave 73% before, so this measure is mostly noise. It counts answers, and so rewards a door that finishes the cheap ones.
+
+### What is left
+
+- **A door starts with 256 places, and learns only from those who leave.** In the last run six doors had let in 400 searches after 1.5 s, and most of those refused later went in one second.
+  Fewer places would slow a normal burst, which mostly waits for the store. The nodes' present queues would be an earlier sign than departures.
+- **The fullest nodes set the rate.** Two or three had queues of 100-300 steps while the others had none. Tails can't move, and most segments have one owner.
+- **Upkeep took 0.5-0.8 cores** for most of that backlog.
+- A refused search loses its place in line, so the p99 is nearly the whole backlog's length.
+- One team's flood keeps the door full, and so stops all teams' second copies and hedges on that node.
