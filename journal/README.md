@@ -159,6 +159,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of the bugs below cost in speed |
 | [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 |
+| [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round |

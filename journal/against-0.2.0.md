@@ -123,3 +123,14 @@ In the first 10 s its acks took 750-900, and those of 0.2.0 took 1,450-4,700. Th
 
 Ingest kept its rate, and everything was normal within a second of the end. No span was missing, no probe failed, and no checked answer was wrong.
 The refusals' p99 is about half that of `b25e56b`, which had a load beside it. The client still could not offer ten times capacity.
+
+## A fourth sitting
+
+The slow fleet alone, on a fresh machine of 32 cores, with `0aff76ba` and 0.2.0 in turn. The host was busy during the first pair.
+
+| three runs each | small bursts | large | acks before it; in it | CPU-ms a MB |
+|---|---|---|---|---|
+| 0.2.0 | 30,000; 899; 536 | 28,838; 1,804; 2,028 | 48,050, 72,200; 14,100, 2,250; 1,600, 3,700 | unknown; 26.3; 24.3 |
+| `0aff76ba` | 284; 231; 208 | **5,168**; 665; 1,222 | **157, 197**; 83, 100; 111, 131 | 30.0; 22.5; 25.9 |
+
+A single run on another machine gave 269 and **7,484**.
