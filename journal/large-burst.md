@@ -182,3 +182,16 @@ Each is one run. The door as kept was not run. The earlier door gave 73% before,
 - **Upkeep took 0.5-0.8 cores** for most of that backlog.
 - A refused search loses its place in line, so the p99 is nearly the whole backlog's length.
 - One team's flood keeps the door full, and so stops all teams' second copies and hedges on that node.
+
+## The two doors in turn
+
+The release was built with each door, and ran the slow fleet in turn on an idle machine of 32 AMD EPYC cores. No search failed, and no checked answer was wrong. The host was busy during the earlier door's third run.
+
+| p99, ms | small bursts | large | refusals | acks in the worst 10 s but the first |
+|---|---|---|---|---|
+| the earlier door | 242; 251; 216 | 787; **5,499**; **7,328** | 0; 1,147; 1,752 | 115; **250**; **700** |
+| the new one | 225; 211; 229 | **4,385**; 1,146; 1,112 | 1,196; 0; 0 | **173**; **250**; 115 |
+
+The ranges overlap, so three runs prove no gain. The new door stays because its median and its worst run are better, as the engine's test predicts. With either, a run with any refusals takes seconds.
+
+It may have a cost. In one run of `overload` each, on unlike cores and memory, a flood of tiny spans slowed others 1.97 times for 1.31, and 600 searches at once had a median of 1,350 ms for 458. That was not repeated.
