@@ -66,3 +66,8 @@ The largest gains that are known and not built are a profile-guided build and [a
 
 Six nodes with two cores each took 188-192 MB/s from one team in every 10 s of 160, through their merges, at 45 CPU-ms a MB. After the first 10 s, acknowledgments' p99 was 96-300 ms.
 [Separate machines](one-fast-team.md) took 400 MB/s.
+
+## The release against 0.2.0
+
+In [three runs in turn](../docs/performance.md#the-four-shapes), the medians of the four shapes were 0.84, 0.86, 0.81 and 0.90 of 0.2.0's CPU. **That misses 0.7, and is worse than the 0.70-0.84 of an earlier build.**
+Most of the difference is in seals and merges, which took 0.7-0.8 of 0.2.0's then and take 0.9-1.0 now. The columns came in between, but a profile gives them only 0.2%. The cause is not known, and no commits were bisected.

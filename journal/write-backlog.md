@@ -57,3 +57,15 @@ One run of `stability backlog` on three nodes, beside builds on the machine's ot
 That is no better than [before](scheduler.md). The full rate is taken on a young cluster with few merges due, so part of the gap is theirs. I did not measure how much.
 
 The cost of disorder stays. Curing it takes text that is shared between a lane's extents, or longer extents, and both lengthen the rebuilding of a tail after a failure.
+
+## The freeze's test has little margin
+
+`test_the_backlog_of_a_freeze_ends_soon_after_it` passed in one whole run of CI and failed in the next, with the same Rust code. The machine was slower then: the seeds took a quarter more CPU time.
+To see whether the last changes to admission were the cause, it then ran three at a time, unchanged, with the builds swapped.
+
+| The last 10 s with a p99 over 1 s begins at second (60 fails) | cores 0-8 | 10-18 | 22-30 |
+|---|---|---|---|
+| `20d7ef64` | 50 | 40 | 50 |
+| the release | 40 | 40 | **60** |
+
+So the release failed two runs of five, and the earlier build none of three. That neither shows nor excludes a regression. Both drain too slowly to leave slack, and that is not mended.
