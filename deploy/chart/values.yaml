@@ -2,8 +2,10 @@
 image: ""
 imagePullSecrets: []
 
-# Three survive one failure, and five or more survive two. Drain the last ones with `tidewrack drain` before you lower it.
+# Three survive one failure, and five or more survive two. If you lower it, a job drains the last ones first.
 nodes: 3
+# Where that job reaches the nodes, if their certificate lacks the Service's name, RELEASE.NAMESPACE.svc.
+drainUrl: ""
 
 # A Secret with the keys `secret` and `admin-token`. With store.credentials `keys`, also `access-key-id` and `secret-access-key`.
 secretName: tidewrack

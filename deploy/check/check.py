@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import re
 import shlex
 import ssl
@@ -252,6 +253,34 @@ def check_dashboard(stack: contextlib.ExitStack, folder: Path) -> None:
     print(f"The chart's three nodes and the unit's serve, and all {len(queries)} queries of the dashboard have data.")
 
 
+def run_drain_job(folder: Path, nodes: int, url: str = f"https://{HOSTS[0]}:{API}") -> bool:
+    """Whether Helm would go on to so many nodes. Here pod N is 127.0.0.N, and a stand-in for DNS knows those up to 4."""
+    [job] = [it for it in yaml.safe_load_all(render(nodes=nodes, drainUrl=url)) if it["kind"] == "Job"]
+    assert job["metadata"]["annotations"]["helm.sh/hook"] == "pre-upgrade,pre-rollback"
+    [container] = job["spec"]["template"]["spec"]["containers"]
+    (tools := folder / "bin").mkdir(exist_ok=True)
+    scripts = {"tidewrack": f'exec {BINARY} "$@"', "getent": "case $2 in 127.0.0.[1-4] | *.svc) ;; *) exit 2 ;; esac"}
+    for name, script in scripts.items():
+        (tools / name).write_text(f"#!/bin/sh\n{script}\n")
+        (tools / name).chmod(0o755)
+    env = {it["name"]: re.sub(r"/etc/tidewrack/\w+", str(folder), it["value"]) for it in container["env"]}
+    env |= {"POD_PREFIX": "127.0.0.", "POD_SUFFIX": "", "TMPDIR": str(folder), "PATH": f"{tools}:{os.defpath}"}
+    return subprocess.run(container["command"], env=env, check=False).returncode == 0
+
+
+def check_fewer_nodes(folder: Path) -> None:
+    def members() -> int:
+        return len(json.loads(admin(folder, "status", "--json"))["nodes"])
+
+    no_node = f"https://127.0.0.5:{API}"
+    passed = [run_drain_job(folder, nodes, no_node) for nodes in (4, 5)]
+    assert passed == [False, True], "a cluster that is down must take any upgrade but one that removes a pod"
+    assert run_drain_job(folder, 5) and members() == 4
+    assert run_drain_job(folder, 4) and members() == 3
+    assert not run_drain_job(folder, 3) and members() == 3
+    print("The chart's job drains a pod before it is removed, and fails if it can't.")
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         folder = Path(name)
@@ -261,6 +290,7 @@ def main() -> None:
         try:
             check_failures(stack, folder, start_cluster(stack, folder))
             check_dashboard(stack, folder)
+            check_fewer_nodes(folder)
         except BaseException:
             print((folder / "log").read_text()[-5000:])
             raise
