@@ -24,9 +24,16 @@ fn handler<F: Future<Output = Bytes> + Send + 'static>(answer: impl Fn(Bytes) ->
     Arc::new(move |body| Box::pin(answer(body)))
 }
 
+fn address_of(listener: &TcpListener) -> Addr {
+    listener.local_addr().unwrap().to_string().into()
+}
+
 fn node_on(listener: TcpListener, secret: &str, tls: bool) -> Arc<dyn Network> {
-    let listen = listener.local_addr().unwrap();
-    let config = NetConfig { listen, advertise: listen.to_string().into(), secret: secret.into(), tls };
+    node_named(address_of(&listener), listener, secret, tls)
+}
+
+fn node_named(advertise: Addr, listener: TcpListener, secret: &str, tls: bool) -> Arc<dyn Network> {
+    let config = NetConfig { listen: listener.local_addr().unwrap(), advertise, secret: secret.into(), tls };
     let net = TcpNetwork::with_listener(listener, config).unwrap();
     net.serve(ECHO, handler(async |body| body));
     net
@@ -69,6 +76,14 @@ struct Proxy {
 }
 
 impl Proxy {
+    /// A proxy, and a node behind it that goes by its address.
+    async fn with_node(secret: &str, tls: bool) -> (Proxy, Arc<dyn Network>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = Proxy::to(&address_of(&listener)).await;
+        let node = node_named(proxy.addr.clone(), listener, secret, tls);
+        (proxy, node)
+    }
+
     async fn to(target: &Addr) -> Proxy {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let addr = listener.local_addr().unwrap().to_string().into();
@@ -168,10 +183,36 @@ async fn a_node_that_withdraws_ends_its_calls_and_passes_only_probes() {
 
 #[tokio::test]
 async fn a_small_probe_needs_no_large_packet_even_with_tls() {
-    let (a, b) = (node_with("the secret", true).await, node_with("the secret", true).await);
-    let proxy = Proxy::to(b.local()).await;
+    let (a, (proxy, _b)) = (node_with("the secret", true).await, Proxy::with_node("the secret", true).await);
     assert_eq!(a.call(&proxy.addr, ECHO, Lane::Probe, noise(1, 9)).await, Ok(noise(1, 9)));
     assert!(proxy.seen.lock().len() < 1_200, "{} bytes in all", proxy.seen.lock().len());
+}
+
+#[tokio::test]
+async fn a_node_takes_no_call_under_another_name_even_from_itself() {
+    for tls in [false, true] {
+        let (a, b) = (node_with("the secret", tls).await, node_with("the secret", tls).await);
+        let (alias, taken) = (Proxy::to(b.local()).await, Arc::new(AtomicUsize::new(0)));
+        let count = taken.clone();
+        b.serve(
+            OTHER,
+            handler(move |body| {
+                count.fetch_add(1, Ordering::Relaxed);
+                std::future::ready(body)
+            }),
+        );
+        for caller in [&a, &b] {
+            for lane in [Lane::Control, Lane::Call, Lane::Bulk, Lane::Probe] {
+                let result = caller.call(&alias.addr, OTHER, lane, Bytes::new()).await;
+                let names_b = matches!(&result, Err(NetError::Unreachable(why)) if why.ends_with(b.local().as_str()));
+                assert!(names_b, "{result:?}");
+            }
+            assert!(caller.suspect(&alias.addr));
+            assert_eq!(caller.found_at(&alias.addr), *b.local());
+            assert_eq!(caller.call_anyone(&alias.addr, ECHO, Lane::Call, noise(1, 9)).await, Ok(noise(1, 9)));
+        }
+        assert_eq!(taken.load(Ordering::Relaxed), 0);
+    }
 }
 
 #[tokio::test]
@@ -209,8 +250,7 @@ async fn a_peer_of_a_later_protocol_is_named_and_told_nothing() {
 #[tokio::test]
 async fn the_secret_never_crosses_and_tls_hides_the_bodies() {
     for tls in [false, true] {
-        let (a, b) = (node_with("swordfish", tls).await, node_with("swordfish", tls).await);
-        let proxy = Proxy::to(b.local()).await;
+        let (a, (proxy, _b)) = (node_with("swordfish", tls).await, Proxy::with_node("swordfish", tls).await);
         a.call(&proxy.addr, ECHO, Lane::Call, "a private prompt".into()).await.unwrap();
         let crossed = |text: &str| memchr::memmem::find(&proxy.seen.lock(), text.as_bytes()).is_some();
         assert!(!crossed("swordfish"));
@@ -275,9 +315,10 @@ async fn many_suspects_share_one_rate_of_probes_and_all_recover() {
 
 #[tokio::test]
 async fn a_handshake_outlasts_the_calls_that_waited_for_it() {
-    let (a, b) = (node().await, node().await);
-    let (queue, target) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), b.local().clone());
-    let crowded: Addr = queue.local_addr().unwrap().to_string().into();
+    let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (queue, behind) = (listen().await, listen().await);
+    let (crowded, target) = (address_of(&queue), address_of(&behind));
+    let (a, _b) = (node().await, node_named(crowded.clone(), behind, "the secret", false));
     tokio::spawn(async move {
         while let Ok((mut near, _)) = queue.accept().await {
             let target = target.clone();
@@ -293,9 +334,8 @@ async fn a_handshake_outlasts_the_calls_that_waited_for_it() {
 
 #[tokio::test]
 async fn silence_in_either_direction_fails_waiting_calls() {
-    let (a, b) = (node().await, node().await);
+    let (a, (proxy, b)) = (node().await, Proxy::with_node("the secret", false).await);
     b.serve(OTHER, handler(|_| pending()));
-    let proxy = Proxy::to(b.local()).await;
     for direction in [&proxy.requests, &proxy.replies] {
         a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new()).await.unwrap();
         let waiting = tokio::spawn(a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()));
@@ -309,9 +349,8 @@ async fn silence_in_either_direction_fails_waiting_calls() {
 
 #[tokio::test]
 async fn a_silent_peer_is_quiet_before_its_calls_fail_and_a_slow_handler_is_not() {
-    let (a, b) = (node().await, node().await);
+    let (a, (proxy, b)) = (node().await, Proxy::with_node("the secret", false).await);
     b.serve(OTHER, handler(|_| pending()));
-    let proxy = Proxy::to(b.local()).await;
     a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new()).await.unwrap();
     let waiting = tokio::spawn(a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()));
     assert!(tokio::time::timeout(Duration::from_secs(1), a.until_quiet(&proxy.addr)).await.is_err());
@@ -324,8 +363,7 @@ async fn a_silent_peer_is_quiet_before_its_calls_fail_and_a_slow_handler_is_not(
 
 #[tokio::test]
 async fn silence_is_noticed_even_if_every_caller_gives_up_early() {
-    let (a, b) = (node().await, node().await);
-    let proxy = Proxy::to(b.local()).await;
+    let (a, (proxy, _b)) = (node().await, Proxy::with_node("the secret", false).await);
     proxy.replies.send_replace(Flow::Stuck);
     let call = a.call(&proxy.addr, ECHO, Lane::Call, Bytes::new());
     assert!(futures::FutureExt::now_or_never(call).is_none());
@@ -342,7 +380,7 @@ async fn a_slow_handler_a_slow_link_and_our_own_stall_are_not_failures() {
             body
         }),
     );
-    let proxy = Proxy::to(b.local()).await;
+    let (proxy, _c) = Proxy::with_node("the secret", false).await;
     proxy.requests.send_replace(Flow::Slow);
     let stall = async {
         sleep(Duration::from_millis(300)).await;
@@ -455,12 +493,11 @@ async fn nested_calls_between_two_full_nodes_finish() {
 
 #[tokio::test]
 async fn a_long_reply_stays_with_its_sender_until_it_is_asked_for_or_declined() {
-    let (caller, callee, reply) = (node().await, node().await, noise(1, MB));
+    let (caller, (proxy, callee), reply) = (node().await, Proxy::with_node("the secret", false).await, noise(1, MB));
     // Its count shows whether the callee still has a reply.
     let kept = Arc::<[u8]>::from(&reply[..]);
     let source = Arc::downgrade(&kept);
     callee.serve(OTHER, handler(move |_| std::future::ready(Bytes::from_owner(source.upgrade().unwrap()))));
-    let proxy = Proxy::to(callee.local()).await;
     let offer = async || caller.call_for_offer(&proxy.addr, OTHER, Lane::Bulk, Bytes::new()).await.unwrap();
     let (wanted, declined) = (offer().await, offer().await);
     caller.call(&proxy.addr, ECHO, Lane::Bulk, Bytes::new()).await.unwrap();

@@ -147,9 +147,10 @@ fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
     Ok((tidewrack_format::decode(&rest[start..]).map_err(|_| Fault::garbled())?, message.slice(..start)))
 }
 
-/// Makes a call for a command, which is no node of the cluster.
+/// Makes a call for a command, which is no node of the cluster. Any node of it may answer that has the address now.
 pub async fn call_from_outside<C: Call>(network: &dyn Network, cluster: u64, to: &Addr, call: &C) -> Outcome<C::Reply> {
-    Ok(outcome_of::<C>(&network.call(to, C::SERVICE.number(cluster), C::LANE, frame(call, Vec::new())).await?)?.0)
+    Ok(outcome_of::<C>(&network.call_anyone(to, C::SERVICE.number(cluster), C::LANE, frame(call, Vec::new())).await?)?
+        .0)
 }
 
 impl Context {

@@ -1,7 +1,7 @@
 //! Keeps the bucket's record of each group's voters true, and finds the root group by it. A node knows only its seeds when
-//! it starts, and they may all have been replaced since.
+//! it starts, and they may all have been replaced since. A seed need not be a node's name: it stands for the node that it leads to.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tidewrack_mesh::{
@@ -9,7 +9,8 @@ use tidewrack_mesh::{
     raft::{Groups, Machine},
 };
 
-use super::Members;
+use super::{Members, Placement};
+use crate::ledger::root::Roster;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// A node looks in the bucket when the root leader has not answered for this long.
@@ -19,6 +20,24 @@ impl Members {
     /// Has the search for the root leader try these nodes too.
     pub fn look_among(&self, voters: Vec<Addr>) {
         *self.discovered.lock() = voters;
+    }
+
+    /// The nodes that the seeds last led to.
+    pub fn seeds(&self) -> Vec<Addr> {
+        let mut seen = BTreeSet::new();
+        let nodes = self.cx.config.seeds.iter().map(|seed| self.cx.network.found_at(seed));
+        nodes.filter(|node| seen.insert(node.clone())).collect()
+    }
+
+    /// Takes those for the members, while this node has no roster.
+    pub(super) fn assume_seeds(&self) {
+        let (seeds, mut placement) = (self.seeds(), self.placement.lock());
+        if placement.roster.version == 0 && placement.roster.voters.last() != Some(&seeds) {
+            let assumed = Roster { version: 0, ..Roster::founding(&seeds, self.charter.groups) };
+            *placement = Arc::new(Placement::new(assumed, self.charter.replicas));
+            drop(placement);
+            self.point_at_voters();
+        }
     }
 }
 

@@ -80,15 +80,18 @@ async fn check_seeds(
         return Err(StartError::Mismatch("a cluster has one, three or five seeds".into()));
     }
     let others = config.seeds.iter().filter(|seed| *seed != network.local());
-    let hello =
-        async |seed: &Addr| match timeout(HELLO_PATIENCE, network.call(seed, HELLO, Lane::Control, Bytes::new())).await
-        {
-            Ok(Ok(id)) if charter.is_some_and(|charter| *id != charter.id.to_le_bytes()) => {
-                Err(format!("{seed} belongs to another cluster than this node's bucket"))
-            }
-            Ok(Err(NetError::Refused(cause))) => other_setting(&cause).map_or(Ok(false), Err),
-            answer => Ok(matches!(answer, Ok(Ok(_)))),
-        };
+    let hello = async |seed: &Addr| match timeout(
+        HELLO_PATIENCE,
+        network.call_anyone(seed, HELLO, Lane::Control, Bytes::new()),
+    )
+    .await
+    {
+        Ok(Ok(id)) if charter.is_some_and(|charter| *id != charter.id.to_le_bytes()) => {
+            Err(format!("{seed} belongs to another cluster than this node's bucket"))
+        }
+        Ok(Err(NetError::Refused(cause))) => other_setting(&cause).map_or(Ok(false), Err),
+        answer => Ok(matches!(answer, Ok(Ok(_)))),
+    };
     let answers: Result<Vec<_>, _> = join_all(others.map(hello)).await.into_iter().collect();
     Ok(answers.map_err(StartError::Mismatch)?.contains(&true))
 }

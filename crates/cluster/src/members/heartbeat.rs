@@ -175,7 +175,7 @@ impl Members {
                 return true;
             }
             Ok(Reply::Try(voters)) => told.extend(voters),
-            Err(_) => {}
+            Err(_) => told.extend(Some(self.cx.network.found_at(node)).filter(|found| found != node)),
         }
         false
     }
@@ -225,6 +225,7 @@ pub async fn send(members: Arc<Members>) {
             continue;
         }
         let Some(node) = candidates.pop() else {
+            members.assume_seeds();
             let placement = members.placement();
             told.extend(members.ledger.root.voters(0).into_iter().flatten().chain(members.discovered.lock().clone()));
             let known = placement.roster.voters.last().into_iter().flatten().chain(&members.cx.config.seeds);

@@ -75,7 +75,7 @@ pub(super) struct Header {
 }
 
 impl Header {
-    fn encode(&self) -> [u8; HEADER] {
+    pub fn encode(&self) -> [u8; HEADER] {
         let mut bytes = [0; HEADER];
         let mut out = &mut bytes[..];
         out.put_u16_le(self.kind as u16);
@@ -86,7 +86,7 @@ impl Header {
         bytes
     }
 
-    fn decode(bytes: &[u8; HEADER]) -> io::Result<Header> {
+    pub fn decode(bytes: &[u8; HEADER]) -> io::Result<Header> {
         let mut bytes = &bytes[..];
         let header = Header {
             kind: *KINDS.get(usize::from(bytes.get_u16_le())).ok_or_else(bad_frame)?,

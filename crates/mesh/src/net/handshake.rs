@@ -1,13 +1,15 @@
-//! How a connection starts: both sides prove that they know the cluster secret, without sending it.
+//! How a connection starts: both sides prove that they know the cluster secret, without sending it, and the listener proves its name.
 //!
 //! ```text
 //! listener: "tidewrk" | its cluster's format u8 | tls u8 | nonce [32]
 //!           (TLS starts here, if it is on)
 //! dialer:   lane u8 | nonce [32] | proof [32]
-//! listener: accepted u8 | proof [32]
+//! listener: accepted u8 | proof [32] | length u16 | its name
 //! ```
 //!
-//! A proof is a BLAKE3 hash, keyed by the secret, of its sender's role, the greeting and the dialer's nonce.
+//! A proof is a BLAKE3 hash, keyed by the secret, of its sender's role, the greeting, the dialer's nonce and what follows the proof.
+//!
+//! Release 0.3.0 neither sends nor expects a name. So there is one only if both nonces start with [`NAMES`], which the proofs cover.
 
 use std::io;
 
@@ -15,12 +17,13 @@ use tidewrack_format::{OLDEST, current, latest};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::Lane;
 use super::frame::{ReadHalf, WriteHalf};
 use super::tls::{self, Tls};
+use super::{Addr, Lane, earlier};
 
 const MAGIC: &[u8; 7] = b"tidewrk";
 const NONCE: usize = 32;
+const NAMES: &[u8; 8] = b"by name:";
 const GREETING: usize = MAGIC.len() + 2 + NONCE;
 
 /// What a node needs to be let in, and to let others in.
@@ -51,12 +54,18 @@ fn plain(stream: TcpStream) -> (ReadHalf, WriteHalf) {
     (Box::new(input), Box::new(output))
 }
 
-async fn send(output: &mut WriteHalf, parts: &[&[u8]]) -> io::Result<()> {
+fn nonce() -> io::Result<[u8; NONCE]> {
+    let mut nonce = tls::random()?;
+    nonce[..NAMES.len()].copy_from_slice(NAMES);
+    Ok(nonce)
+}
+
+pub(super) async fn send(output: &mut WriteHalf, parts: &[&[u8]]) -> io::Result<()> {
     output.write_all(&parts.concat()).await?;
     output.flush().await
 }
 
-async fn receive<const N: usize>(input: &mut (impl AsyncReadExt + Unpin)) -> io::Result<[u8; N]> {
+pub(super) async fn receive<const N: usize>(input: &mut (impl AsyncReadExt + Unpin)) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     input.read_exact(&mut bytes).await?;
     Ok(bytes)
@@ -69,11 +78,12 @@ impl Credentials {
     }
 
     /// `blake3::Hash` compares in constant time.
-    fn proof(&self, role: &[u8], greeting: &[u8], nonce: &[u8]) -> blake3::Hash {
-        blake3::Hasher::new_keyed(&self.key).update(role).update(greeting).update(nonce).finalize()
+    fn proof(&self, role: &[u8], greeting: &[u8], nonce: &[u8], rest: &[u8]) -> blake3::Hash {
+        blake3::Hasher::new_keyed(&self.key).update(role).update(greeting).update(nonce).update(rest).finalize()
     }
 
-    pub async fn dial(&self, mut stream: TcpStream, lane: Lane) -> io::Result<(ReadHalf, WriteHalf)> {
+    /// Also returns the name of the node that it has reached.
+    pub async fn dial(&self, mut stream: TcpStream, lane: Lane) -> io::Result<(Addr, ReadHalf, WriteHalf)> {
         tune(&stream)?;
         let greeting: [u8; GREETING] = receive(&mut stream).await?;
         match greeting.strip_prefix(MAGIC) {
@@ -93,19 +103,34 @@ impl Credentials {
             Some(tls) => tls.dial(stream, lane).await?,
             None => plain(stream),
         };
-        let nonce: [u8; NONCE] = tls::random()?;
-        send(&mut output, &[&[lane as u8], &nonce, self.proof(b"dial", &greeting, &nonce).as_bytes()]).await?;
+        let nonce = nonce()?;
+        send(&mut output, &[&[lane as u8], &nonce, self.proof(b"dial", &greeting, &nonce, &[]).as_bytes()]).await?;
         let [accepted, proof @ ..] = receive::<33>(&mut input).await?;
-        if accepted != 1 || self.proof(b"take", &greeting, &nonce) != proof {
+        let mut rest = Vec::new();
+        if accepted == 1 && greeting[GREETING - NONCE..].starts_with(NAMES) {
+            let len = receive(&mut input).await?;
+            rest = [&len[..], &vec![0; u16::from_le_bytes(len).into()]].concat();
+            input.read_exact(&mut rest[len.len()..]).await?;
+        }
+        if accepted != 1 || self.proof(b"take", &greeting, &nonce, &rest) != proof {
             return Err(other_secret());
         }
-        Ok((input, output))
+        let name = match &rest[..] {
+            [_, _, name @ ..] => String::from_utf8_lossy(name).as_ref().into(),
+            _ => earlier::ask_name(&mut input, &mut output).await?,
+        };
+        Ok((name, input, output))
     }
 
     /// With `only`, it hangs up on any other lane before the dialer can take it for reachable.
-    pub async fn accept(&self, mut stream: TcpStream, only: Option<Lane>) -> io::Result<(Lane, ReadHalf, WriteHalf)> {
+    pub async fn accept(
+        &self,
+        mut stream: TcpStream,
+        me: &Addr,
+        only: Option<Lane>,
+    ) -> io::Result<(Lane, ReadHalf, WriteHalf)> {
         tune(&stream)?;
-        let greeting = [&MAGIC[..], &[current(), self.tls.is_some().into()], &tls::random::<NONCE>()?].concat();
+        let greeting = [&MAGIC[..], &[current(), self.tls.is_some().into()], &nonce()?].concat();
         stream.write_all(&greeting).await?;
         let (mut input, mut output) = match &self.tls {
             Some(tls) => tls.accept(stream).await?,
@@ -115,8 +140,10 @@ impl Credentials {
         let (nonce, proof) = hello.split_at(NONCE);
         match Lane::ALL.get(usize::from(lane)) {
             Some(&lane) if only.is_some_and(|only| only != lane) => Err(io::ErrorKind::ConnectionRefused.into()),
-            Some(&lane) if self.proof(b"dial", &greeting, nonce) == *proof => {
-                send(&mut output, &[&[1], self.proof(b"take", &greeting, nonce).as_bytes()]).await?;
+            Some(&lane) if self.proof(b"dial", &greeting, nonce, &[]) == *proof => {
+                let len = u16::try_from(me.as_str().len()).map_err(io::Error::other)?.to_le_bytes();
+                let rest = if nonce.starts_with(NAMES) { [&len, me.as_str().as_bytes()].concat() } else { Vec::new() };
+                send(&mut output, &[&[1], self.proof(b"take", &greeting, nonce, &rest).as_bytes(), &rest]).await?;
                 Ok((lane, input, output))
             }
             _ => {

@@ -1,5 +1,6 @@
 //! Calls between nodes: bytes go to a numbered service, and bytes come back.
 
+mod earlier;
 mod frame;
 mod handshake;
 mod link;
@@ -152,7 +153,8 @@ pub trait Network: Send + Sync {
     /// Has the memory of requests counted. Only the first meter counts, and a simulated network needs none.
     fn set_meter(&self, _: Meter) {}
 
-    /// Calls a service. A call to this node itself runs the handler directly.
+    /// Calls a service. A call to this node itself runs the handler directly. Only a node whose own name is `to` gets the call:
+    /// if the address leads to another, `to` is unreachable.
     ///
     /// It fails within about half a second of the peer falling silent, or up to five times that while this node is short
     /// of CPU, and otherwise waits as long as the handler takes. Dropping it cancels the handler, at any await. Calls may overtake each other.
@@ -167,6 +169,22 @@ pub trait Network: Send + Sync {
         body: Bytes,
     ) -> BoxFuture<'static, Result<Offer, NetError>> {
         self.call(to, service, lane, body).map(|reply| reply.map(Offer::from)).boxed()
+    }
+
+    /// Calls whichever node an address leads to. Its answer must not count as that of any member.
+    fn call_anyone(
+        &self,
+        at: &Addr,
+        service: u32,
+        lane: Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, NetError>> {
+        self.call(at, service, lane, body)
+    }
+
+    /// The name of the node that an address led to when it was last dialled, or else the address itself. It is a hint for finding nodes.
+    fn found_at(&self, address: &Addr) -> Addr {
+        address.clone()
     }
 
     /// Whether a recent call to `peer` failed and nothing has got through since. It is a hint for choosing among

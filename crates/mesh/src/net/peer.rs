@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::frame::{Kind, exchange};
+use super::frame::{Kind, ReadHalf, WriteHalf, exchange};
 use super::handshake::Credentials;
 use super::link::{Link, Ticket};
 use super::starvation::TRIAL;
@@ -81,6 +81,8 @@ struct State {
     /// Ticks for which each busy link has been silent.
     link_silence: [u32; 3],
     suspect: bool,
+    /// The node that the last dial reached in its place.
+    found: Option<Addr>,
     /// A call went out and nothing has come back since, even if its caller has stopped waiting.
     owed: bool,
     silence: u32,
@@ -139,12 +141,37 @@ async fn connect(addr: &Addr) -> io::Result<TcpStream> {
     Err(io::ErrorKind::TimedOut.into())
 }
 
+/// An address has led to a node of another name.
+#[derive(Debug, thiserror::Error)]
+#[error("that address leads to node {0}")]
+struct OtherNode(Addr);
+
+/// Who may answer at an address.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Callee {
+    /// The node whose name it is.
+    Named,
+    Anyone,
+}
+
+/// Every connection starts here, so no call is sent before the node at the other end has proved its name.
+async fn dial(to: &Addr, callee: Callee, credentials: &Credentials, lane: Lane) -> io::Result<(ReadHalf, WriteHalf)> {
+    let (name, input, output) = credentials.dial(connect(to).await?, lane).await?;
+    if name == *to || callee == Callee::Anyone { Ok((input, output)) } else { Err(io::Error::other(OtherNode(name))) }
+}
+
 /// Makes one call on a connection of its own.
-pub(super) async fn probe(to: &Addr, credentials: &Credentials, service: u32, body: Bytes) -> Result<Bytes, NetError> {
+pub(super) async fn probe(
+    to: &Addr,
+    callee: Callee,
+    credentials: &Credentials,
+    service: u32,
+    body: Bytes,
+) -> Result<Bytes, NetError> {
     let link = Arc::new(Link::new(to.clone()));
     let ticket = link.start(service, body)?;
     let talk = async {
-        let (input, output) = credentials.dial(connect(to).await?, Lane::Probe).await?;
+        let (input, output) = dial(to, callee, credentials, Lane::Probe).await?;
         exchange(&link.outbox, output, link.listen(input, || {})).await
     };
     tokio::select! {
@@ -165,6 +192,10 @@ impl Peer {
 
     pub fn is_suspect(&self) -> bool {
         self.state.lock().suspect
+    }
+
+    pub fn found(&self) -> Option<Addr> {
+        self.state.lock().found.clone()
     }
 
     pub fn is_connected(&self, lane: Lane) -> bool {
@@ -202,13 +233,15 @@ impl Peer {
 
     /// Dials, and then serves whichever link is waiting by then.
     async fn run_lane(self: Arc<Self>, lane: Lane) {
-        let dial = async { self.credentials.dial(connect(&self.addr).await?, lane).await };
+        let dial = dial(&self.addr, Callee::Named, &self.credentials, lane);
         let dialled = timeout(HANDSHAKE, dial).await.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()));
         let link = {
             let mut state = self.state.lock();
             if state.dials[lane as usize].take_if(|dial| dial.id() == tokio::task::id()).is_none() {
                 return;
             }
+            let other = dialled.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+            state.found = other.map(|OtherNode(name)| name.clone());
             state.open_link(lane).cloned().unwrap_or_else(|| state.new_link(&self.addr, lane))
         };
         let connected = dialled.is_ok();

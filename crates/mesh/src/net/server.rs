@@ -112,7 +112,8 @@ async fn serve(
 ) -> io::Result<()> {
     let mut withdrawn = services.withdrawn.subscribe();
     let only = withdrawn.borrow().then_some(Lane::Probe);
-    let (lane, input, output) = timeout(HANDSHAKE, Box::pin(credentials.accept(stream, only))).await??;
+    let (lane, input, output) =
+        timeout(HANDSHAKE, Box::pin(credentials.accept(stream, &services.local, only))).await??;
     drop(turn);
     let session = Session(Arc::new(Connection { lane, services, outbox: Outbox::default(), calls: Mutex::default() }));
     tokio::select! {

@@ -12,10 +12,11 @@ use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
+use tokio::time::timeout;
 
 use super::handshake::Credentials;
 use super::link::Ticket;
-use super::peer::{Peer, probe};
+use super::peer::{Callee, HANDSHAKE, Peer, probe};
 use super::server::{self, Services};
 use super::turns::Turns;
 use super::{Addr, Handler, Lane, MAX_BODY, Meter, NetError, Network, Offer, wait_until};
@@ -97,6 +98,10 @@ impl Drop for Shared {
 }
 
 impl Shared {
+    fn other_node_at(&self, address: &Addr) -> Option<Addr> {
+        self.peers.read().get(address)?.0.found()
+    }
+
     /// The map stays locked during the call, so that its peer can't be retired meanwhile.
     fn start_call(self: &Arc<Self>, to: &Addr, service: u32, lane: Lane, body: Bytes) -> Result<Ticket, NetError> {
         if body.len() > MAX_BODY {
@@ -163,11 +168,35 @@ impl Network for TcpNetwork {
                 return Ok((shared.services.get(service)?.handler)(body).await.into());
             }
             if lane == Lane::Probe {
-                return Box::pin(probe(&to, &shared.credentials, service, body)).await.map(Offer::from);
+                return Box::pin(probe(&to, Callee::Named, &shared.credentials, service, body)).await.map(Offer::from);
             }
             shared.start_call(&to, service, lane, body)?.offer().await
         }
         .boxed()
+    }
+
+    fn call_anyone(
+        &self,
+        at: &Addr,
+        service: u32,
+        lane: Lane,
+        body: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, NetError>> {
+        let (by_name, shared, at) = (self.call(at, service, lane, body.clone()), self.shared.clone(), at.clone());
+        async move {
+            match by_name.await {
+                Err(_) if shared.other_node_at(&at).is_some() => {
+                    let call = timeout(HANDSHAKE, probe(&at, Callee::Anyone, &shared.credentials, service, body));
+                    call.await.unwrap_or_else(|late| Err(NetError::unreachable(&at, late)))
+                }
+                answer => answer,
+            }
+        }
+        .boxed()
+    }
+
+    fn found_at(&self, address: &Addr) -> Addr {
+        self.shared.other_node_at(address).unwrap_or_else(|| address.clone())
     }
 
     fn suspect(&self, peer: &Addr) -> bool {

@@ -64,7 +64,7 @@ impl<'a> Roll<'a> {
         let noted = try_join_all(Vec::from_iter(noted.chain([ledger.root_voters.last_noted(0)]))).await?;
         let noted = BTreeSet::from_iter(noted.into_iter().flatten().flat_map(|noted| noted.voters));
         let mut nodes = noted.clone();
-        nodes.extend(known.iter().chain(&parts.cx.config.seeds).chain(roster.members.keys()).cloned());
+        nodes.extend(known.iter().chain(&parts.members.seeds()).chain(roster.members.keys()).cloned());
         let mut roll =
             Self { parts, answering: [parts.cx.me.clone()].into(), roster, noted, mismatched: BTreeMap::new() };
         roll.ask(nodes).await;
