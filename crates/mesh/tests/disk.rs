@@ -1,7 +1,10 @@
 //! One contract, checked on the real disk and on the simulated one.
 #![allow(clippy::unwrap_used)]
 
+use std::fs;
 use std::io::ErrorKind;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use tidewrack_mesh::sim::SimDisk;
 use tidewrack_mesh::{Disk, FileInfo, LocalDisk};
@@ -78,6 +81,66 @@ async fn the_local_disk_keeps_the_contract() {
 #[tokio::test(start_paused = true)]
 async fn the_simulated_disk_keeps_the_contract() {
     check_contract(&*SimDisk::new(0).open()).await;
+}
+
+/// Ways to take `data/logs/log` from the process that has written it.
+const LOSSES: [fn(&Path); 6] = [
+    |top| fs::remove_dir_all(top.join("data")).unwrap(),
+    |top| fs::remove_dir_all(top.join("data/logs")).unwrap(),
+    |top| fs::remove_file(top.join("data/logs/log")).unwrap(),
+    |top| fs::write(top.join("data/logs/log"), "").unwrap(),
+    |top| {
+        let log = top.join("data/logs/log");
+        fs::write(&log, vec![0; fs::read(&log).unwrap().len()]).unwrap();
+        touch(&log);
+    },
+    |top| {
+        fs::rename(top.join("data"), top.join("old")).unwrap();
+        fs::create_dir_all(top.join("data/logs")).unwrap();
+        fs::copy(top.join("old/logs/log"), top.join("data/logs/log")).unwrap();
+    },
+];
+
+fn touch(file: &Path) {
+    fs::File::open(file).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+}
+
+#[tokio::test]
+async fn nothing_is_confirmed_once_a_saved_file_has_been_taken_away() {
+    for (way, lose) in LOSSES.iter().enumerate() {
+        for is_idle in [false, true] {
+            let top = tempfile::tempdir().unwrap();
+            let disk = LocalDisk::open(top.path().join("data")).unwrap();
+            let mut end = disk.folder("logs").appender("log");
+            end.append(vec!["one".into()]).await.unwrap();
+            lose(top.path());
+            if is_idle {
+                tokio::time::timeout(Duration::from_secs(60), disk.lost()).await.unwrap();
+            }
+            assert!(end.append(vec!["two".into()]).await.is_err(), "way {way}");
+            assert!(disk.folder("logs").appender("next").append(vec!["two".into()]).await.is_err(), "way {way}");
+            assert!(disk.write_atomic("vote", "yes".into()).await.is_err(), "way {way}");
+            assert!(!top.path().join("data/vote").exists(), "way {way}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_new_time_of_change_and_the_removal_of_what_was_never_saved_are_no_loss() {
+    let top = tempfile::tempdir().unwrap();
+    fs::write(top.path().join("ballast"), "room").unwrap();
+    let disk = LocalDisk::open(top.path()).unwrap();
+    let (mut end, logs) = (disk.appender("log"), disk.folder("logs"));
+    disk.sync("ballast").await.unwrap();
+    end.append(vec!["one".into()]).await.unwrap();
+    logs.write_atomic("old", "one".into()).await.unwrap();
+    logs.erase("old", vec![0..1, 2..3]).await.unwrap();
+    logs.remove("old").await.unwrap();
+    touch(&top.path().join("log"));
+    fs::remove_file(top.path().join("ballast")).unwrap();
+    fs::remove_dir(top.path().join("logs")).unwrap();
+    logs.write_atomic("new", "two".into()).await.unwrap();
+    end.append(vec!["two".into()]).await.unwrap();
 }
 
 #[test]

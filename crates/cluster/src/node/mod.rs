@@ -169,9 +169,13 @@ impl Node {
         self.0.members.advice().await
     }
 
-    /// Returns, with the cause, once a background loop has panicked. The node must then be stopped, since it would
+    /// Returns, with the cause, once a background loop has panicked or the data folder is lost. The node must then be stopped, since it would
     /// otherwise keep duties that it no longer does.
     pub async fn failed(&self) -> String {
-        self.0.cx.tasks.failed().await
+        tokio::select! {
+            biased;
+            cause = self.0.cx.tasks.failed() => cause,
+            cause = self.0.disk.lost() => cause,
+        }
     }
 }

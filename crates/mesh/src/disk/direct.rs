@@ -57,6 +57,11 @@ impl End {
         &self.file
     }
 
+    /// The length of the file without its zeros.
+    pub fn written(&self) -> u64 {
+        self.at + self.block.len() as u64
+    }
+
     /// Writes `parts` after what the file has. They are durable once it is synced.
     pub fn write(&mut self, parts: Vec<Bytes>) -> io::Result<()> {
         let bytes = self.block.len() + parts.iter().map(Bytes::len).sum::<usize>();

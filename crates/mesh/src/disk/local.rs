@@ -8,15 +8,18 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::{
     fs::{FallocateFlags, Mode},
     io::Errno,
 };
 
+use super::custody::{Custody, Left};
 use super::direct::End;
 use super::{Appender, Disk, DiskFuture, FileInfo};
 use crate::traffic;
@@ -24,6 +27,8 @@ use crate::traffic;
 /// Names that start with a dot are this module's own, and are not listed.
 const LOCK: &str = ".lock";
 const DRAFT_PREFIX: &str = ".draft-";
+/// How often the files that are not being written are looked at.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 /// A folder on the local file system. Its calls run on Tokio's blocking threads.
 #[derive(Clone)]
@@ -36,6 +41,7 @@ struct Root {
     path: PathBuf,
     /// Files whose names this process has made durable, which saves a folder sync on each later sync.
     named: Mutex<HashSet<PathBuf>>,
+    custody: Custody,
     _lock: File,
 }
 
@@ -66,9 +72,19 @@ impl LocalDisk {
         crate::blocking::spawn(move || act(&disk, &path).map_err(at(&path))).boxed()
     }
 
+    /// See [`Custody::change`].
+    fn change(
+        &self,
+        name: &str,
+        act: impl FnOnce(&LocalDisk, &Path, &mut Option<Left>) -> io::Result<()> + Send + 'static,
+    ) -> DiskFuture<()> {
+        self.blocking(name, |disk, path| disk.root.custody.change(path, |left| act(disk, path, left)))
+    }
+
     fn create(&self, path: &Path, options: &mut fs::OpenOptions) -> io::Result<File> {
         match options.create(true).open(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                self.root.custody.check_all()?;
                 fs::create_dir_all(&self.folder)?;
                 options.open(path)
             }
@@ -131,7 +147,7 @@ impl Root {
             }
             TryLockError::Error(error) => error,
         })?;
-        Ok(Root { path, named: Mutex::default(), _lock: lock })
+        Ok(Root { custody: Custody::new(&path)?, path, named: Mutex::default(), _lock: lock })
     }
 }
 
@@ -176,13 +192,15 @@ struct LocalAppender {
 impl Appender for LocalAppender {
     fn append(&mut self, parts: Vec<Bytes>) -> DiskFuture<()> {
         let end = self.end.clone();
-        self.disk.blocking(&self.name, move |disk, path| {
+        self.disk.change(&self.name, move |disk, path, left| {
             let end = &mut *end.lock();
             let end = match end {
                 Some(end) => end,
                 None => end.insert(End::open(path, disk.create(path, File::options().read(true).write(true))?)?),
             };
+            let last = parts.iter().rfind(|part| !part.is_empty()).cloned().unwrap_or_default();
             end.write(parts)?;
+            *left = Some(Left::of(end.file())?.ending_in(&last, end.written()));
             disk.sync_file(path, end.file())
         })
     }
@@ -217,7 +235,10 @@ impl Disk for LocalDisk {
     }
 
     fn append(&self, name: &str, parts: Vec<Bytes>) -> DiskFuture<()> {
-        self.blocking(name, move |disk, path| disk.extend(path, &parts).map(drop))
+        self.change(name, move |disk, path, left| {
+            *left = Some(Left::of(&disk.extend(path, &parts)?)?);
+            Ok(())
+        })
     }
 
     fn appender(&self, name: &str) -> Box<dyn Appender> {
@@ -225,21 +246,31 @@ impl Disk for LocalDisk {
     }
 
     fn sync(&self, name: &str) -> DiskFuture<()> {
-        self.blocking(name, |disk, path| disk.sync_file(path, &File::options().write(true).open(path)?))
+        self.change(name, |disk, path, left| {
+            let file = File::options().write(true).open(path)?;
+            // An operator may keep files of their own at the top.
+            if left.is_none() && disk.folder != disk.root.path {
+                *left = Some(Left::of(&file)?);
+            }
+            disk.sync_file(path, &file)
+        })
     }
 
     fn truncate(&self, name: &str, len: u64) -> DiskFuture<()> {
-        self.blocking(name, move |disk, path| {
+        self.change(name, move |disk, path, left| {
             let file = File::options().write(true).open(path)?;
+            *left = None;
             file.set_len(len.min(file.metadata()?.len()))?;
+            *left = Some(Left::of(&file)?);
             disk.sync_file(path, &file)
         })
     }
 
     fn erase(&self, name: &str, ranges: Vec<Range<u64>>) -> DiskFuture<()> {
-        self.blocking(name, move |_, path| {
+        self.change(name, move |_, path, left| {
             let (file, hole) =
                 (File::options().write(true).open(path)?, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE);
+            *left = Some(Left::of(&file)?);
             for range in ranges {
                 rustix::fs::fallocate(&file, hole, range.start, range.end - range.start)?;
             }
@@ -249,16 +280,19 @@ impl Disk for LocalDisk {
 
     fn write_atomic(&self, name: &str, content: Bytes) -> DiskFuture<()> {
         let draft = self.folder.join(format!("{DRAFT_PREFIX}{name}"));
-        self.blocking(name, move |disk, path| {
+        self.change(name, move |disk, path, left| {
             let mut file = disk.create(&draft, File::options().write(true).truncate(true))?;
             let written = file.write_all(&content).and_then(|()| counted(file.sync_data()));
-            written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            let named = written.and_then(|()| Left::of(&file)).and_then(|new| fs::rename(&draft, path).map(|()| new));
+            let new = named.inspect_err(|_| drop(fs::remove_file(&draft)))?;
+            *left = Some(new.ending_in(&content, content.len() as u64));
             disk.sync_folders()
         })
     }
 
     fn remove(&self, name: &str) -> DiskFuture<()> {
-        self.blocking(name, |disk, path| {
+        self.change(name, |disk, path, left| {
+            *left = None;
             disk.root.named.lock().remove(path);
             or_missing(fs::remove_file(path))?;
             or_missing(File::open(&disk.folder))?.map_or(Ok(()), |folder| counted(folder.sync_all()))
@@ -278,5 +312,16 @@ impl Disk for LocalDisk {
             tracing::warn!(%error, "can't close a folder to other users");
         }
         Arc::new(LocalDisk { folder, root: self.root.clone() })
+    }
+
+    fn lost(&self) -> BoxFuture<'_, String> {
+        Box::pin(async {
+            loop {
+                if let Ok(cause) = tokio::time::timeout(CHECK_EVERY, self.root.custody.lost()).await {
+                    return cause;
+                }
+                self.blocking("", |disk, _| disk.root.custody.check_all()).await.ok();
+            }
+        })
     }
 }

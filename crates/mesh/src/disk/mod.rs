@@ -1,5 +1,6 @@
 //! A node's local storage, as little of it as logs need, so that a simulation can stand in for it.
 
+mod custody;
 mod direct;
 mod local;
 
@@ -73,6 +74,12 @@ pub trait Disk: Send + Sync {
 
     /// A folder inside this one, which is created when it is first written to.
     fn folder(&self, name: &str) -> Arc<dyn Disk>;
+
+    /// Returns, with the cause, once another program has taken away the top folder or a file that was saved under it. No change
+    /// succeeds from then on.
+    fn lost(&self) -> BoxFuture<'_, String> {
+        Box::pin(std::future::pending())
+    }
 }
 
 /// A whole file, or no bytes if there is none.
