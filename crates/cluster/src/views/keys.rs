@@ -57,6 +57,7 @@ impl Caller {
             past: Past::default(),
             rescuing: false,
             seen: None,
+            arrived: None,
             is_patient: false,
         }
     }

@@ -339,6 +339,9 @@ impl Attempt {
         let mut seen = self.caller.seen.unwrap_or(self.request.seen);
         let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
+            // This comes after `seen` was read, which may have been since a standstill.
+            let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
+            seen = if may_be_abandoned { 0 } else { seen };
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
             match self.writing.ledger.propose(self.caller.team, commit).await? {
                 Done::Saved { advice, applied } => {
@@ -355,6 +358,15 @@ impl Attempt {
                     self.write_refusal().await?;
                     // Others have committed meanwhile, and would overtake a next try that did not name their revision.
                     return Err(Error::Stale(self.writing.ask_advice(self.caller.team).await?.sequence).into());
+                }
+                Done::Overtaken(_) if may_be_abandoned => {
+                    self.is_in_line = true;
+                    self.withdraw();
+                    self.write_refusal().await?;
+                    return Err(Fault::unavailable(
+                        "this node has stood still, and the request may be older than a version that it would replace, so \
+                         nothing was saved. Send it again",
+                    ));
                 }
                 // Its client is still waiting, so it may come after what has overtaken it.
                 Done::Overtaken(Advice { sequence, .. }) => (seen, self.is_in_line) = (sequence, true),

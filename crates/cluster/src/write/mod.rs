@@ -15,6 +15,7 @@ mod receipt;
 mod replica;
 mod room;
 mod split;
+mod standstill;
 mod tick;
 mod wire;
 mod writer;
@@ -61,6 +62,7 @@ pub struct Writing {
     last_record: Mutex<Option<Instant>>,
     inflow: inflow::Inflow,
     rooms: room::Rooms,
+    standstills: standstill::Standstills,
     plain: wire::PlainBudget,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
@@ -93,6 +95,7 @@ impl Writing {
             last_record: Default::default(),
             inflow: Default::default(),
             rooms: Default::default(),
+            standstills: standstill::Standstills::new(cx),
             plain: wire::PlainBudget::new(cx.config.cores),
             at_all_writers: Default::default(),
         }
@@ -107,5 +110,6 @@ impl Writing {
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(self.replica.clone().keep_standbys());
         self.cx.tasks.keep_running(found::replay(self.clone()));
+        self.cx.tasks.keep_running(standstill::watch(self.clone()));
     }
 }

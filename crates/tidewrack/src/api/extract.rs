@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use tidewrack_cluster::{Advance, Caller, Covered, Limit, Node, Scope, Seen};
 use tidewrack_engine::{Class, Work};
+use tokio::time::Instant;
 
 use super::{
     Api,
@@ -21,6 +22,11 @@ use super::{
     server::SMALL_BODY,
     types::{RESCUE_HEADER, REVISION_HEADER},
 };
+
+tokio::task_local! {
+    /// When the request whose handler is running came off its socket. It may have waited long for a turn since.
+    pub static ARRIVED: Instant;
+}
 
 /// The bearer token in a value of `Authorization`.
 pub fn token(authorization: &str) -> Option<&str> {
@@ -58,7 +64,7 @@ pub struct Team {
 
 impl Team {
     pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
-        let key = bearer(headers)?;
+        let (key, arrived) = (bearer(headers)?, ARRIVED.try_get().unwrap_or_else(|_| Instant::now()));
         let mut caller = match api.node.recognize(key, needs) {
             Some(caller) => caller?,
             None => {
@@ -67,6 +73,7 @@ impl Team {
                 futures::join!(api.node.authenticate(key, needs), api.node.learn_controls()).0?
             }
         };
+        caller.arrived = Some(arrived);
         caller.rescuing = headers.contains_key(RESCUE_HEADER);
         Ok(Team { api: api.clone(), caller, covered: None, notes: Notes::current() })
     }

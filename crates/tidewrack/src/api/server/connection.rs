@@ -20,6 +20,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture, poll};
 use hyper::{body::Body, server::conn::http1, service::Service};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+use parking_lot::Mutex;
 use tokio::{
     io::AsyncWriteExt,
     net::TcpStream,
@@ -33,7 +34,7 @@ use super::{
     lobby::Client,
     socket::{Outflow, Socket, Stream},
 };
-use crate::api::bouncer::Verdict;
+use crate::api::{bouncer::Verdict, extract::ARRIVED};
 
 /// Longer than clients keep idle connections, so that they are the ones to close.
 const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
@@ -74,7 +75,7 @@ pub async fn serve(stream: TcpStream, server: Arc<Server>) {
             continue;
         }
         let unread = socket.unread.clone();
-        let mut exchange = serve_http1(socket, server.clone()).boxed();
+        let mut exchange = serve_http1(socket, server.clone(), Instant::now()).boxed();
         let exchange = match verdict {
             Some(Verdict::HasRoom) if let Poll::Ready(idle) = poll!(&mut exchange) => ready(idle).boxed(),
             _ => server.in_turn(head(&unread), exchange),
@@ -130,9 +131,9 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
 }
 
 /// Returns the socket once it is between requests.
-async fn serve_http1(socket: Socket, server: Arc<Server>) -> Option<Socket> {
+async fn serve_http1(socket: Socket, server: Arc<Server>, arrived: Instant) -> Option<Socket> {
     let (client, outflow) = (Arc::new(Client::default()), socket.outflow.clone());
-    let routes = Routes::new(&server, &client, &socket);
+    let routes = Routes { first_arrived: Mutex::new(Some(arrived)), ..Routes::new(&server, &client, &socket) };
     let mut connection = http1::Builder::new()
         .header_read_timeout(None)
         .max_buf_size(QUANTUM)
@@ -243,6 +244,8 @@ pub struct Routes {
     client: Arc<Client>,
     unframed: Arc<AtomicBool>,
     writes: Arc<tidewrack_cluster::Connection>,
+    /// When its first request arrived, if that has had to wait for a turn.
+    first_arrived: Mutex<Option<Instant>>,
 }
 
 impl Routes {
@@ -252,6 +255,7 @@ impl Routes {
             client: client.clone(),
             unframed: socket.unframed.clone(),
             writes: socket.writes.clone(),
+            first_arrived: Mutex::default(),
         }
     }
 }
@@ -264,6 +268,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
     fn call(&self, mut request: Request<B>) -> Self::Future {
         request.extensions_mut().insert(self.writes.clone());
         let busy = self.client.busy();
+        let arrived = self.first_arrived.lock().take().unwrap_or_else(Instant::now);
         let unread = match request.version() {
             Version::HTTP_2 => Unread::Abandon,
             _ if request.headers().contains_key(header::EXPECT) => Unread::DrainIfStarted,
@@ -276,7 +281,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
             .map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), unread, self.server.clone()));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
         Box::pin(async move {
-            let response = response.await?;
+            let response = ARRIVED.scope(arrived, response).await?;
             if let Some(unframed) = unframed {
                 unframed.store(response.body().size_hint().exact().is_none(), Ordering::Relaxed);
             }
