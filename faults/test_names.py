@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import socket
+import time
 
 from rig import expect, side_by_side, takes, wait
 from rig.otlp import batch
@@ -21,6 +22,11 @@ class VirtualAddress(Link):
         super().serve(client)
 
 
+def expect_no_answers(alone, keys):
+    answers = side_by_side(len(keys), lambda team: alone.count(keys[team], seconds=5))
+    expect(not any(isinstance(answer, int) for answer in answers), f"one node of three answers {answers}")
+
+
 @takes(40)
 def test_a_node_that_has_changed_its_name_does_not_vote_under_the_old_one(rig):
     site = rig.quick_cluster()
@@ -30,9 +36,10 @@ def test_a_node_that_has_changed_its_name_does_not_vote_under_the_old_one(rig):
     site.stop(2)
     site.wipe(2)
     site.serve(2, flags=["--host", "localhost"])
+    # The groups give the new name its seats meanwhile.
+    time.sleep(15)
     site.kill(0, 1)
-    answers = side_by_side(len(keys), lambda team: site.at(2).search(keys[team]).status)
-    expect(200 not in answers, f"one node of three answers {answers}")
+    expect_no_answers(site.at(2), keys)
 
 
 @takes(30)
@@ -44,8 +51,7 @@ def test_a_node_whose_address_leads_to_another_counts_as_down(rig):
         for key in keys:
             site.at(0, 1).put(key, batch(1, 1))
         site.kill(0)
-        answers = side_by_side(len(keys), lambda team: site.at(1).count(keys[team], seconds=5))
-        expect(not any(isinstance(answer, int) for answer in answers), f"one node of three answers {answers}")
+        expect_no_answers(site.at(1), keys)
     site.serve(0, 2)
     expect([site.count(key) for key in keys] == [1] * len(keys), "spans are lost")
 
