@@ -191,7 +191,7 @@ def expect_whole(site, key, when):
 @takes(70)
 @pytest.mark.parametrize(
     "source",
-    ["v1/bucket", *(f"v{version}/{kind}" for version in (2, 3, 4) for kind in ("bucket", "backup", "updated"))],
+    ["v1/bucket", *(f"v{version}/{kind}" for version in (2, 3, 4, 5) for kind in ("bucket", "backup", "updated"))],
 )
 def test_replaced_and_deleted_spans_stay_so_through_a_restore_with_kills(rig, source):
     """An `updated` backup is the release's, after today's command has made another of the same bucket over it."""

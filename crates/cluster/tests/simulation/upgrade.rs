@@ -3,7 +3,7 @@
 //! Each sample comes from this simulation at its release. Two teams had the usual workload, with resends and deletions.
 //! The power was cut in the middle of it, when one node had been cut off for some seconds, so the three have snapshots
 //! and logs that end at different entries. A third team has a revoked key, one sealed span and one unsealed.
-//! The sample of format 4 also has a retention, a deleted team, requests in several parts, and deleted ids in the bucket.
+//! The samples from format 4 on also have a retention, a deleted team, requests in several parts, and deleted ids in the bucket.
 
 use std::collections::BTreeMap;
 
@@ -27,6 +27,7 @@ const FORMAT_1: &[u8] = include_bytes!("../samples/simulation-v1");
 const FORMAT_2: &[u8] = include_bytes!("../samples/simulation-v2");
 const FORMAT_3: &[u8] = include_bytes!("../samples/simulation-v3");
 const FORMAT_4: &[u8] = include_bytes!("../samples/simulation-v4");
+const FORMAT_5: &[u8] = include_bytes!("../samples/simulation-v5");
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -165,6 +166,11 @@ fn the_fourth_release_is_upgraded_through_faults() {
     upgrade_through_faults(FORMAT_4);
 }
 
+#[test]
+fn the_fifth_release_is_upgraded_through_faults() {
+    upgrade_through_faults(FORMAT_5);
+}
+
 fn upgrade_through_faults(format: &[u8]) {
     crate::show_logs();
     for seed in 0..4 {
@@ -189,7 +195,7 @@ fn upgrade_through_faults(format: &[u8]) {
 
 #[test]
 fn a_bucket_of_each_release_is_restored_and_rewritten() {
-    [FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4].into_iter().for_each(restore_and_rewrite);
+    [FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5].into_iter().for_each(restore_and_rewrite);
 }
 
 fn restore_and_rewrite(format: &[u8]) {

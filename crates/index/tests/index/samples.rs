@@ -94,9 +94,11 @@ fn records_of_each_release_replay() {
     check_replay(RECORDS);
     check_replay([include_bytes!("../samples/v2-record-0"), include_bytes!("../samples/v2-record-1")]);
     check_replay([include_bytes!("../samples/v3-record-0"), include_bytes!("../samples/v3-record-1")]);
-    let with_notes: [&[u8]; 2] = [include_bytes!("../samples/v4-record-0"), include_bytes!("../samples/v4-record-1")];
-    check_replay(with_notes);
-    assert_eq!(with_notes.map(Tail::note_of), [b"note 0", b"note 1"]);
+    let fourth: [&[u8]; 2] = [include_bytes!("../samples/v4-record-0"), include_bytes!("../samples/v4-record-1")];
+    for with_notes in [fourth, [include_bytes!("../samples/v5-record-0"), include_bytes!("../samples/v5-record-1")]] {
+        check_replay(with_notes);
+        assert_eq!(with_notes.map(Tail::note_of), [b"note 0", b"note 1"]);
+    }
 }
 
 fn check_replay(records: [&[u8]; 2]) {
@@ -210,7 +212,7 @@ macro_rules! shelved {
 
 #[test]
 fn segments_and_directories_of_later_releases_are_searched_and_merged() {
-    for (shelf, segments, directory) in [shelved!(2), shelved!(3), shelved!(4)] {
+    for (shelf, segments, directory) in [shelved!(2), shelved!(3), shelved!(4), shelved!(5)] {
         check_directory(&shelf, &directory);
         check_segments(shelf, segments);
     }
