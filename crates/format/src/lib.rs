@@ -18,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use self::stored::in_format;
 
 /// The format that this release brings.
-const RELEASED: u8 = 5;
+const RELEASED: u8 = 6;
 /// The earliest that this build can write. It reads earlier ones, but their nodes must stop before it starts.
 pub const OLDEST: u8 = 5;
 
@@ -27,12 +27,14 @@ static CURRENT: AtomicU8 = AtomicU8::new(OLDEST);
 
 /// The latest format that this build knows.
 ///
-/// Tests of upgrades need a next release. So a debug build plays one if `TIDEWRACK_TEST_MADE_UP_FORMAT` is the next format's
-/// number. An optimized build has no code for that.
+/// Tests of upgrades need a next release, and clusters that have not been raised. So a debug build takes it from
+/// `TIDEWRACK_TEST_LATEST_FORMAT`, from the oldest up to a made-up next one. An optimized build has no code for that.
 pub fn latest() -> u8 {
-    static PLAYS_NEXT: LazyLock<bool> =
-        LazyLock::new(|| std::env::var("TIDEWRACK_TEST_MADE_UP_FORMAT") == Ok((RELEASED + 1).to_string()));
-    RELEASED + u8::from(cfg!(debug_assertions) && *PLAYS_NEXT)
+    static PLAYED: LazyLock<u8> = LazyLock::new(|| {
+        let asked = std::env::var("TIDEWRACK_TEST_LATEST_FORMAT");
+        (OLDEST..=RELEASED + 1).find(|format| asked == Ok(format.to_string())).unwrap_or(RELEASED)
+    });
+    if cfg!(debug_assertions) { *PLAYED } else { RELEASED }
 }
 
 /// The cluster's format, as far as this process has heard. Nothing that only a later one has may be stored, sent or relied on.

@@ -56,6 +56,7 @@ macro_rules! since {
 since!(since_3, 3);
 since!(since_4, 4);
 since!(since_5, 5);
+since!(since_6, 6);
 
 #[cfg(test)]
 mod tests {

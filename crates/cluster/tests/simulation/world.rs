@@ -140,6 +140,8 @@ pub fn busy_config() -> Config {
 impl World {
     /// Machines for `seeds` founders, which are not switched on yet.
     pub fn new(sim: &Sim, prefix: &'static str, seeds: usize, config: Config, bucket: Bucket) -> Self {
+        // All tests of a process share the format, so it must not rise in the middle of one.
+        tidewrack_format::reached(tidewrack_format::latest());
         let (rng, machines) = (sim.rng().into(), RefCell::default());
         let mut world = Self { sim: sim.clone(), bucket, config, clients: Clients::default(), rng, prefix, machines };
         world.config.seeds = (0..seeds).map(|_| world.add_machine().addr.clone()).collect();

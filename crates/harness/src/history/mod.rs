@@ -40,6 +40,9 @@ pub struct Options {
     /// Only these faults, separated by commas. With `--urls` or `--attach` none are made: make them from outside.
     #[arg(long, value_delimiter = ',')]
     pub faults: Vec<Kind>,
+    /// The next release, for the fault `upgrade`. Without it `--binary` plays one, which only a debug build can.
+    #[arg(long, value_name = "BINARY")]
+    pub upgrade_to: Option<String>,
     /// Scales how long faults, and the rests between them, last.
     #[arg(long, default_value_t = 1.0)]
     pub pace: f64,
@@ -111,8 +114,14 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
     let clients = load.start(options.seed, options.rate.into());
 
     let (mut order, mut round) = (Rng::new(&[options.seed, 1]), Vec::new());
-    let mut saboteur =
-        Saboteur { stage: &mut stage, load: &load, rng: Rng::new(&[options.seed, 2]), pace: options.pace };
+    let mut saboteur = Saboteur {
+        stage: &mut stage,
+        load: &load,
+        rng: Rng::new(&[options.seed, 2]),
+        pace: options.pace,
+        next_release: options.upgrade_to.as_deref(),
+        has_upgraded: false,
+    };
     let started = Instant::now();
     for _ in (0..options.max_faults.unwrap_or(usize::MAX)).take_while(|_| started.elapsed().as_secs() < options.seconds)
     {

@@ -192,11 +192,11 @@ fn log_records_of_format_2_are_not_doubled_in_a_team_that_imported_them() {
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
     let mut charter = fs::read(committed_sample(1).join("node-0/charter")).unwrap();
     charter.truncate(charter.len() - 8);
-    charter[0] = 6;
+    charter[0] = 7;
     charter.extend(xxhash_rust::xxh3::xxh3_64(&charter).to_le_bytes());
     let founding =
         fs::read_to_string(committed_sample(1).join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
-    for (file, content, cause) in [("node-0/charter", charter, "format 6"), ("founding.json", founding.into(), "later")]
+    for (file, content, cause) in [("node-0/charter", charter, "format 7"), ("founding.json", founding.into(), "later")]
     {
         let (dir, ports) = (copy_of(&committed_sample(1)), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
         fs::write(dir.path().join(file), &content).unwrap();

@@ -95,8 +95,8 @@ pub enum Kind {
     /// Again and again, some nodes' calls to the teams' ledger groups are held back, and nothing else is. So their read
     /// barriers are late, and a leader among them is deposed unawares.
     HoldBarriers,
-    /// The nodes move to a made-up next release in turn, and back, and on again, and the format is raised. It needs a debug
-    /// build, so it is made only if it is named.
+    /// The nodes move to the next release in turn, and back, and on again, and the format is raised. It needs `--upgrade-to` or
+    /// a debug build, so it is made only if it is named.
     Upgrade,
 }
 
@@ -122,6 +122,10 @@ pub struct Saboteur<'a> {
     pub rng: Rng,
     /// Scales how long faults last.
     pub pace: f64,
+    /// The binary to upgrade to, unless the nodes' own plays it.
+    pub next_release: Option<&'a str>,
+    /// Whether the format has been raised.
+    pub has_upgraded: bool,
 }
 
 impl Saboteur<'_> {

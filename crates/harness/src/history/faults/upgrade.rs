@@ -1,35 +1,46 @@
-//! An upgrade without a stop. A debug build plays the next release, in whose format most records and messages differ.
+//! An upgrade without a stop. The next release is a real one, or a debug build plays one in whose format most records and messages differ.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 
 use super::{Kind, Saboteur};
 use crate::client::{Call, Failure};
 
-const VARIABLE: &str = "TIDEWRACK_TEST_MADE_UP_FORMAT";
-const NEXT: u8 = 6;
+const VARIABLE: &str = "TIDEWRACK_TEST_LATEST_FORMAT";
+
+struct Release {
+    program: String,
+    /// The format that a debug build is to play.
+    plays: Option<u64>,
+}
 
 impl Saboteur<'_> {
     /// It ends with every node killed, so that they start from what they have stored. A second time, that is all it does.
     pub(super) async fn upgrade(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
-        if !self.stage.cluster.environment(0).contains_key(VARIABLE) {
+        if !std::mem::replace(&mut self.has_upgraded, true) {
+            let format = self.format().await? + 1;
+            let this = &Release { program: self.stage.cluster.program(0).clone(), plays: None };
+            let next = &match self.next_release {
+                Some(program) => Release { program: program.into(), plays: None },
+                None => Release { program: this.program.clone(), plays: Some(format) },
+            };
             let (most, rest) = nodes.split_at(nodes.len() / 2 + 1);
-            self.replace(nodes, true).await?;
+            self.replace(nodes, next).await?;
             self.stage.cluster.flush().await?;
-            self.replace(nodes, false).await?;
-            self.replace(most, true).await?;
+            self.replace(nodes, this).await?;
+            self.replace(most, next).await?;
             self.crash(rest, Kind::Kill).await?;
             if !rest.is_empty() {
-                let early = self.raise().await;
+                let early = self.raise(format).await;
                 let cause = format!("unknown to {} of the nodes", rest.len());
                 let is_refused =
                     matches!(&early, Err(Failure::Rejected { status: 409, message }) if message.contains(&cause));
                 ensure!(is_refused, "beside a stopped node that lacks the format, the raise got {early:?}");
             }
             self.stage.recover().await?;
-            self.replace(rest, true).await?;
+            self.replace(rest, next).await?;
             self.crash(rest, Kind::Kill).await?;
-            self.raise().await?;
+            self.raise(format).await?;
             self.rest(1_000, 2_000).await;
             self.stage.recover().await?;
             self.stage.cluster.flush().await?;
@@ -38,21 +49,28 @@ impl Saboteur<'_> {
         self.crash(nodes, Kind::Kill).await
     }
 
-    /// Restarts nodes in turn, as the next release or as this one.
-    async fn replace(&mut self, nodes: &[usize], by_next: bool) -> anyhow::Result<()> {
+    /// Restarts nodes in turn, as a release.
+    async fn replace(&mut self, nodes: &[usize], release: &Release) -> anyhow::Result<()> {
         for &node in nodes {
             self.stage.terminate(node).await?;
+            self.stage.cluster.program(node).clone_from(&release.program);
             let environment = self.stage.cluster.environment(node);
             environment.remove(VARIABLE);
-            environment.extend(by_next.then(|| (VARIABLE.into(), NEXT.to_string())));
+            environment.extend(release.plays.map(|format| (VARIABLE.into(), format.to_string())));
             self.stage.recover().await?;
         }
         Ok(())
     }
 
-    async fn raise(&self) -> Result<Value, Failure> {
+    async fn format(&self) -> anyhow::Result<u64> {
         let cluster = &self.stage.cluster;
-        let call = Call::post("/v1/admin/upgrade", cluster.admin_token(), &json!({"format": NEXT}));
+        let status: Value = cluster.client.json(&Call::get("/v1/admin/status", cluster.admin_token())).await?;
+        status["format"].as_u64().context("the status has no format")
+    }
+
+    async fn raise(&self, format: u64) -> Result<Value, Failure> {
+        let cluster = &self.stage.cluster;
+        let call = Call::post("/v1/admin/upgrade", cluster.admin_token(), &json!({"format": format}));
         cluster.client.json(&call).await
     }
 }
