@@ -69,8 +69,10 @@ def test_a_backup_has_the_newest_spans_or_says_that_it_lacks_them(rig):
     site.put(key, batch(1, 50))
     site.serve(2, bucket=site.store_url("other"), seeds=[2])
     backup = ["backup", "--store-url", site.bucket, "--to", copy]
-    for node in (None, 2):
-        expect(b"lacks the spans" in site.must(*backup, node=node), "the report does not say what is left out")
+    for node, status in (None, 0), (2, 1):
+        done = site.cli(*backup, node=node)
+        expect(b"lacks the spans" in done.stdout, "the report does not say what is left out")
+        expect(done.returncode == status, f"with node {node} named, it exited with {done.returncode}")
     assert b"lacks" not in site.must(*backup, node=0)
     site.must("restore", "--store-url", copy, "--yes")
     site.serve(1, bucket=copy, seeds=[1])

@@ -34,7 +34,8 @@ pub use base::peer::Service;
 pub use bucket::{
     StartError,
     backup::{
-        Backup, backup, backup_as, cluster_of,
+        Backup, backup, backup_as,
+        source::Source as BackupSource,
         transfer::{Copiers, Transfer, Transferred},
     },
     restore::{Restore, Share, check_share, nodes_without_roll_call, restore, restore_asking, undo_restore},

@@ -5,28 +5,36 @@
 //! stands alone, so each team is finished by the first round that gets all of its objects.
 //!
 //! Nothing is written to the source, and nothing whole in the backup is written over. Its checkpoints list only objects that were
-//! [seen whole](Checks) there and have not been written since. They get the next number, which one run alone can take. What they no longer need is deleted last.
+//! [seen whole](Checks) there and have not been written since. They [count all at once](runs), and what they no longer need is deleted last.
 //! So a run that fails, or is overtaken by another, leaves the earlier backup whole, and its work for the next run.
 
+pub(super) mod runs;
+pub mod source;
 pub mod transfer;
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use futures::{
-    StreamExt, TryStreamExt,
-    future::{join_all, try_join_all},
+    StreamExt,
+    future::{join_all, ready},
     stream,
 };
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_index::Object;
 use tokio::time::sleep;
 
-use self::transfer::{Copiers, Transferred, Way, Ways};
+use self::{
+    runs::{Run, overtaken},
+    transfer::{Copiers, Transferred, Way, Ways},
+};
 use super::{
     Charter,
     checks::{Checks, on_any_core},
@@ -35,7 +43,7 @@ use super::{
     restore::{losses, views},
 };
 use crate::{
-    StartError, bucket,
+    StartError,
     ledger::{Checkpoint, Deleted, TeamId, View},
 };
 
@@ -43,6 +51,8 @@ const ROUNDS: u32 = 100;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 /// An object is damaged when it has failed this often, and a checkpoint that was read afterwards still lists it.
 const TRIES: u32 = 3;
+/// A run may take a day, so it outlasts a store that is down for a while. It ends when one object has met that this often.
+const OUTAGES: u32 = 3;
 
 /// What the operator has asked of a backup.
 pub struct Backup {
@@ -70,14 +80,14 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     let charter = if let Stage::Restoring(old) = source.stage { old.charter } else { source.charter };
     let mut deed = claim(to, &charter, random).await?;
     to.check_conditions().await?;
-    let earlier = try_join_all((0..charter.groups).map(|group| Earlier::read(to, &charter, group))).await?;
+    let own = deed.title.charter.clone();
+    let run = Run::begin(to, &own).await?;
     // What this lists and the source's later checkpoints don't is of no use to any other run either.
     let checks = &Checks::open(to, charter.name("copied/"), random, now).await?;
-    let (trusted, ways) =
-        (trusted(from, &charter, checks, recheck).await, Ways::new(from, to, &deed.title.charter, nodes));
-    let (present, failures, copied) = (trusted.clone(), BTreeMap::new(), Vec::new());
-    let mut copier = Copier { from, to, charter: &charter, ways, checks, present, failures, copied };
-    let checkpoints = checks.keeping(copier.copy_groups(&earlier)).await?;
+    let (trusted, ways) = (trusted(from, &charter, checks, recheck).await, Ways::new(from, to, &own, nodes));
+    let (present, (failures, outages, copied)) = (trusted.clone(), Default::default());
+    let mut copier = Copier { from, to, charter: &charter, ways, checks, present, failures, outages, copied };
+    let checkpoints = checks.keeping(copier.copy_groups(&run.earlier)).await?;
     let needed: BTreeSet<_> = views(&checkpoints).flat_map(View::objects).map(|object| object.id).collect();
     let losses = losses(&checkpoints, &(&needed - &copier.present));
     if !losses.is_empty() && !without_damaged {
@@ -86,31 +96,35 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
     }
-    let own = deed.title.charter.clone();
     while matches!(deed.title.stage, Stage::Earlier(_)) || deed.is_the_only() {
         deed = deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
     }
     crate::bucket::epochs::carry_over(from, to).await?;
-    for (group, (checkpoint, earlier)) in (0..).zip(checkpoints.iter().flatten().zip(&earlier)) {
-        commit(to, &own, group, earlier.number + 1, checkpoint).await?;
-    }
+    run.finish(checkpoints.iter().flatten().collect(), random).await?;
     // The store may have copied an object that then turned out to be corrupt.
     let there = BTreeSet::from_iter(checks.listed.keys().chain(&copier.present).chain(copier.failures.keys()).copied());
-    to.delete(&Vec::from_iter(&there - &needed)).await?;
+    // The backup is the new one now, so nothing that follows fails the run.
+    let kept = match clear_away(to, &run, &there, &needed).await {
+        Ok(None) => String::new(),
+        Ok(Some(refusal)) => {
+            format!(
+                "\nThe destination keeps old versions of what was deleted there, deleted spans with them: {refusal}."
+            )
+        }
+        Err(cause) => {
+            format!("\nUntil the next run, the destination keeps what it no longer needs, deleted spans too: {cause}.")
+        }
+    };
     // Failing this, the next run reads more.
     checks.compact(|id| needed.contains(id) && copier.present.contains(id)).await.ok();
     let not_read = checks.not_read(views(&checkpoints).flat_map(View::objects).filter(|it| trusted.contains(&it.id)));
-    let kept = erase_old_versions(to, &needed).await?.map(|refusal| {
-        format!("\nThe destination keeps old versions of what was deleted there, deleted spans with them: {refusal}.")
-    });
     let spans = views(&checkpoints).flat_map(|view| view.segments.values()).map(|sealed| sealed.segment.standing);
     Ok(format!(
-        "The backup holds {} teams with their keys, and about {} spans. {}{}{losses}{}",
+        "The backup holds {} teams with their keys, and about {} spans. {}{}{losses}{kept}",
         views(&checkpoints).count(),
         spans.map(u64::from).sum::<u64>(),
         copier.summary(),
-        not_read.map(|line| line + " `--recheck all` would find any that have decayed.").unwrap_or_default(),
-        kept.unwrap_or_default(),
+        not_read.map(|line| line + " A run without `--recheck` would find any that have decayed.").unwrap_or_default(),
     ))
 }
 
@@ -130,14 +144,15 @@ async fn trusted(from: &Store, charter: &Charter, checks: &Checks, mut recheck: 
     kept.into_iter().skip_while(is_due).map(|object| object.id).collect()
 }
 
-/// The id of the cluster that has the bucket, unless that is a backup. Its newest spans may be only on its nodes.
-pub async fn cluster_of(store: &Store) -> Result<Option<u64>, StartError> {
-    let deed = Deed::required(store, true).await?;
-    Ok(Some(&deed.title.origin().charter).filter(|charter| !charter.is_of_backup()).map(|charter| charter.id))
-}
-
-/// Erases what a bucket with versioning keeps of the objects that this run or an earlier one has deleted, or says why not.
-async fn erase_old_versions(to: &Store, needed: &BTreeSet<u128>) -> Result<Option<String>, StoreError> {
+/// Deletes what a finished run does not need, with the versions that a bucket keeps of it. If those must stay, it says why.
+async fn clear_away(
+    to: &Store,
+    run: &Run<'_>,
+    there: &BTreeSet<u128>,
+    needed: &BTreeSet<u128>,
+) -> Result<Option<String>, StoreError> {
+    run.delete_earlier().await?;
+    to.delete(&Vec::from_iter(there - needed)).await?;
     match to.with_old_versions().await? {
         Ok(ids) => Ok(to.erase_old_versions(&Vec::from_iter(&ids - needed), |_| ()).await?.into_values().next()),
         Err(refusal) => Ok(Some(refusal)),
@@ -188,10 +203,6 @@ fn vanished(id: u128) -> StoreError {
     ))
 }
 
-fn overtaken() -> StartError {
-    StartError::Mismatch("another backup or a restore has changed the destination meanwhile".into())
-}
-
 /// Whether endpoints that are not claimed have at most what a run leaves that fails to claim them.
 async fn is_unused(to: &Store) -> Result<bool, StoreError> {
     for endpoint in to.each_endpoint().skip(1) {
@@ -201,47 +212,6 @@ async fn is_unused(to: &Store) -> Result<bool, StoreError> {
         }
     }
     to.has_no_objects().await
-}
-
-/// What the backup has of a group when a run begins.
-#[derive(Default)]
-struct Earlier {
-    /// The highest that a checkpoint has.
-    number: u64,
-    durable: u64,
-}
-
-impl Earlier {
-    async fn read(to: &Store, charter: &Charter, group: u32) -> Result<Self, StoreError> {
-        let numbers = charter.checkpoints(to, group).await?;
-        let mut earlier = Self { number: numbers.last().copied().unwrap_or(0), ..Self::default() };
-        for name in numbers.into_iter().rev().map(|number| charter.checkpoint_name(group, number)) {
-            let bytes = match to.get_named(&name).await {
-                Ok(Some(bytes)) => bytes,
-                Ok(None) | Err(StoreError::Corrupt(_)) => continue,
-                Err(error) => return Err(error),
-            };
-            let checkpoint: Checkpoint = bucket::decode(&name, &bytes)?;
-            earlier.durable = checkpoint.durable;
-            break;
-        }
-        Ok(earlier)
-    }
-}
-
-/// Stores a group's checkpoint under a number that is new, and then deletes the older ones.
-async fn commit(to: &Store, own: &Charter, group: u32, number: u64, new: &Checkpoint) -> Result<(), StartError> {
-    let is_first = to.create_named(&own.checkpoint_name(group, number), bucket::encode(new)).await?;
-    let numbers = own.checkpoints(to, group).await?;
-    // A restore that takes the destination after this read sees the new checkpoint.
-    let is_kept = Deed::read(to).await?.is_some_and(|deed| deed.title.charter == *own);
-    if !is_first || numbers.last() != Some(&number) || !is_kept {
-        return Err(overtaken());
-    }
-    for older in numbers.into_iter().filter(|&older| older < number) {
-        to.delete_named(&own.checkpoint_name(group, older)).await?;
-    }
-    Ok(())
 }
 
 struct Copier<'a> {
@@ -254,15 +224,17 @@ struct Copier<'a> {
     present: BTreeSet<u128>,
     /// How often each object was missing or corrupt.
     failures: BTreeMap<u128, u32>,
+    /// How often a store has not answered for each object.
+    outages: BTreeMap<u128, u32>,
     /// The length of each object that was copied.
     copied: Vec<(u64, Way)>,
 }
 
 impl Copier<'_> {
-    async fn copy_groups(&mut self, earlier: &[Earlier]) -> Result<Vec<Option<Checkpoint>>, StartError> {
+    async fn copy_groups(&mut self, earlier: &[u64]) -> Result<Vec<Option<Checkpoint>>, StartError> {
         let mut checkpoints = Vec::new();
-        for (group, earlier) in (0..).zip(earlier) {
-            checkpoints.push(Some(self.copy_group(group, earlier.durable).await?));
+        for (group, &durable) in (0..).zip(earlier) {
+            checkpoints.push(Some(self.copy_group(group, durable).await?));
         }
         Ok(checkpoints)
     }
@@ -315,8 +287,16 @@ impl Copier<'_> {
     }
 
     async fn copy(&mut self, mut objects: Vec<Object>) -> Result<(), StoreError> {
-        // Small ones are the next to be merged.
-        objects.sort_unstable_by_key(|object| object.len);
+        while !objects.is_empty() {
+            // Small ones are the next to be merged.
+            objects.sort_unstable_by_key(|object| object.len);
+            objects = self.copy_until_outage(objects).await?;
+        }
+        Ok(())
+    }
+
+    /// Begins no more copies once a store has not answered, and returns the objects that are left.
+    async fn copy_until_outage(&mut self, objects: Vec<Object>) -> Result<Vec<Object>, StoreError> {
         let (ways, to, listed) = (&self.ways, self.to, &self.checks.listed);
         let copy = async |object: Object| {
             let (ways, stamp) = (ways.clone(), listed.get(&object.id).copied());
@@ -325,10 +305,28 @@ impl Copier<'_> {
                 Transferred::Copied => Some(to.stamp(object.id).await?.ok_or_else(|| vanished(object.id))?),
                 _ => stamp,
             };
-            Ok::<_, StoreError>((object, outcome, way, stamp))
+            Ok::<_, StoreError>((outcome, way, stamp))
         };
-        let mut copies = stream::iter(objects).map(copy).buffer_unordered(ways.at_once);
-        while let Some((object, outcome, way, stamp)) = copies.try_next().await? {
+        let (mut rest, mut left, is_down) = (objects.into_iter(), Vec::new(), AtomicBool::new(false));
+        let next = std::iter::from_fn(|| if is_down.load(Relaxed) { None } else { rest.next() });
+        let copies = stream::iter(next).map(|object| futures::future::join(ready(object), copy(object)));
+        let mut copies = copies.buffer_unordered(ways.at_once);
+        while let Some((object, copied)) = copies.next().await {
+            let (outcome, way, stamp) = match copied {
+                Err(StoreError::Unavailable(cause)) => {
+                    // Its copy may have been found damaged first.
+                    self.checks.note(object, None);
+                    let outages = self.outages.entry(object.id).or_default();
+                    *outages += 1;
+                    if *outages == OUTAGES {
+                        return Err(StoreError::Unavailable(format!("can't copy object {:032x}: {cause}", object.id)));
+                    }
+                    is_down.store(true, Relaxed);
+                    left.push(object);
+                    continue;
+                }
+                copied => copied?,
+            };
             self.checks.note(object, stamp.filter(|_| outcome != Transferred::Unreadable));
             if outcome == Transferred::Unreadable {
                 if listed.contains_key(&object.id) {
@@ -341,7 +339,9 @@ impl Copier<'_> {
             self.copied.extend((outcome == Transferred::Copied).then_some((object.len, way)));
             self.present.insert(object.id);
         }
-        Ok(())
+        drop(copies);
+        left.extend(rest);
+        Ok(left)
     }
 
     fn summary(&self) -> String {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 
-use super::{FORMED, get_with_format};
+use super::{FORMED, backup, get_with_format};
 use crate::{base::peer::NUMBERINGS, ledger::Checkpoint};
 
 const DELETIONS_AT_ONCE: usize = 16;
@@ -79,7 +79,7 @@ impl Charter {
     pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
         'listing: for _ in 0..LISTINGS {
             let mut read = Ok(None);
-            for number in self.checkpoints(store, group).await?.into_iter().rev() {
+            for number in backup::runs::counted(store, self, group).await?.into_iter().rev() {
                 read = get_with_format(store, &self.checkpoint_name(group, number)).await;
                 match read {
                     Ok(None) => continue 'listing,

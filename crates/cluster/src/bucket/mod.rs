@@ -20,6 +20,7 @@
 //! | `{cluster}/tokens/{number}` | nothing; for a moment, it shows that two nodes have the same bucket |
 //! | `{cluster}/stops/{id}`, `{cluster}/starts/{id}` | that a node has stopped in good order, and that it has started since |
 //! | `{cluster}/copied/{run}`, `{cluster}/read/{run}` | the objects that a backup or a restore has seen whole; see [`checks`] |
+//! | `{cluster}/runs/{number}-begun`, `-finished` | in a backup, whether the checkpoints of that number count; see [`backup::runs`] |
 //! | `{cluster}/clock` | nothing; its date tells the store's time |
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |

@@ -33,18 +33,20 @@ const SLOW: Duration = Duration::from_millis(2_500);
 const REVOCATION_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone.
+    /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone. That then has
+    /// checkpoints with at least the numbers returned, one for each group.
     #[crate::boxed]
-    pub async fn flush(&self) -> Result<()> {
+    pub async fn flush(&self) -> Result<Vec<u64>> {
         let parts = &self.0;
         parts.bucket.is_kept()?;
         let seal = async { Ok((parts.ledger.strays().await?, parts.seal_extents().await?)) };
         let (strays, ()) = parts.while_writable(seal).await?;
-        parts.while_writable(parts.vouch_for_bucket()).await?;
+        let numbers = parts.while_writable(parts.vouch_for_bucket()).await?;
         if !strays.is_empty() {
             return Err(Fault::unavailable("batches from before a loss are not in the bucket yet").into());
         }
-        Ok(parts.bucket.is_kept()?)
+        parts.bucket.is_kept()?;
+        Ok(numbers)
     }
 
     /// Has some node do a transfer to the backup of this cluster that is at these URLs.
@@ -152,23 +154,24 @@ impl Parts {
         }
     }
 
-    /// Has every group checkpointed, and sees that the bucket has the segments that a restore would need.
-    async fn vouch_for_bucket(&self) -> Outcome<()> {
-        let (store, needed) = (self.cx.engine.store(), self.checkpoint_all().await?);
+    /// Has every group checkpointed, and sees that the bucket has the segments that a restore would need. Returns the
+    /// checkpoints' numbers.
+    async fn vouch_for_bucket(&self) -> Outcome<Vec<u64>> {
+        let (store, (numbers, needed)) = (self.cx.engine.store(), self.checkpoint_all().await?);
         if needed.is_empty() {
-            return Ok(());
+            return Ok(numbers);
         }
         let listed = store.stamps().await?;
         let doubtful = needed.iter().filter(|needed| needed.was_damaged || !listed.contains_key(&needed.object.id));
         let damaged =
             restore::damaged(store, doubtful.map(|needed| needed.object).collect(), false, drop).boxed().await?;
         if damaged.is_empty() {
-            return Ok(());
+            return Ok(numbers);
         }
         // A merge may have replaced them meanwhile.
-        let needed = self.checkpoint_all().await?.into_iter().map(|needed| needed.object.id);
+        let needed = self.checkpoint_all().await?.1.into_iter().map(|needed| needed.object.id);
         match &Vec::from_iter(needed.filter(|id| damaged.contains(id)))[..] {
-            [] => Ok(()),
+            [] => Ok(numbers),
             lost @ [first, ..] => Err(Fault::Final(Error::Damaged(format!(
                 "all that can be is sealed, but {} of the bucket's segments are missing or corrupt, such as {first:032x}; \
                  `tidewrack restore` without --yes names them, so that you can put them back",
@@ -224,12 +227,13 @@ impl Parts {
         }
     }
 
-    async fn checkpoint_all(&self) -> Outcome<Vec<Needed>> {
+    async fn checkpoint_all(&self) -> Outcome<(Vec<u64>, Vec<Needed>)> {
         let groups = try_join_all((0..self.ledger.group_count).map(|group| self.wait_for_checkpoint(group))).await?;
-        Ok(groups.into_iter().flatten().collect())
+        let (numbers, needed): (_, Vec<_>) = groups.into_iter().unzip();
+        Ok((numbers, needed.into_iter().flatten().collect()))
     }
 
-    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<Vec<Needed>> {
+    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<(u64, Vec<Needed>)> {
         let Answer::Durable(durable) = self.ledger.query(group, Query::Durable).await? else {
             return Err(Fault::garbled());
         };
@@ -239,7 +243,7 @@ impl Parts {
             for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
                 match self.checkpoint_at(&voter, Checkpointed::Through { group, durable }).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
-                    outcome => return outcome,
+                    outcome => return Ok((durable, outcome?)),
                 }
             }
             sleep(2 * POLL).await;

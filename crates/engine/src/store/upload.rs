@@ -214,15 +214,15 @@ impl Multipart {
         let complete = || async {
             tries.fetch_add(1, Relaxed);
             match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
-                Ok(_) => Ok(Ok(())),
+                Ok(_) => Ok(Ok(true)),
                 Err(error) if HOPELESS.iter().any(|code| error.to_string().contains(code)) => Ok(Err(error)),
-                // This or an earlier try may have succeeded all the same. Nobody else writes under this id.
-                Err(error) => endpoint.objects.head(&self.path).await.map(|_| Ok(())).map_err(|_| error),
+                // This or an earlier try may have succeeded all the same. But what is there may also be a damaged
+                // object that this one is to replace, so it has to be read.
+                Err(error) => endpoint.objects.head(&self.path).await.map(|_| Ok(false)).map_err(|_| error),
             }
         };
-        self.backoff.persist(Timeout::COMPLETION, complete).await?.map_err(StoreError::failed)?;
-        self.completed = true;
-        Ok(if self.sent.iter().all(part_was_checked) { Put::Checked } else { Put::Unchecked })
+        self.completed = self.backoff.persist(Timeout::COMPLETION, complete).await?.map_err(StoreError::failed)?;
+        Ok(if self.completed && self.sent.iter().all(part_was_checked) { Put::Checked } else { Put::Unchecked })
     }
 
     async fn wait_until_in_flight(&mut self, most: usize) -> Result<(), StoreError> {

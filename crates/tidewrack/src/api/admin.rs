@@ -12,6 +12,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Api,
     audit::{logged, logged_with},
+    backup::Flushed,
     error::{Error, Result},
     extract::{Admin, InPath, JsonBody},
     log::{Notes, clipped},
@@ -196,10 +197,9 @@ async fn status(Admin(node): Admin) -> Result<Json<ClusterReport>> {
 }
 
 /// Returns once all that was saved before is sealed on object storage.
-#[utoipa::path(post, path = "/v1/admin/flush", responses((status = OK, body = Done)))]
-async fn flush(Admin(node): Admin) -> Result<Json<Done>> {
-    logged("flush".into(), node.flush()).await?;
-    Ok(Json(Done {}))
+#[utoipa::path(post, path = "/v1/admin/flush", responses((status = OK, body = Flushed)))]
+async fn flush(Admin(node): Admin) -> Result<Json<Flushed>> {
+    Ok(Json(Flushed { checkpoints: logged("flush".into(), node.flush()).await? }))
 }
 
 /// Starts merging each team's spans into as few segments as the caps allow. `compactions_pending` shows the progress.

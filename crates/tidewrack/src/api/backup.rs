@@ -36,6 +36,15 @@ pub struct BackedUp {
     pub outcome: Transferred,
 }
 
+/// The reply to a flush.
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+pub struct Flushed {
+    /// For each ledger group, the number of a checkpoint that has all of it. `tidewrack backup` tells the cluster's bucket from a
+    /// copy by these. Nodes of 0.3.0 send none.
+    #[serde(default)]
+    pub checkpoints: Vec<u64>,
+}
+
 pub(super) fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(backup_object))
 }

@@ -109,7 +109,7 @@ impl World {
             let others = machine.ask(async |node| {
                 let team = &node.status().await.unwrap().teams[TEAM].name;
                 let expiry = node.set_retention(team, Some(seconds(1))).await;
-                [node.flush().await, node.compact().await, expiry, node.delete_team(team).await]
+                [node.flush().await.map(drop), node.compact().await, expiry, node.delete_team(team).await]
             });
             for outcome in others.await.unwrap() {
                 assert!(outcome.unwrap_err().to_string().contains("lost its bucket"));

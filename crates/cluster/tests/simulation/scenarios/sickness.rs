@@ -68,7 +68,7 @@ impl World {
         assert!(self.machines().iter().all(|other| other.ready().is_ok() == (other.addr != victim.addr)));
         let via = self.machines().into_iter().find(|other| other.addr != victim.addr).unwrap();
         let began = Instant::now();
-        assert_eq!(via.ask(async |node| node.flush().await).await, Some(Ok(())));
+        assert_eq!(via.ask(async |node| node.flush().await.map(drop)).await, Some(Ok(())));
         assert!(began.elapsed() < seconds(10), "a flush took {:?}", began.elapsed());
     }
 
@@ -135,7 +135,7 @@ fn a_node_whose_uploads_keep_failing_stands_aside() {
         world.save(TEAM, &[span(1)]).await;
         world.bucket.set_access(&victim.addr, Access::WritesFail);
         let flushed = tokio::time::timeout(seconds(20), victim.ask(async |node| node.flush().await)).await;
-        assert!(matches!(flushed, Ok(Some(Ok(())))), "{flushed:?}");
+        assert!(matches!(flushed, Ok(Some(Ok(_)))), "{flushed:?}");
         wait(3_000).await;
         let said = victim.ready().err();
         assert!(said.as_ref().is_none_or(|said| said.contains("may not write to the bucket")), "{said:?}");
