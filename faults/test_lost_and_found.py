@@ -75,9 +75,11 @@ def test_a_refused_version_is_listed_and_stands_only_once_the_operator_names_it(
     refused = json.loads(found("list", "acme", "--json", "--span", f"{2:016x}").stdout.splitlines()[0])
     expect(b'"refused"' in found("show", "acme", refused["version"]).stdout, "its text can't be seen")
     expect(found("import", "acme").returncode == 1, "an import that left a span listed succeeded")
-    expect(texts(node, key) == ["old", "right", "beside"], f"after an import of all, {texts(node, key)} stand")
-    expect(listed(node, "acme") == [(2, refused["reason"])], f"after it, {listed(node, 'acme')} are listed")
+    expect(texts(node, key) == ["old", "right"], f"after an import of all, {texts(node, key)} stand")
+    expect(listed(node, "acme") == [(2, "refused"), (3, "refused")], f"after it, {listed(node, 'acme')} are listed")
     expect(found("discard", "acme").returncode == 1 and listed(node, "acme"), "it is discarded without --yes")
+    expect(found("import", "acme", "--reason", "refused").returncode == 1, "a reason alone replaced a version")
+    expect(texts(node, key) == ["old", "right", "beside"], f"once their reason is named, {texts(node, key)} stand")
     assert found("import", "acme", "--trace", refused["trace_id"], "--span", refused["span_id"]).returncode == 0
     expect(texts(node, key) == ["old", "refused", "beside"], f"once it is named, {texts(node, key)} stand")
     expect(node.status("acme")["lost_and_found"] == 0, "the status still counts it")

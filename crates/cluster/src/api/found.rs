@@ -13,7 +13,7 @@ pub enum Reason {
     Uncommitted,
     /// A part of its request is on no remaining node.
     Incomplete,
-    /// Its request named a revision, and was refused for that.
+    /// Its request was refused, or named a revision and has no receipt to show that it was not.
     Refused,
     /// Its request's key had been revoked.
     Revoked,

@@ -2,6 +2,7 @@
 //!
 //! Order matters only between copies of one span with the same end. A request that meets such a copy, in the ledger or in its own
 //! extent, is acknowledged only once a *receipt* in that extent has its sequence number. So a receipt is as safe as the spans are.
+//! A request that names a revision always needs one, since a holder can have its spans and lack its refusal.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -31,7 +32,7 @@ pub enum Note {
     Receipt { request: u64, saved: u64 },
     /// A stray that format 4 was saving again.
     Stray { sight: v4::Sight, turn: v4::Turn },
-    /// A record without spans: the request named a revision, and was refused for it.
+    /// A record without spans: the request was refused for its revision or its key.
     Refusal { request: u64 },
     /// Spans from the lost and found.
     Replay { loss: Epoch, claim: Claim },
@@ -42,10 +43,15 @@ pub enum Note {
 pub struct Request {
     pub id: u64,
     pub key: KeyTag,
-    /// A sequence number that the team had reached when it began.
+    /// A sequence number that the team had reached when it began, or [`Self::GUARDED`].
     pub seen: u64,
     /// Its gateway's clock then, in milliseconds.
     pub began: u64,
+}
+
+impl Request {
+    /// Says that it names a revision. Release 0.3.0 stores `seen` and never reads it, so this needs no new format.
+    pub const GUARDED: u64 = u64::MAX;
 }
 
 /// The start of an API key's hash.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
-use super::notes::{KeyTag, Note, Noted, Print};
+use super::notes::{KeyTag, Note, Noted, Print, Request};
 use crate::{
     Reason,
     ledger::{
@@ -138,6 +138,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
     let settled = if evidence.has_most_logs { evidence.sequence } else { evidence.settled.min(evidence.sequence) };
     let loss = evidence.loss;
     let out = |reason| (Rank::Out, (loss, Claim::None(reason)));
+    let may_be_refused = |request: Request| request.seen == Request::GUARDED || refused.contains(&request.id);
     let mut candidates = Vec::new();
     for (place, (state, noted)) in batches {
         let receipt = match noted.note {
@@ -156,12 +157,12 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             continue;
         }
         let (rank, claim) = match (noted.note, receipt) {
+            (Some(Note::Part { request, .. }), None) if evidence.revoked.contains(&request.key) => out(Reason::Revoked),
+            (Some(Note::Part { request, .. }), None) if may_be_refused(request) => out(Reason::Refused),
             _ if state == State::ShutOut => out(Reason::Uncommitted),
             // Unless a disk is old, the logs have this commit too, and may have later ones.
             (_, Some(saved)) if saved <= settled => out(Reason::Conflict),
             (_, Some(saved)) => (Rank::Proven(saved), (loss, Claim::Proven)),
-            (Some(Note::Part { request, .. }), _) if refused.contains(&request.id) => out(Reason::Refused),
-            (Some(Note::Part { request, .. }), _) if evidence.revoked.contains(&request.key) => out(Reason::Revoked),
             _ if evidence.has_most_logs => out(Reason::Uncommitted),
             (Some(Note::Part { request, of, .. }), _) if logged.is_none() && parts[&request.id].len() < of as usize => {
                 out(Reason::Incomplete)

@@ -92,6 +92,17 @@ fn a_commit_that_only_the_end_of_one_log_has_is_unproven_and_is_listed_if_it_los
 }
 
 #[test]
+fn a_request_that_names_a_revision_counts_as_refused_unless_it_has_a_receipt() {
+    let note = Note::Part { request: Request { id: 1, key: [0; 8], seen: Request::GUARDED, began: 9 }, at: 0, of: 1 };
+    let refused = [Some(Claim::None(Reason::Refused))];
+    for state in [State::Unlisted, State::Logged(11), State::ShutOut] {
+        assert_eq!(claims(&[(1, state, note)], false), refused);
+    }
+    assert_eq!(claims(&[(1, State::Unlisted, note)], true), refused);
+    assert_eq!(claims(&[(1, State::Unlisted, note), receipt(1, 1, 13)], false), [PROVEN]);
+}
+
+#[test]
 fn a_request_that_lacks_a_part_is_saved_only_if_it_has_a_receipt() {
     let (extent, state, Note::Part { request, .. }) = part(1, 1, 100) else { panic!() };
     let half = (extent, state, Note::Part { request, at: 0, of: 2 });

@@ -12,7 +12,7 @@ use crate::{
     found::object,
     ledger::{
         Refusal, TeamCommand, View,
-        found::{Entry, FoundObject, Stage},
+        found::{Claim, Entry, FoundObject, Stage},
         replay::FoundCommand,
     },
 };
@@ -36,11 +36,25 @@ impl Selection {
             && self.version.is_none_or(|version| version == span.digest())
     }
 
+    fn names_a_span(&self) -> bool {
+        self.trace.is_some() && self.span.is_some()
+    }
+
+    /// Whether the operator has asked for its spans even if their client was told that they are not saved.
+    fn overrules_refusals(&self) -> bool {
+        self.names_a_span() || self.version.is_some() || self.reason.is_some()
+    }
+
     /// Whether it means all of an object whose spans can't be told.
     fn has_unreadable(&self) -> bool {
         let names_spans = self.trace.is_some() || self.span.is_some() || self.version.is_some();
         !names_spans && self.reason.is_none_or(|reason| reason == Reason::Unreadable)
     }
+}
+
+/// Why the requests of an object's spans were turned down, if they may have been. It outweighs an entry's own reason.
+fn refusal_of(found: &FoundObject) -> Option<Reason> {
+    [Reason::Refused, Reason::Revoked].into_iter().find(|&reason| found.claim == Claim::None(reason))
 }
 
 /// An upkeep job or a rival request has changed the object since it was read.
@@ -81,6 +95,7 @@ impl Page<'_> {
             for ((at, span), &entry) in (0..).zip(all).zip(&found.entries) {
                 let is_erased = span.time() < cutoff || self.view.purging.contains_key(&span.key.trace);
                 if let Entry::Listed(reason) = entry
+                    && let reason = refusal_of(&found).unwrap_or(reason)
                     && !is_erased
                     && self.selection.has(&span, reason)
                 {
@@ -113,16 +128,17 @@ impl Node {
     }
 
     /// Saves a page of them. A span replaces a copy with the same end only if the selection names it by its trace and its id.
+    /// Those of refused requests stay listed, unless it names them or their reason.
     #[crate::boxed]
     pub async fn import_found(&self, team: &str, selection: &Selection) -> Result<Handled> {
         let (mut page, mut handled) = (self.page_to_change(team, selection).await?, Handled::default());
-        let is_named = selection.trace.is_some() && selection.span.is_some();
+        let is_named = selection.names_a_span();
         if is_named {
             self.check_unambiguous(team, selection).await?;
         }
         let revision = if is_named { page.view.sequence } else { 0 };
         while let Some(Picked { found, spans, _memory }) = page.next().await? {
-            let Some(spans) = spans else {
+            let Some(spans) = spans.filter(|_| refusal_of(&found).is_none() || selection.overrules_refusals()) else {
                 handled.left += found.left() as u64;
                 continue;
             };

@@ -16,7 +16,7 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::{note::is_note, otlp::Span};
 use tokio::{
     sync::{RwLock, Semaphore},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -44,6 +44,8 @@ const PERSISTENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::fro
 const OLDEST_RECEIVED: Duration = Duration::from_millis(2_500);
 /// After the ledger refused a team for its backlog, the gateway refuses it for this long without asking.
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
+/// How long a 401 waits for its refusal to be logged.
+const REFUSAL_PATIENCE: Duration = Duration::from_millis(500);
 
 /// While the usual part waits this long at its writer, the cluster is full, and a second writer is no help.
 const CROWDED: Duration = Duration::from_millis(100);
@@ -219,7 +221,8 @@ impl Writing {
         }
         let (mut again, mut tries) = (false, Vec::new());
         loop {
-            let (id, seen, began) = (self.cx.random.number(), gate.advice.lock().sequence, self.millis());
+            let seen = if caller.seen.is_some() { found::Request::GUARDED } else { gate.advice.lock().sequence };
+            let (id, began) = (self.cx.random.number(), self.millis());
             let (writing, request) = (self.clone(), found::Request { id, key: found::tag(&caller.key), seen, began });
             tries.push(id);
             let mut attempt = Attempt {
@@ -343,7 +346,12 @@ impl Attempt {
             let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
             seen = if may_be_abandoned { 0 } else { seen };
             let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
-            match self.writing.ledger.propose(self.caller.team, commit).await? {
+            let done = self.writing.ledger.propose(self.caller.team, commit).await;
+            if matches!(done, Err(Fault::Ledger(Refusal::NoKey))) {
+                // A loss may take the revocation. The client must hear of that whether or not this is logged.
+                timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
+            }
+            match done? {
                 Done::Saved { advice, applied } => {
                     *self.gate.advice.lock() = advice;
                     break applied;
@@ -377,10 +385,13 @@ impl Attempt {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         (self.staged, self.is_in_line) = (false, false);
-        // If the ledger's end were lost, nothing else would show that this came after its rivals.
-        if has_rival || *self.has_rival.get_mut() {
+        // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
+        let receipt = Note::Receipt { request: self.request.id, saved };
+        if self.caller.seen.is_some() {
+            self.write_everywhere(receipt).await?;
+        } else if has_rival || *self.has_rival.get_mut() {
             let last = self.written_at.get_mut().pop().ok_or_else(Fault::garbled)?;
-            self.write_outcome(&last, Note::Receipt { request: self.request.id, saved }).await?;
+            self.write_outcome(&last, receipt).await?;
         }
         Ok(applied)
     }
@@ -394,15 +405,15 @@ impl Attempt {
         (self.staged, self.is_in_line) = (false, false);
     }
 
-    /// Logs that nothing of the request is saved, by any of its tries. Each extent with a part says so, since the
-    /// others may be sealed and let go before a loss.
+    /// Logs that nothing of the request is saved, by any of its tries.
     async fn write_refusal(&self) -> Outcome<()> {
+        try_join_all(self.tries.iter().map(|&request| self.write_everywhere(Note::Refusal { request }))).await.map(drop)
+    }
+
+    /// In each extent with a part, since the others may be lost, or sealed and let go before a loss.
+    async fn write_everywhere(&self, note: Note) -> Outcome<()> {
         let extents = BTreeSet::from_iter(self.written_at.lock().iter().cloned());
-        let mut writes = Vec::new();
-        for &request in &self.tries {
-            writes.extend(extents.iter().map(|extent| self.write_outcome(extent, Note::Refusal { request })));
-        }
-        try_join_all(writes).await.map(drop)
+        try_join_all(extents.iter().map(|extent| self.write_outcome(extent, note))).await.map(drop)
     }
 
     /// Another extent would not do: a loss could take its holders, and leave those of the spans.

@@ -30,7 +30,8 @@ enum Command {
     },
     /// Print one version of a span as OTLP JSON
     Show { team: String, version: String },
-    /// Save them. A span replaces a saved copy with the same end only if --trace and --span name it
+    /// Save them. A span replaces a saved copy with the same end only if --trace and --span name it. Those listed as refused or
+    /// revoked are saved only if they are named so, or by --version or --reason
     Import {
         #[command(flatten)]
         which: Which,
@@ -123,8 +124,8 @@ pub async fn run(Args { command, admin }: Args) -> Result<()> {
             (0, 0) => print("No such span is listed."),
             (cleared, 0) => print(&format!("Imported {}.", count(cleared, "span"))),
             (cleared, left) => bail!(
-                "imported {}, and left {left} listed; `tidewrack lost-and-found list` says why. To put one in the place of a \
-                 saved version, name it with --trace and --span",
+                "imported {}, and left {left} listed; `tidewrack lost-and-found list` says why. To save one that was \
+                 refused, or in the place of a saved version, name it with --trace and --span",
                 count(cleared, "span")
             ),
         },

@@ -1,0 +1,78 @@
+"""No recovery saves a request that its client was told had changed nothing."""
+
+import shutil
+import time
+
+from rig import background, expect, missed, takes, wait
+from rig.otlp import request, span
+from test_lost_and_found import HOLDING, START, VOTING, listed, texts, version
+
+STALE = {"Tidewrack-Revision": "0"}
+NEW_TRACE = b"a refused trace."
+# Another version of span 1, a later end for span 2, and a new span.
+REFUSED = request(
+    [
+        version(1, "refused"),
+        span(2, 2, {"text": "refused"}, start=START + 2, end=START + 5000),
+        span(int.from_bytes(NEW_TRACE), 3, {"text": "refused"}, start=START + 3),
+    ]
+)
+
+
+@takes(30)
+def test_a_holder_that_lacks_a_refusal_does_not_save_its_request(rig):
+    site = rig.site(flags=["--replicas", 3, "--ledger-groups", 1], latency="0", fail=0)
+    site.start(0, 1, 2, flags=VOTING)
+    site.start(3, 4, 5, flags=HOLDING)
+    assert site.ready(*range(6))
+    key = site.team("acme")
+    site.put(key, [version(1, "right"), version(2, "right")])
+    site.flush()
+    for node in 3, 4, 5:
+        assert site.at(node).ask("POST", "/v1/traces", key, request([version(1 + node, "guarded")]), STALE).ok
+    time.sleep(1)
+    remaining, _, writer = sorted((3, 4, 5), key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
+
+    def journal():
+        return [path.read_bytes() for path in sorted((site.folder(remaining) / "journal").iterdir())]
+
+    before = journal()
+    site.pause(0, 1, 2)
+    reply = background(site.at(writer).once, "POST", "/v1/traces", key, REFUSED, STALE)
+    wait(lambda: journal() != before, 1, 0.02)
+    time.sleep(0.3)
+    site.kill(remaining)
+    site.resume(0, 1, 2)
+    if reply.result().status != 412:
+        missed(f"the request got {reply.result()}")
+    site.kill(*set(range(6)) - {remaining})
+    site.start(remaining, flags=HOLDING)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=remaining)
+    node = site.at(remaining)
+    expect(texts(node, key) == ["right"] * 2 + ["guarded"] * 3, f"{texts(node, key)} stand")
+    if not listed(node, "acme"):
+        missed("the remaining node did not have the request")
+    expect(listed(node, "acme") == [(number, "refused") for number in (1, 2, 3)], f"{listed(node, 'acme')} are listed")
+
+
+@takes(20)
+def test_an_import_of_all_leaves_out_what_got_a_412_or_a_401(rig):
+    """The revocation is lost too."""
+    site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)
+    key, leaked = site.team("acme"), site.admin("POST", "/teams/acme/keys", {})
+    site.flush()
+    site.outage(True)
+    site.put(leaked["api_key"], [version(1, "right"), version(2, "right")])
+    assert site.ask("POST", "/v1/traces", key, REFUSED, STALE).status == 412
+    site.admin("DELETE", f"/teams/acme/keys/{leaked['id']}")
+    assert site.post(leaked["api_key"], [version(4, "revoked")]).status == 401
+    site.kill(0)
+    shutil.rmtree(site.folder(0) / "ledger")
+    site.outage(False)
+    site.start(0)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=0)
+    expect(texts(site, key) == ["right"] * 2, f"{texts(site, key)} stand")
+    code = site.cli("lost-and-found", "import", "acme", node=0).returncode
+    expect((code, texts(site, key)) == (1, ["right"] * 2), f"it exited with {code}, and {texts(site, key)} stand")
