@@ -7,7 +7,7 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId, otlp::Span};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Reason {
-    /// Another version with the same end stands, and nothing proves that this one came after it.
+    /// Another version with the same end stands, or the span was once past the retention, and nothing proves that it came later.
     Conflict,
     /// The ledger's remaining logs show that its request was never committed.
     Uncommitted,

@@ -25,7 +25,7 @@ use crate::{
         Context,
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, Uploader, metered},
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     ledger::{
         TeamId,
@@ -116,7 +116,8 @@ async fn keep_extent(cx: &Context, mut call: Keep, holders: &[Addr]) -> Outcome<
 
 /// It reads the objects itself, since the holder may have been given another bucket.
 async fn copy_at(cx: &Context, holder: &Addr, call: &Keep) -> Outcome<<Keep as Call>::Reply> {
-    let (objects, unread) = cx.call(holder, call).await?;
+    let expiries = postcard::to_stdvec(&Vec::from_iter(call.wanted.iter().map(|wanted| wanted.expiry)));
+    let ((objects, unread), _) = cx.send::<Keep>(holder, frame(call, expiries.map_err(Fault::elsewhere)?)).await?;
     let check = |Object { id, len }| cx.engine.store().check(id, len, 0..len);
     let checks = Vec::from_iter(objects.iter().map(|found| check(found.object)));
     stream::iter(checks).buffered(CHECKS_AT_ONCE).try_collect::<()>().boxed().await?;
@@ -129,7 +130,11 @@ impl Call for Keep {
     /// The objects, and the batches that are not in them.
     type Reply = (Vec<FoundObject>, Vec<u32>);
 
-    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+    async fn serve(mut self, replica: Arc<Replica>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        if !payload.is_empty() {
+            let expiries: Vec<_> = postcard::from_bytes(&payload).map_err(Fault::elsewhere)?;
+            self.wanted.iter_mut().zip(expiries).for_each(|(wanted, expiry)| wanted.expiry = expiry);
+        }
         let (cx, work) = (&replica.cx, replica.cx.engine.work(self.team, Class::Upkeep));
         let mut out = Uploader::new(&work, self.team, self.job, cx.random.number(), Arc::default());
         let reply = match self.is_raw {
@@ -150,7 +155,7 @@ impl Keep {
     ) -> Outcome<<Self as Call>::Reply> {
         let (mut drafts, mut found, mut unread) = (BTreeMap::<_, Draft>::new(), Vec::new(), Vec::new());
         let (memory, mut is_broken) = (work.charge(0), false);
-        for Wanted { batch, claim, except } in self.wanted {
+        for Wanted { batch, claim, except, expiry } in self.wanted {
             // The tail is built from the first record on, so it would fail again for each later batch.
             let pinned =
                 if is_broken { None } else { unless_unreadable(replica.pin_tail(work, self.extent, batch + 1).await)? };
@@ -165,8 +170,9 @@ impl Keep {
             };
             let mut by_claim = BTreeMap::<_, Vec<_>>::new();
             for span in spans {
-                if let Some(claim) = *except.get(&hash_of(&span.key)).unwrap_or(&Some(claim)) {
-                    by_claim.entry(claim).or_default().push(span);
+                let Some((loss, claim)) = *except.get(&hash_of(&span.key)).unwrap_or(&Some(claim)) else { continue };
+                if let Some(claim) = expiry.allows(claim, span.time()) {
+                    by_claim.entry((loss, claim)).or_default().push(span);
                 }
             }
             for (claim, spans) in by_claim {

@@ -1,8 +1,9 @@
 //! Fills a team's [lost and found](crate::ledger::found) after a loss, and keeps it free of what must be erased.
 //!
-//! The holders' records have `notes`. From those, `sift` gives each span its claim, and `keep` has the holders copy the spans to
-//! the bucket, in the format of `object`.
+//! The holders' records have `notes`. From those, `sift` gives each span its claim, `expiry` its cutoff, and `keep` has the holders
+//! copy the spans to the bucket, in the format of `object`.
 
+mod expiry;
 mod keep;
 mod notes;
 pub mod object;
@@ -13,6 +14,7 @@ mod tidy;
 #[path = "../earlier/found/v4.rs"]
 mod v4;
 
+pub use expiry::Terms;
 pub use keep::{Keep, keep};
 pub use notes::{Note, Notes, Request, read_notes, tag};
 #[cfg(test)]

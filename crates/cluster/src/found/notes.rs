@@ -13,11 +13,12 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::SpanKey;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
+use super::Terms;
 use crate::{
     base::{
         Context,
-        fault::Outcome,
-        peer::{Call, Service},
+        fault::{Fault, Outcome},
+        peer::{Call, Service, frame},
     },
     ledger::{epoch::Epoch, found::Claim, v4},
     tails::Replica,
@@ -28,7 +29,7 @@ use crate::{
 pub enum Note {
     /// Part `at` of a request that has `of`.
     Part { request: Request, at: u32, of: u32 },
-    /// A record without spans: the request was committed with this sequence number. Format 4 has a time after that.
+    /// A record without spans: the request was committed with this sequence number. Its [`Terms`] may follow.
     Receipt { request: u64, saved: u64 },
     /// A stray that format 4 was saving again.
     Stray { sight: v4::Sight, turn: v4::Turn },
@@ -67,6 +68,17 @@ impl Note {
     }
 }
 
+impl Terms {
+    /// What follows a receipt's note, where 0.3.0 does not look. It starts with a zero, since format 4 has a time there.
+    pub fn encode(self) -> Vec<u8> {
+        postcard::to_extend(&self, vec![0]).expect("terms are plain numbers")
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(&[0])?).ok()
+    }
+}
+
 /// One version of a span, in brief.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Print {
@@ -88,6 +100,9 @@ pub struct Noted {
     pub note: Option<Note>,
     /// `None` if they can't be decoded.
     pub spans: Option<Vec<Print>>,
+    /// Those of a receipt. They are sent as the reply's payload, which 0.3.0 leaves empty and ignores.
+    #[serde(skip)]
+    pub terms: Option<Terms>,
 }
 
 /// Asks a node about those of an extent's batches that it can read.
@@ -103,15 +118,29 @@ impl Call for Notes {
     type Reply = BTreeMap<u32, Noted>;
 
     async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let mut noted = BTreeMap::new();
+        let (mut noted, mut terms) = (BTreeMap::new(), Vec::new());
         for batch in self.batches {
             let Some(record) = replica.record(self.stream, batch).await else { continue };
             let print =
                 |(key, end, digest): (_, _, [u8; 16])| Print { key: hash_of(&key), end, content: xxh3_64(&digest) };
             let spans = Tail::identities_of(&record).await.ok().map(|spans| spans.into_iter().map(print).collect());
-            noted.insert(batch, Noted { note: postcard::from_bytes(Tail::note_of(&record)).ok(), spans });
+            let (note, rest) = postcard::take_from_bytes(Tail::note_of(&record)).ok().unzip();
+            terms.extend(rest.and_then(Terms::decode).map(|terms| (batch, terms)));
+            noted.insert(batch, Noted { note, spans, terms: None });
         }
-        Ok((noted, Vec::new()))
+        Ok((noted, postcard::to_stdvec(&terms).map_err(Fault::elsewhere)?))
+    }
+}
+
+impl Notes {
+    async fn ask(&self, cx: &Context, holder: &Addr) -> Outcome<BTreeMap<u32, Noted>> {
+        let (mut noted, payload) = cx.send::<Self>(holder, frame(self, Vec::new())).await?;
+        if !payload.is_empty() {
+            for (batch, terms) in postcard::from_bytes::<Vec<_>>(&payload).map_err(Fault::elsewhere)? {
+                noted.entry(batch).and_modify(|noted| noted.terms = Some(terms));
+            }
+        }
+        Ok(noted)
     }
 }
 
@@ -124,7 +153,7 @@ pub async fn read_notes(
 ) -> Outcome<BTreeMap<u32, Noted>> {
     let (mut noted, mut outcome) = (BTreeMap::new(), Ok(()));
     for holder in holders {
-        match cx.call(holder, &Notes { stream, batches: batches.clone() }).await {
+        match (Notes { stream, batches: batches.clone() }).ask(cx, holder).await {
             Ok(more) => noted.extend(more),
             Err(fault) => outcome = Err(fault),
         }

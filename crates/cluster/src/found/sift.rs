@@ -1,15 +1,21 @@
 //! Decides what becomes of each span in a team's doubtful batches. It only chooses between saving and listing: a copy is
 //! dropped only for an equal one, for a later end, or for a receipt that shows it to have been replaced.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
-use super::notes::{KeyTag, Note, Noted, Print, Request};
+use super::{
+    expiry::{Expiry, Retentions, Terms},
+    notes::{KeyTag, Note, Noted, Print, Request},
+};
 use crate::{
     Reason,
     ledger::{
-        VOID, View,
+        Settings, VOID, View,
         epoch::{self, Epoch},
         found::Claim,
         v4::Turn,
@@ -23,6 +29,9 @@ pub struct Wanted {
     pub claim: (Epoch, Claim),
     /// The spans with another claim, by the [hashes](super::notes::hash_of) of their keys. Those with none are not kept.
     pub except: BTreeMap<u128, Option<(Epoch, Claim)>>,
+    /// It is sent in the call's payload, which 0.3.0 leaves empty and ignores.
+    #[serde(skip)]
+    pub expiry: Expiry,
 }
 
 /// What the ledger that a group goes on from says of a batch.
@@ -71,6 +80,8 @@ pub struct Evidence {
     pub has_most_logs: bool,
     /// The keys whose revocation is known to be committed.
     pub revoked: BTreeSet<KeyTag>,
+    /// Its settings in the state that it goes on from.
+    pub settings: Arc<Settings>,
 }
 
 #[derive(Clone, Default)]
@@ -82,6 +93,8 @@ pub struct Sifted {
     pub spans: usize,
     /// The spans whose versions only the clocks could order.
     pub by_clocks: usize,
+    /// A longer retention than the ledger's, which a receipt shows to have been set.
+    pub longer: Option<Terms>,
 }
 
 impl Sifted {
@@ -118,6 +131,7 @@ pub(super) struct Candidate {
     pub spans: Option<Vec<Print>>,
     pub rank: Rank,
     pub claim: (Epoch, Claim),
+    pub expiry: Expiry,
 }
 
 /// A commit that only the end of a lone log has proves nothing: the next leader may have refused the request, or have put it
@@ -139,7 +153,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
     let loss = evidence.loss;
     let out = |reason| (Rank::Out, (loss, Claim::None(reason)));
     let may_be_refused = |request: Request| request.seen == Request::GUARDED || refused.contains(&request.id);
-    let mut candidates = Vec::new();
+    let (retentions, mut candidates) = (Retentions::of(&batches, evidence), Vec::new());
     for (place, (state, noted)) in batches {
         let receipt = match noted.note {
             Some(Note::Part { request, .. }) => receipts.get(&request.id).copied(),
@@ -176,9 +190,10 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             // Without a note, only its place tells when it was written.
             _ => (Rank::Unproven(0), (loss, Claim::Unproven)),
         };
-        candidates.push(Candidate { place, spans: noted.spans, rank, claim });
+        let expiry = retentions.expiry(state, noted.note);
+        candidates.push(Candidate { place, spans: noted.spans, rank, claim, expiry });
     }
-    choose(candidates)
+    Sifted { longer: retentions.longer, ..choose(candidates) }
 }
 
 /// One span of a candidate.
@@ -207,9 +222,9 @@ pub(super) fn choose(candidates: Vec<Candidate>) -> Sifted {
             }
         }
     }
-    for &Candidate { place, claim, .. } in &candidates {
+    for &Candidate { place, claim, expiry, .. } in &candidates {
         let except = exceptions.remove(&place).unwrap_or_default();
-        sifted.wanted.entry(place.0).or_default().push(Wanted { batch: place.1, claim, except });
+        sifted.wanted.entry(place.0).or_default().push(Wanted { batch: place.1, claim, except, expiry });
     }
     Sifted { candidates, ..sifted }
 }
@@ -227,9 +242,12 @@ fn contest(copies: &mut [Copy], by_clocks: &mut usize) -> Vec<Option<(Epoch, Cla
             }
         }
     }
-    let best = copies.iter().filter(|it| it.rank != Rank::Out).max_by_key(|it| (it.print.end, it.rank, it.of.place));
+    let mut ranked = Vec::from_iter(copies.iter().filter(|it| it.rank != Rank::Out));
+    ranked.sort_by_key(|it| (it.print.end, it.rank, it.of.place));
     let mut is_by_clocks = false;
     let claim = |copy: &Copy| {
+        // One that was sent after a longer retention is not left out for one that had expired before that.
+        let best = ranked.iter().rfind(|best| best.of.expiry.outlasts(copy.of.expiry));
         let Some(best) = best.filter(|best| best.of.place != copy.of.place) else { return Some(copy.of.claim) };
         let is_equal = (copy.print.end, copy.print.content) == (best.print.end, best.print.content);
         match copy.rank {

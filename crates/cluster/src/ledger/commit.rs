@@ -14,6 +14,8 @@ use super::{
 const EXTENTS_PER_WRITER: usize = 24;
 /// A request that is larger than the allowance may be so many times that, if it is the only one.
 const OVERDRAFT: u64 = 3;
+/// So many requests after a longer retention get receipts, from which `accept-loss` can learn of it.
+const WITNESSES: u64 = 64;
 
 /// What a commit needs to know of the group.
 #[derive(Clone, Copy)]
@@ -118,7 +120,7 @@ impl Account {
         context: Context,
     ) -> Result<Done, Refusal> {
         if let Some(applied) = self.outcome_of(request) {
-            return Ok(Done::Saved { advice: self.advice(), applied });
+            return Ok(self.saved(applied));
         }
         let earlier = self.staged.get(&request).map(|stage| &stage.parts);
         let (is_admitted, is_whole) = (earlier.is_some(), earlier.map_or(0, BTreeMap::len) == staged);
@@ -142,7 +144,14 @@ impl Account {
         }
         self.save(parts, settled);
         Arc::make_mut(&mut self.applied[0]).insert(request, applied);
-        Ok(Done::Saved { advice: self.advice(), applied })
+        Ok(self.saved(applied))
+    }
+
+    /// Only the reply asks for [`WITNESSES`], so the state is as in 0.3.0.
+    fn saved(&self, mut applied: Applied) -> Done {
+        let lifted = self.view.settings.former_cutoffs.last();
+        applied.has_rival |= lifted.is_some_and(|&(at, _)| (at + 1..=at + WITNESSES).contains(&applied.saved));
+        Done::Saved { advice: self.advice(), applied }
     }
 
     /// Whether the copy was saved, and last resent, by the sequence number `seen`. A client may name one from below the floor.

@@ -65,6 +65,14 @@ impl Settings {
         bounds.starts.0 < self.cutoff_for(bounds.saved.1)
     }
 
+    /// Takes on a retention and a cutoff that a loss has taken from the ledger, as far as they keep more. Returns whether they do.
+    pub fn keep_as_long(&mut self, retention: Option<Duration>, retain_from: u64, sequence: u64) -> bool {
+        let before = (self.retention, self.retain_from);
+        self.retention = self.retention.zip(retention).map(|(own, other)| own.max(other));
+        self.move_cutoff(retain_from.min(self.retain_from), sequence);
+        before != (self.retention, self.retain_from)
+    }
+
     fn move_cutoff(&mut self, to: u64, sequence: u64) {
         if to < self.retain_from && self.former_cutoffs.last().is_none_or(|&(through, _)| through < sequence) {
             self.former_cutoffs.push((sequence, self.retain_from));

@@ -93,7 +93,10 @@ impl Writing {
         (found, claim): (&FoundObject, Claim),
         mut spans: Placed,
     ) -> Outcome<(Vec<u32>, Arc<Part>, Vec<(u32, TraceId)>)> {
-        let (team, mut damaged, mut unchecked) = (view.team, BTreeSet::new(), Vec::new());
+        // The ledger can't tell that an annotation has expired. Once it is listed, no list shows it and upkeep removes it.
+        let expired = spans.extract_if(.., |(_, span)| span.is_note() && span.time() < view.cutoff_of(found));
+        let mut unchecked = Vec::from_iter(expired.map(|(at, span)| (at, span.key.trace)));
+        let (team, mut damaged) = (view.team, BTreeSet::new());
         loop {
             let these = Vec::from_iter(spans.iter().map(|(_, span)| span.clone()));
             let made = match claim {

@@ -32,8 +32,9 @@ use crate::{
     base::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
+        peer::frame,
     },
-    found::{self, Note},
+    found::{self, Note, Terms},
     ledger::{Advice, Answer, Applied, Done, Part, Query, Refusal, TeamCommand, TeamId},
     tails,
 };
@@ -340,7 +341,7 @@ impl Attempt {
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
         let mut seen = self.caller.seen.unwrap_or(self.request.seen);
-        let applied @ Applied { saved, has_rival, .. } = loop {
+        let applied @ Applied { saved, has_rival, retention, retain_from } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             // This comes after `seen` was read, which may have been since a standstill.
             let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
@@ -386,7 +387,7 @@ impl Attempt {
         }
         (self.staged, self.is_in_line) = (false, false);
         // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
-        let receipt = Note::Receipt { request: self.request.id, saved };
+        let receipt = (Note::Receipt { request: self.request.id, saved }, Some(Terms { retention, retain_from }));
         if self.caller.seen.is_some() {
             self.write_everywhere(receipt).await?;
         } else if has_rival || *self.has_rival.get_mut() {
@@ -407,19 +408,25 @@ impl Attempt {
 
     /// Logs that nothing of the request is saved, by any of its tries.
     async fn write_refusal(&self) -> Outcome<()> {
-        try_join_all(self.tries.iter().map(|&request| self.write_everywhere(Note::Refusal { request }))).await.map(drop)
+        let write = |&request| self.write_everywhere((Note::Refusal { request }, None));
+        try_join_all(self.tries.iter().map(write)).await.map(drop)
     }
 
     /// In each extent with a part, since the others may be lost, or sealed and let go before a loss.
-    async fn write_everywhere(&self, note: Note) -> Outcome<()> {
+    async fn write_everywhere(&self, note: (Note, Option<Terms>)) -> Outcome<()> {
         let extents = BTreeSet::from_iter(self.written_at.lock().iter().cloned());
         try_join_all(extents.iter().map(|extent| self.write_outcome(extent, note))).await.map(drop)
     }
 
     /// Another extent would not do: a loss could take its holders, and leave those of the spans.
-    async fn write_outcome(&self, (writer, extent): &(Addr, u64), note: Note) -> Outcome<()> {
+    async fn write_outcome(&self, (writer, extent): &(Addr, u64), (note, terms): (Note, Option<Terms>)) -> Outcome<()> {
         let call = Receipt { stream: tails::stream(self.caller.team, *extent), note };
-        let written = self.writing.cx.call(writer, &call).await;
+        let written = self
+            .writing
+            .cx
+            .send::<Receipt>(writer, frame(&call, terms.map_or(Vec::new(), Terms::encode)))
+            .await
+            .map(drop);
         written.map_err(|fault| Fault::unavailable(format!("the request's outcome could not be logged: {fault}")))
     }
 

@@ -17,7 +17,7 @@ use crate::{
     found::Note,
 };
 
-/// Asks an extent's writer for that record. It answers once a majority of the holders has it.
+/// Asks an extent's writer for that record, with the payload after the note. It answers once a majority of the holders has it.
 #[derive(Serialize, Deserialize)]
 pub struct Receipt {
     pub stream: u128,
@@ -29,12 +29,12 @@ impl Call for Receipt {
     type Server = Writing;
     type Reply = ();
 
-    async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+    async fn serve(self, writing: Arc<Writing>, payload: Bytes) -> Outcome<((), Vec<u8>)> {
         let own = writing.own.lock().get(&self.stream).cloned();
         let own = own.or_else(|| writing.sealing.lock().get(&self.stream).cloned());
         let own = own.ok_or_else(|| Fault::elsewhere("the extent's writer has let go of it"))?;
         let mut records = own.records.lock().await;
-        let record = Tail::blank_record(*records, &self.note.encode()).await;
+        let record = Tail::blank_record(*records, &[&self.note.encode()[..], &payload].concat()).await;
         let replicating = writing.replicate(own.clone(), *records, record, Due::now());
         *records += 1;
         drop(records);

@@ -17,7 +17,7 @@ use crate::{
     Error,
     base::fault::{Fault, Outcome},
     bucket::sound,
-    found::{self, Doubtful, Evidence, Sifted},
+    found::{self, Doubtful, Evidence, Sifted, Terms},
     ledger::{
         Answer, Checkpoint, Command, ExtentSummary, Holdings, Ledger, Query, TeamId, View,
         epoch::{self, Epoch},
@@ -42,6 +42,8 @@ pub struct Plan {
     pub missing_strays: u32,
     /// By team, the spans that such nodes hold, and whose commits, if they had any, are lost with the ends of the logs.
     pub doubtful: BTreeMap<TeamId, Sifted>,
+    /// The teams that get back a longer retention, of which only receipts are left.
+    pub lengthened: BTreeSet<String>,
 }
 
 pub struct Group {
@@ -92,8 +94,8 @@ impl Plan {
         let silent = roll.silent(groups.iter().flat_map(|group| &group.remains.voters).chain(&root.voters));
         roll.refuse_other_releases(&silent)?;
         let recalled = if silent.is_empty() { BTreeSet::new() } else { roll.needed_again() };
-        let mut plan =
-            Self { root, groups, silent, recalled, missing: 0, missing_strays: 0, doubtful: BTreeMap::new() };
+        let (doubtful, lengthened) = Default::default();
+        let mut plan = Self { root, groups, silent, recalled, missing: 0, missing_strays: 0, doubtful, lengthened };
         let damaged = &plan.from(Source::Damaged) - given_up;
         if !damaged.is_empty() {
             return Err(Fault::Final(Error::Invalid(report::damage(&damaged))));
@@ -122,6 +124,10 @@ impl Plan {
             sifts.extend(teams.into_iter().map(|team| group.sift(parts, team)));
         }
         self.doubtful = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
+        for (&team, sifted) in &self.doubtful {
+            let group = &mut self.groups[parts.ledger.group_of(team) as usize];
+            self.lengthened.extend(sifted.longer.and_then(|terms| group.lengthen(team, terms)));
+        }
         self.doubtful.retain(|_, sifted| !sifted.wanted.is_empty());
         for &team in self.doubtful.keys() {
             let number = parts.ledger.group_of(team);
@@ -222,6 +228,7 @@ impl Group {
         let evidence = Evidence {
             loss: view.epoch() + 1,
             sequence: view.sequence,
+            settings: view.settings.clone(),
             settled: view.segments.values().map(|sealed| sealed.segment.last_saved).fold(committed, u64::max),
             has_most_logs: self.source == Source::Log && self.remains.has_most_logs,
             revoked: self
@@ -233,6 +240,17 @@ impl Group {
         };
         let work = parts.cx.engine.work(team, Class::Upkeep);
         Ok((team, work.run(async move { found::sift(batches, &evidence) }).await))
+    }
+
+    /// Has a team go on with a longer retention, and returns its name. The first tick would expire spans by the old one, so
+    /// the leap itself must bring it, in a checkpoint. If need be, that is made of the log's end.
+    fn lengthen(&mut self, team: TeamId, terms: Terms) -> Option<String> {
+        if let (None, Left::Log { state, .. }) = (&self.checkpoint, &self.remains.left) {
+            self.checkpoint = Some(Arc::new(state.checkpoint()));
+        }
+        let (view, _) = Arc::make_mut(self.checkpoint.as_mut()?).teams.iter_mut().find(|(it, _)| it.team == team)?;
+        Arc::make_mut(&mut view.settings).keep_as_long(terms.retention, terms.retain_from, view.sequence);
+        Some(view.settings.name.clone())
     }
 
     /// The command that the group goes on with.

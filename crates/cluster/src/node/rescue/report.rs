@@ -102,6 +102,13 @@ fn sources(plan: &Plan) -> String {
              one that was sent last by the nodes' clocks is chosen, and the others are listed.\n"
         );
     }
+    if !plan.lengthened.is_empty() {
+        lines += &format!(
+            "Teams that go on with the longer retention that their last spans were saved under: {}. If it was shortened \
+             after those, set it again.\n",
+            list(&plan.lengthened)
+        );
+    }
     if !plan.recalled.is_empty() {
         lines += &format!(
             "Nodes that serve again, since their drains had counted on the lost ones: {}.\n",
