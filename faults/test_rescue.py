@@ -49,6 +49,18 @@ def test_the_rescue_after_a_restore_moves_spans_that_started_long_before(rig):
     expect(got == had, f"every command succeeded, and {got} of the {had} spans of the last minute were moved")
 
 
+def restore_one_team(site, key):
+    ours = {
+        "BACKUP": site.store_url("backup"),
+        "SCRATCH": site.store_url("scratch"),
+        "LIVE": site.urls(0),
+        "KEY": key,
+        "5318": site.port(5),
+        "5320": f"{site.peer_port(5)} --memory-limit 1GiB --disk-cache 0",
+    }
+    return paste(site, "backups.md", "Restoring one team", **ours)
+
+
 @takes(30)
 def test_the_recipe_for_restoring_one_team_works_as_written(rig):
     """Pasted into a shell, it must wait until the scratch node listens."""
@@ -58,17 +70,61 @@ def test_the_recipe_for_restoring_one_team_works_as_written(rig):
     site.flush()
     time.sleep(6)
     site.must("backup", "--store-url", site.bucket, "--to", site.store_url("backup"))
-    ours = {
-        "BACKUP": site.store_url("backup"),
-        "SCRATCH": site.store_url("scratch"),
-        "LIVE": site.urls(0),
-        "KEY": new,
-        "5318": site.port(5),
-        "5320": f"{site.peer_port(5)} --memory-limit 1GiB --disk-cache 0",
-    }
-    code = paste(site, "backups.md", "Restoring one team", **ours)
+    code = restore_one_team(site, new)
     got = site.count(new)
     expect(got == 100, f"the recipe exited with {code}, and brought back {got} of 100 spans")
+
+
+def judge(api, key, verdicts):
+    notes = [{"trace_id": f"{trace:032x}", "name": "verdict", "value": value} for trace, value in verdicts.items()]
+    assert api.ask("POST", "/v1/annotations", key, {"annotations": notes}).ok
+
+
+def verdicts(api, key):
+    return {int(it["trace_id"], 16): it["value"] for it in api.ask("GET", "/v1/annotations", key).json["annotations"]}
+
+
+@takes(30)
+def test_restoring_one_team_brings_back_what_expired_and_undoes_nothing_newer(rig):
+    site = rig.single()
+    key = site.team("acme")
+    site.put(key, batch(1, 3000, "draft"))
+    judge(site, key, dict.fromkeys(range(1, 3001), "fine"))
+    site.must("backup", "--store-url", site.bucket, "--to", site.store_url("backup"), node=0)
+    site.retain("acme", 1)
+    assert wait(lambda: not verdicts(site, key), 30)
+    site.retain("acme", None)
+    changed = {trace: "injected" if trace % 2 else None for trace in range(500, 2600)}
+    site.put(key, batch(500, 2000, "corrected"))
+    judge(site, key, changed)
+    site.flush()
+    assert site.compact()
+    site.put(key, batch(2500, 100, "corrected"))
+    judge(site, key, {3000: None})
+    assert restore_one_team(site, key) == 0
+    got = site.count(key, "draft"), site.count(key, "corrected")
+    expect(got == (900, 2100), f"{got} spans are old and corrected")
+    wanted = dict.fromkeys(range(1, 3000), "fine") | changed
+    expect(verdicts(site, key) == {trace: value for trace, value in wanted.items() if value}, "verdicts are wrong")
+
+
+@takes(30)
+def test_the_rescue_moves_annotations_and_removals_and_undoes_nothing_newer(rig):
+    site = rig.single(flags=["--seal-after", "10min"])
+    key, new = site.team("acme"), site.at(1)
+    site.put(key, batch(1, 4, "sealed"))
+    judge(site, key, dict.fromkeys((1, 2, 3, 4), "sealed"))
+    site.must("backup", "--store-url", site.bucket, "--to", site.store_url("backup"), node=0)
+    site.put(key, batch(2, 3, "rescued"))
+    judge(site, key, {2: "rescued", 3: None, 4: None, 5: "rescued"})
+    site.must("restore", "--store-url", site.store_url("backup"), "--yes")
+    site.serve(1, seeds=[1], bucket=site.store_url("backup"))
+    new.put(key, batch(4, 1, "newest"))
+    judge(new, key, {4: "newest", 5: None})
+    assert paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
+    expect(verdicts(new, key) == {1: "sealed", 2: "rescued", 4: "newest"}, f"{verdicts(new, key)} stand")
+    got = [new.count(key, word) for word in ("sealed", "rescued", "newest")]
+    expect(got == [1, 2, 1], f"{got} spans are sealed, rescued and newest")
 
 
 def test_importing_an_export_leaves_live_spans_their_unknown_fields(rig):

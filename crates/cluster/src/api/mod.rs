@@ -114,6 +114,16 @@ pub enum Scope {
     Annotate,
 }
 
+/// Which of a team's copies a write leaves standing, unless it has a later end for them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keep {
+    /// Every one.
+    All,
+    /// Those that were saved since the last restore or accepted loss.
+    SinceRestore,
+}
+
 /// The holder of an API key. The ledger checks the key again at every use, so a revocation takes effect at once.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Caller {
@@ -123,6 +133,9 @@ pub struct Caller {
     pub(crate) access: Access,
     /// What the request went through before this node's door: looking up the key, or all it did on another node.
     pub(crate) past: Past,
+    /// Its write leaves out the spans that would replace such copies.
+    #[serde(skip)]
+    pub keeps: Option<Keep>,
     /// It wants what this cluster has, even if a restore has put another in its place.
     pub rescuing: bool,
     /// A sequence number of the team. Its spans are [refused](Error::Stale) if one would replace a later copy with the same end.

@@ -14,12 +14,15 @@ use tokio::time::timeout;
 
 use super::{Node, admin::COUNTING};
 use crate::{
-    Caller, Error, FieldCursor, NoteReader, Packed, Scope, SearchReply, SearchRequest, TraceChunk, TraceReader,
+    Caller, Error, FieldCursor, Keep, NoteReader, Packed, Scope, SearchReply, SearchRequest, TraceChunk, TraceReader,
     base::fault::Fault,
     duplicates,
     ledger::{Refusal, TeamCommand},
     write::Writing,
 };
+
+/// How often a write that keeps what the team has looks again, after another has overtaken it.
+const MOST_LOOKS: usize = 8;
 
 impl Node {
     /// Finds whose key this is, and checks that its scope covers the request.
@@ -83,7 +86,23 @@ impl Node {
     pub async fn ingest(&self, caller: &Caller, work: &Work, spans: Vec<Span>) -> Result<u64, Error> {
         Writing::received(work);
         self.0.pay_for_spans(caller, work, &spans).await?;
-        self.while_kept(work, self.0.writing.ingest(caller, work, spans)).await
+        match caller.keeps {
+            None => self.while_kept(work, self.0.writing.ingest(caller, work, spans)).await,
+            Some(keep) => self.while_kept(work, self.add_lacking(caller, work, Arc::new(spans), keep)).await,
+        }
+    }
+
+    /// The write names the snapshot that lacked them, so it is refused if the team has been sent one since.
+    #[crate::boxed]
+    async fn add_lacking(&self, caller: &Caller, work: &Work, spans: Arc<Vec<Span>>, keep: Keep) -> Result<u64, Error> {
+        for _ in 0..MOST_LOOKS {
+            let (lacking, sequence) = self.0.reading.lacking(caller, work, &spans, keep).await?;
+            match self.0.writing.ingest(&Caller { seen: Some(sequence), ..*caller }, work, lacking).await {
+                Err(Error::Stale(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Error::Unavailable("other requests keep changing the same spans".into()))
     }
 
     /// A sequence number that the team has reached, for a sender's next [`Caller::seen`].
@@ -150,8 +169,8 @@ impl Node {
     #[crate::boxed]
     pub async fn pass_on(&self, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>, Error> {
         Writing::received(work);
-        // A limit counts the spans' own bytes.
-        if self.0.controls.limits(caller.team).ingest_bytes_per_s.is_some() {
+        // A limit counts the spans' own bytes, and what is to be kept goes by their keys.
+        if caller.keeps.is_some() || self.0.controls.limits(caller.team).ingest_bytes_per_s.is_some() {
             return Ok(None);
         }
         self.while_kept(work, self.0.writing.pass_on(caller, work, packed)).await

@@ -17,6 +17,7 @@ mod first_wave;
 mod former;
 mod gathered;
 mod hedge;
+mod lacking;
 mod listed;
 mod matches;
 mod notes;

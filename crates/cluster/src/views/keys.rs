@@ -55,6 +55,7 @@ impl Caller {
             key: OPERATOR,
             access: Access::Own,
             past: Past::default(),
+            keeps: None,
             rescuing: false,
             seen: None,
             arrived: None,

@@ -19,8 +19,9 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Api, audit,
     error::{Error, Result},
-    extract::{InPath, InUrl, Team, parse, revision},
+    extract::{InPath, InUrl, Team, parse},
     ingest::receive_any,
+    keep,
     reply::{self, JSON, Parts},
     types::REVISION_HEADER,
 };
@@ -81,7 +82,7 @@ pub struct Annotated {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct ListOptions {
-    /// Only those that are not yet in the bucket. That needs nothing from there.
+    /// Only those that are not yet in the bucket, with removals as null. That needs nothing from there.
     unsealed: Option<bool>,
 }
 
@@ -142,8 +143,8 @@ fn memory_for(len: usize) -> usize {
 /// Saves all of the annotations or none. It needs a key of scope `annotate` or `full`.
 #[utoipa::path(post, path = "/v1/annotations", request_body = AnnotationList, responses((status = OK, body = Annotated)))]
 async fn annotate(State(api): State<Api>, headers: HeaderMap, body: Body) -> Result<(HeaderMap, Json<Annotated>)> {
-    let mut team = Team::authenticate(&api, &headers, Scope::Annotate).await?;
-    team.caller.seen = revision(&headers)?;
+    let mut team = Team::authenticate(&api, &headers, keep::scope(&headers, Scope::Annotate)).await?;
+    keep::guard(&mut team.caller, &headers)?;
     let check_len = |len: u64| match len <= MAX_BYTES as u64 {
         true => Ok(len as usize),
         false => Err(Error::invalid("the request is over the limit of 16 MiB")),

@@ -22,6 +22,7 @@ mod grpc;
 mod health;
 mod hints;
 mod ingest;
+pub mod keep;
 mod log;
 mod matches;
 mod mcp;

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use prost::Message;
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_cluster::SUPERSEDED;
+use tidewrack_cluster::{Keep, SUPERSEDED};
 
 use super::{
     link::{Link, Tries},
@@ -132,6 +132,7 @@ impl Target {
             seen: None,
             team: None,
             most_revisions: None,
+            keeps: None,
         })
     }
 
@@ -311,6 +312,8 @@ pub struct Client {
     seen: Option<Arc<AtomicU64>>,
     /// How many refusals for its revision end a request, however much time for retries is left.
     most_revisions: Option<usize>,
+    /// What its writes must not replace. They say so in place of a revision.
+    keeps: Option<Keep>,
 }
 
 impl Client {
@@ -323,6 +326,11 @@ impl Client {
     /// For a request that is better changed than sent again, once it has been refused so often for its revision.
     pub fn overtaken_at_most(&self, times: usize) -> Client {
         Client { most_revisions: Some(times), ..self.clone() }
+    }
+
+    /// For writes that only add what the team lacks.
+    pub fn keeping(self, keeps: Option<Keep>) -> Client {
+        Client { keeps, ..self }
     }
 
     /// Notes the revision in a reply, and returns whether there was one.
@@ -365,7 +373,9 @@ impl Client {
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
                 request.headers_mut().insert(RESCUE_HEADER, 1.into());
             }
-            if let Some(seen) = &self.seen {
+            if let Some(keep) = self.keeps {
+                request.headers_mut().insert(REVISION_HEADER, crate::api::keep::value_of(keep).parse()?);
+            } else if let Some(seen) = &self.seen {
                 request.headers_mut().insert(REVISION_HEADER, seen.load(Relaxed).into());
             }
             let bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);

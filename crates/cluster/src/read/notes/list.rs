@@ -26,6 +26,8 @@ pub struct NoteReader {
     snapshot: Arc<Snapshot>,
     /// For the next page, unless the last has been read.
     search: Option<Search>,
+    /// The unsealed ones are what differs from the bucket, and a removal does too.
+    with_removals: bool,
 }
 
 impl Reading {
@@ -43,13 +45,17 @@ impl Reading {
         };
         let query = among(&traces.map(Traces::Among), Query::And(Vec::new()));
         let search = plain_search(query, Filter { notes: Some(STARTS), ..Filter::default() }, Order::Oldest, PAGE);
-        Ok(NoteReader { snapshot: Arc::new(work.within(snapshot).await??), search: Some(search) })
+        Ok(NoteReader {
+            snapshot: Arc::new(work.within(snapshot).await??),
+            search: Some(search),
+            with_removals: only_unsealed,
+        })
     }
 }
 
 impl Snapshot {
     /// A page and its limit, which is lower than the search's if the values are too long for that.
-    async fn fitting_page(&self, mut search: Search) -> Outcome<(Hits, usize)> {
+    pub(in crate::read) async fn fitting_page(&self, mut search: Search) -> Outcome<(Hits, usize)> {
         loop {
             match self.page(search.clone()).await {
                 Err(Fault::Final(error)) if error.may_be_for_size() && search.limit > PAGE / 64 => search.limit /= 8,
@@ -93,6 +99,7 @@ impl NoteReader {
         }
         let last = taken.last().filter(|_| taken.len() < hits.len() || hits.len() == limit);
         self.search = last.map(|(_, hit)| Search { after: Some(hit.key), limit: PAGE.min(2 * taken.len()), ..search });
-        Ok(Some((notes.iter().map(Annotation::of_note).filter(|it| !it.value.is_null()).collect(), permit)))
+        let annotations = notes.iter().map(Annotation::of_note);
+        Ok(Some((annotations.filter(|it| self.with_removals || !it.value.is_null()).collect(), permit)))
     }
 }

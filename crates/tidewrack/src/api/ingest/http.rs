@@ -26,8 +26,8 @@ use super::{
 use crate::api::{
     Api,
     error::{Error, Result},
-    extract::revision,
     grpc::Status,
+    keep,
     reply::{JSON, PROTOBUF},
     types::REVISION_HEADER,
 };
@@ -123,7 +123,7 @@ async fn accept(
     body: Body,
 ) -> Result<(ExportResponse, Option<u64>)> {
     let mut team = authenticate(api, from, headers).await?;
-    team.caller.seen = revision(headers)?;
+    keep::guard(&mut team.caller, headers)?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
     let compression = Compression::named(headers.get(header::CONTENT_ENCODING).map_or(&[], HeaderValue::as_bytes))

@@ -45,7 +45,7 @@ pub struct Args {
     /// Write the traces' annotations too. Without a query, filter or limit, all of the team's
     #[arg(long)]
     annotations: bool,
-    /// Write instead every span that is not yet in the bucket, as for a cluster that has lost it
+    /// Write instead every span, annotation and removal of one that is not yet in the bucket, as for a cluster that has lost it
     #[arg(long, conflicts_with_all = ["Filters", "limit"])]
     unsealed: bool,
     /// The most traces or rows to write
@@ -62,10 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.team.or_replaced().connect(false).await?;
     if args.unsealed {
         download::print_line(download::whole(&client, &["unsealed"]).await?)?;
-        if args.annotations {
-            notes::print(notes::of_team(&client, true).await?)?;
-        }
-        return Ok(());
+        return notes::print(notes::of_team(&client, true).await?).map(drop);
     }
     let (search, limit) = (Search { snippets: Some(false), ..args.filters.search() }, args.limit.unwrap_or(usize::MAX));
     if let Some(format) = args.table {

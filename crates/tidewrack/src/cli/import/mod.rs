@@ -22,6 +22,7 @@ use file::Documents;
 use indicatif::{ProgressBar, ProgressStyle};
 use parse::Parsed;
 pub use sender::Sender;
+use tidewrack_cluster::Keep;
 use tidewrack_spans::otlp::{Copies, Losses};
 use tokio::{
     sync::mpsc,
@@ -45,6 +46,10 @@ pub struct Args {
     /// Files of OTLP JSON, JSON Lines or protobuf, from the Collector's file exporter, or of annotations; plain or compressed with gzip or zstd; - for standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// Add only what the team lacks, and keep its own spans, annotations and removals: `all` of them, or those saved
+    /// `since-restore`. A span with a later end still replaces its copy. It needs a key of full scope
+    #[arg(long, value_name = "WHICH", value_parser = super::word::<Keep>)]
+    keep: Option<Keep>,
     /// Requests in flight
     #[arg(long, value_name = "N", default_value = "6")]
     concurrency: NonZero<usize>,
@@ -54,7 +59,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let sizes = args.files.iter().map(|path| size(path)).collect::<Result<Vec<_>>>()?;
-    let client = args.team.connect(true).await?;
+    let client = args.team.connect(true).await?.keeping(args.keep);
     let mut notes = notes::NoteSender::new(&client);
     let mut sender = Sender::new(client, args.concurrency.into());
     let progress = progress_bar(sizes.into_iter().sum())?;
@@ -109,6 +114,9 @@ pub async fn run(args: Args) -> Result<()> {
     outcome.with_context(|| format!("stopped after {saved}"))?;
     let took = terminal::duration(began.elapsed());
     terminal::report(&format!("Imported {saved} ({} of OTLP) in {took}.", ByteSize(bytes)))?;
+    if args.keep.is_some() {
+        note("That includes those for which the team's own copy was kept.");
+    }
     if notes.outcome.dropped > 0 {
         note(&format!("Dropped {} of deleted traces.", count(notes.outcome.dropped, "annotation")));
     }
