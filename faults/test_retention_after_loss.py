@@ -102,3 +102,16 @@ def test_a_lost_longer_retention_keeps_the_spans_that_have_aged_since(rig, log):
     node.flush()
     expect(texts(node, key) == ["flushed", "logged", "later"], f"{texts(node, key)} stand")
     expect(texts(node, other) == ["logged"], f"the group's other team has {texts(node, other)}")
+
+
+@takes(25)
+def test_a_longer_retention_is_in_the_bucket_when_it_returns(rig):
+    site = rig.single(flags=["--ledger-groups", 1], latency="100", fail=0)
+    site.team("acme")
+    site.retain("acme", A_DAY)
+    site.flush()
+    site.retain("acme", None)
+    site.kill(0)
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(1, seeds=[1])
+    expect(site.at(1).status("acme")["retention_seconds"] is None, "the short retention is back")

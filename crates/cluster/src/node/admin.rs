@@ -148,7 +148,8 @@ impl Node {
         let team = self.0.find_team(team).await?;
         // A longer one must not keep what expired during a stop.
         let mut current = self.0.views.latest(team).await.map_err(no_such_team)?;
-        if current.view.settings.retention.is_some_and(|before| retention.is_none_or(|after| after > before)) {
+        let is_longer = current.view.settings.retention.is_some_and(|old| retention.is_none_or(|new| new > old));
+        if is_longer {
             let caught_up = timeout_at(began + CATCHING_UP, self.0.views.caught_up(team, 0)).await;
             current = caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
         }
@@ -161,6 +162,10 @@ impl Node {
         };
         let set = TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };
         self.0.amend_team(team, Subject::Retention, self.1, set).await?;
+        // A restore that lacked it would expire spans at once. It must work without the bucket too.
+        if is_longer && self.0.bucket.answers() {
+            timeout_at(began + CATCHING_UP, self.0.checkpoint(self.0.ledger.group_of(team))).await.ok();
+        }
         Ok(())
     }
 

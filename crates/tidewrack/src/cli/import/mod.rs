@@ -40,7 +40,7 @@ const GROUPS_AHEAD: usize = 8;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Bad lines and records are named and skipped, and the exit status is then 1. Importing a span again is harmless."
+    after_help = "Bad lines and records are named and skipped, and the exit status is then 1. Importing a span again does not double it."
 )]
 pub struct Args {
     /// Files of OTLP JSON, JSON Lines or protobuf, from the Collector's file exporter, or of annotations; plain or compressed with gzip or zstd; - for standard input
