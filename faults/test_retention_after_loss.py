@@ -50,7 +50,9 @@ def test_what_expired_before_a_longer_retention_stays_expired(rig):
     site.put(key, [version(2, "sent again", OLD)])
     go_on_with_node_0(site)
     expect(texts(site, key) == ["sent again", "young"], f"{texts(site, key)} stand")
-    expect(not annotations() and not site.listed("acme"), f"{annotations()} stand, and {site.listed('acme')} are listed")
+    expect(
+        not annotations() and not site.listed("acme"), f"{annotations()} stand, and {site.listed('acme')} are listed"
+    )
 
 
 @takes(30)
