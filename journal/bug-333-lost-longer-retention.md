@@ -16,6 +16,6 @@ A longer retention is also checkpointed before it returns, if the bucket answers
 
 **Left.** With the bucket down and no write after the change, or only writes through nodes of 0.3.0, nothing that remains shows it. Spans that expired between the remaining state and the lost change come back, since its time is not known.
 
-**Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 3 s for a checkpoint.
+**Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 4.5 s for a checkpoint.
 
 **Tests.** `test_a_lost_longer_retention_…` and `test_a_longer_retention_is_in_the_bucket_…` in `faults/test_retention_after_loss.py`.

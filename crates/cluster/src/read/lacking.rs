@@ -42,7 +42,9 @@ impl Reading {
             }
             Ok((ends, snapshot.sequence))
         };
-        let (ends, sequence) = work.within(Snapshot::read(self, caller, work, None, find).boxed()).await??;
+        let mut snapshot = work.within(Snapshot::take(self, caller, work, None).boxed()).await??;
+        snapshot.numbers_batches = keep == Keep::SinceRestore;
+        let (ends, sequence) = work.within(snapshot.read_with(true, find).boxed()).await??;
         let is_lacking = move |it: &&Span| ends.get(&(it.is_note(), it.key)).is_none_or(|&end| end < it.end);
         let spans = spans.clone();
         Ok((write.run(async move { spans.iter().filter(is_lacking).cloned().collect() }).await, sequence))
