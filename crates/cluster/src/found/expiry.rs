@@ -28,7 +28,7 @@ pub struct Terms {
 pub struct Expiry {
     /// Those from before this time have expired, or may have.
     pub before: u64,
-    /// Its sequence number. If that is not known, such spans are listed.
+    /// Its sequence number, or the least that it can have had. If it may have been committed later, such spans are listed.
     pub saved: Option<u64>,
     /// Whether the team has taken such spans again since.
     pub is_lifted: bool,
@@ -87,14 +87,15 @@ impl Retentions {
         }
         let lost = receipts.values().filter(|it| it.is_lost && it.terms.is_some());
         let last = lost.max_by_key(|it| it.saved).and_then(|it| it.terms);
-        let mut settings = Settings::clone(&evidence.settings);
+        let mut settings = Settings::clone(&evidence.view.settings);
         let longer = last.filter(|it| settings.keep_as_long(it.retention, it.retain_from, evidence.sequence));
         Self { present: last.map_or(settings.retain_from, |it| it.retain_from), settings, longer, receipts }
     }
 
-    pub fn expiry(&self, state: State, note: Option<Note>) -> Expiry {
-        let (receipt, seen) = match note {
-            Some(Note::Part { request, .. }) => (self.receipts.get(&request.id), request.seen),
+    /// An extent that `is_gone` from the log's end took its numbers with it, as when all of it has expired.
+    pub fn expiry(&self, state: State, note: Option<Note>, is_gone: bool) -> Expiry {
+        let (receipt, earliest) = match note {
+            Some(Note::Part { request, .. }) => (self.receipts.get(&request.id), request.seen.saturating_add(1)),
             _ => (None, u64::MAX),
         };
         let since = |saved| self.settings.cutoff_for(saved);
@@ -103,7 +104,7 @@ impl Retentions {
                 (terms.map_or(0, |it| it.retain_from).max(if is_lost { 0 } else { since(saved) }), Some(saved))
             }
             (None, State::Logged(saved)) if saved != VOID => (since(saved), Some(saved)),
-            _ => (since(seen.saturating_add(1)), None),
+            _ => (since(earliest), is_gone.then_some(earliest)),
         };
         let before = if before > self.settings.retain_from { before } else { 0 };
         Expiry { before, saved, is_lifted: before > self.present }

@@ -1,10 +1,7 @@
 //! Decides what becomes of each span in a team's doubtful batches. It only chooses between saving and listing: a copy is
 //! dropped only for an equal one, for a later end, or for a receipt that shows it to have been replaced.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +12,7 @@ use super::{
 use crate::{
     Reason,
     ledger::{
-        Settings, VOID, View,
+        VOID, View,
         epoch::{self, Epoch},
         found::Claim,
         v4::Turn,
@@ -80,8 +77,8 @@ pub struct Evidence {
     pub has_most_logs: bool,
     /// The keys whose revocation is known to be committed.
     pub revoked: BTreeSet<KeyTag>,
-    /// Its settings in the state that it goes on from.
-    pub settings: Arc<Settings>,
+    /// The state that it goes on from.
+    pub view: View,
 }
 
 #[derive(Clone, Default)]
@@ -190,7 +187,8 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             // Without a note, only its place tells when it was written.
             _ => (Rank::Unproven(0), (loss, Claim::Unproven)),
         };
-        let expiry = retentions.expiry(state, noted.note);
+        let is_gone = !evidence.view.extents.contains_key(&place.0) && !evidence.view.may_issue(place.0);
+        let expiry = retentions.expiry(state, noted.note, is_gone);
         candidates.push(Candidate { place, spans: noted.spans, rank, claim, expiry });
     }
     Sifted { longer: retentions.longer, ..choose(candidates) }

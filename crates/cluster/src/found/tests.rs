@@ -37,14 +37,8 @@ fn claims(batches: &[Batch], has_most_logs: bool) -> Vec<Option<Claim>> {
         terms: None,
     };
     let doubtful = (0..).zip(batches).map(|(at, &(extent, state, note))| ((extent, at), (state, noted(note, at))));
-    let evidence = Evidence {
-        loss: 1,
-        sequence: 12,
-        settled: 10,
-        has_most_logs,
-        revoked: BTreeSet::new(),
-        settings: Default::default(),
-    };
+    let evidence =
+        Evidence { loss: 1, sequence: 12, settled: 10, has_most_logs, revoked: BTreeSet::new(), view: View::default() };
     let wanted = Vec::from_iter(sift(doubtful.collect(), &evidence).wanted.into_values().flatten());
     let claim =
         |at| wanted.iter().find(|it| it.batch == at).and_then(|it| *it.except.get(&1).unwrap_or(&Some(it.claim)));

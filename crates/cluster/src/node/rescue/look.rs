@@ -228,7 +228,7 @@ impl Group {
         let evidence = Evidence {
             loss: view.epoch() + 1,
             sequence: view.sequence,
-            settings: view.settings.clone(),
+            view: view.clone(),
             settled: view.segments.values().map(|sealed| sealed.segment.last_saved).fold(committed, u64::max),
             has_most_logs: self.source == Source::Log && self.remains.has_most_logs,
             revoked: self
