@@ -19,7 +19,7 @@ impl Saboteur<'_> {
     pub(super) async fn upgrade(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         if !std::mem::replace(&mut self.has_upgraded, true) {
             let format = self.format().await? + 1;
-            let this = &Release { program: self.stage.cluster.program(0).clone(), plays: None };
+            let this = &Release { program: self.stage.cluster.program(0)?.clone(), plays: None };
             let next = &match self.next_release {
                 Some(program) => Release { program: program.into(), plays: None },
                 None => Release { program: this.program.clone(), plays: Some(format) },
@@ -53,7 +53,7 @@ impl Saboteur<'_> {
     async fn replace(&mut self, nodes: &[usize], release: &Release) -> anyhow::Result<()> {
         for &node in nodes {
             self.stage.terminate(node).await?;
-            self.stage.cluster.program(node).clone_from(&release.program);
+            self.stage.cluster.program(node)?.clone_from(&release.program);
             let environment = self.stage.cluster.environment(node);
             environment.remove(VARIABLE);
             environment.extend(release.plays.map(|format| (VARIABLE.into(), format.to_string())));
