@@ -3,7 +3,7 @@
 import time
 from contextlib import closing
 
-from rig import background, expect, takes
+from rig import background, expect, takes, wait
 from rig.clock import shifted
 from rig.otlp import DAY, SECOND, request, span
 from rig.proxies import StoreProxy
@@ -45,3 +45,23 @@ def test_a_node_whose_clock_is_behind_brings_back_nothing_that_expired_during_a_
     read = background(site.count, keys["read"])
     late = site.ask("POST", "/v1/traces", keys["written"], request([span(2, 1, start=start)]))
     expect(read.result() == 0 and late.ok and bool(late.data), f"found: {read.result()}; a late span got {late}")
+
+
+@takes(20)
+def test_the_request_log_is_dated_by_most_clocks(rig):
+    """Bug 321. One node's clock is a year behind, and one's a year ahead."""
+    site = rig.site(fail=0)
+    site.start(0, under=shifted("-365d"))
+    site.start(1, under=shifted("+365d"))
+    site.serve(2)
+    ops, key = site.team("ops"), site.team("acme")
+    site.retain("ops", 86400)
+    site.admin("PUT", "/log", {"team": "ops"})
+    began = time.time_ns()
+    for node in range(3):
+        site.at(node).count(key, f"asked{node}")
+    times = {"start": str(began - 5 * SECOND), "end": str(time.time_ns() + 5 * SECOND)}
+    for node in range(3):
+        query = f"@tidewrack.query:=asked{node}"
+        logged = wait(lambda query=query: site.count(ops, query, **times) in range(1, 100), 20)
+        expect(logged, f"the log lacks what node {node} served")

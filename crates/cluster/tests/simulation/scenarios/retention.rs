@@ -1,6 +1,8 @@
 //! No one clock decides what expires, and a span is judged by the retention in force when it arrives.
 
 mod cursors;
+mod dates;
+mod kinds;
 mod notes;
 mod skew;
 

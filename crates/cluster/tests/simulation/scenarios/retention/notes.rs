@@ -8,7 +8,7 @@ use super::*;
 
 impl World {
     /// Saves a span that no retention expires, in a trace with an annotation.
-    async fn save_annotated(&self, trace: u64) {
+    pub(super) async fn save_annotated(&self, trace: u64) {
         let mut span = Version::new(trace, 1, trace);
         span.key.start += DAY.as_nanos() as u64;
         self.offer(&[span]).await;
