@@ -35,13 +35,13 @@ impl Row<'_> {
 
     #[inline]
     pub fn is_note(&self) -> bool {
-        note::is_note(self.key.start, self.end)
+        note::is_note(&self.key, self.end)
     }
 
     /// The time that retention goes by.
     #[inline]
     pub fn time(&self) -> u64 {
-        note::time(self.key.start, self.end, self.parent)
+        note::time(&self.key, self.end, self.parent)
     }
 }
 

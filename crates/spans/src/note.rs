@@ -5,7 +5,7 @@
 //! | Part of the span | In a note |
 //! |---|---|
 //! | start | A set bit, 23 bits of the name's hash, and the trace's [`position`]. Indexes are in order of start, so a name's notes lie together |
-//! | end | [`END`], which tells it from a span. Of copies with the same end, the one saved last stands |
+//! | end | [`END`], which with the start tells it from a span. Of copies with the same end, the one saved last stands |
 //! | span id | That of the annotated span, or zero, mixed with 64 more bits of the name's hash |
 //! | parent id | When it was saved |
 //! | service, name | The annotation's name, and its value as JSON. An index has both in its rows, so a join reads no text |
@@ -70,16 +70,33 @@ pub fn is_name(text: &str) -> bool {
     (1..=MAX_NAME).contains(&text.len()) && text.chars().all(|c| c.is_alphanumeric() || "_-.".contains(c))
 }
 
-/// Whether what starts and ends so is a note. No client can send such a span.
+/// Whether a note of its trace could have this key's start, as one in 2^40 of [`STARTS`] does. No client can send such a span, so none
+/// has the identity of a note.
 #[inline]
-pub fn is_note(start: u64, end: u64) -> bool {
-    end == END && STARTS.contains(&start)
+pub fn is_reserved(key: &SpanKey) -> bool {
+    STARTS.contains(&key.start) && key.start % POSITIONS.end == position(&key.trace)
+}
+
+/// Whether what has this key and end is a note.
+#[inline]
+pub fn is_note(key: &SpanKey, end: u64) -> bool {
+    end == END && is_reserved(key)
+}
+
+/// Whether it is a span that format 5 took although its key is reserved. It is no copy of the note with that key.
+pub fn is_impostor(key: &SpanKey, end: u64) -> bool {
+    end != END && is_reserved(key)
+}
+
+/// Whether a client may not send such a span. Nodes of format 5 would take any with those times for a note.
+pub(crate) fn is_refused(key: &SpanKey, end: u64) -> bool {
+    is_reserved(key) || (end == END && STARTS.contains(&key.start))
 }
 
 /// The time that retention goes by: a span's start, or when a note was saved.
 #[inline]
-pub fn time(start: u64, end: u64, parent: Option<SpanId>) -> u64 {
-    if is_note(start, end) { u64::from_be_bytes(parent.unwrap_or_default().0) } else { start }
+pub fn time(key: &SpanKey, end: u64, parent: Option<SpanId>) -> u64 {
+    if is_note(key, end) { u64::from_be_bytes(parent.unwrap_or_default().0) } else { key.start }
 }
 
 /// Where a trace's notes are among those of a name. It is even, however the ids were chosen.
@@ -159,12 +176,12 @@ impl Annotation {
 impl Span {
     /// See [`is_note`].
     pub fn is_note(&self) -> bool {
-        is_note(self.key.start, self.end)
+        is_note(&self.key, self.end)
     }
 
     /// See [`time`].
     pub fn time(&self) -> u64 {
-        time(self.key.start, self.end, self.parent)
+        time(&self.key, self.end, self.parent)
     }
 }
 
@@ -189,6 +206,17 @@ mod tests {
             assert_eq!(Annotation::of_note(&otlp::parse_saved(request.clone().into()).unwrap()[0]), sent);
             let from_client = otlp::parse(request.into()).unwrap();
             assert_eq!((from_client.spans.len(), from_client.losses.rejected), (0, 1));
+        }
+    }
+
+    #[test]
+    fn a_client_can_send_no_span_with_the_key_of_a_note_but_one_a_nanosecond_off() {
+        let note = annotation(None, json!(1)).to_note(&mut HashMap::new()).unwrap();
+        for (later, end, rejected) in [(0, 0, 1), (0, u64::MAX, 1), (1, 0, 0), (1, u64::MAX, 0)] {
+            let (key, parent) = (SpanKey { start: note.key.start + later, ..note.key }, SpanId([3; 8]));
+            let draft = Draft { key, end, parent, name: "", status: Status::Unset, attributes: Vec::new() };
+            let request = otlp::encode(&[draft.finish(Arc::default()).unwrap()]);
+            assert_eq!(otlp::parse(request.into()).unwrap().losses.rejected, rejected);
         }
     }
 

@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Class, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
-use tidewrack_spans::{SpanKey, TraceId};
+use tidewrack_spans::{SpanKey, TraceId, note};
 use tokio::time::Instant;
 
 pub use self::deleted::among;
@@ -269,7 +269,10 @@ impl Checkers {
                 let indexes: Vec<_> = suspects.into_iter().map(|at| probes.indexes[at]).collect();
                 let keys: Vec<_> = indexes.iter().map(|&at| probes.keys[at as usize]).collect();
                 let copies = indexes.into_iter().zip(sealed.segment.standing(&*io, &keys).await?);
-                Ok(copies.filter_map(|(at, saved)| Some((at, copy_of(saved?)))).collect())
+                let copies = copies.filter_map(|(at, saved)| Some((at, copy_of(saved?))));
+                Ok(copies
+                    .filter(|(at, copy)| !note::is_impostor(&probes.keys[*at as usize], copy.version.end))
+                    .collect())
             }
         };
         metered(work, USUAL_MEMORY, look_up).await

@@ -276,7 +276,7 @@ impl Part {
             bytes: self.bytes,
             first_start: start(self.spans.first()),
             last_start: start(self.spans.last()),
-            notes: self.spans.iter().filter(|(key, version)| note::is_note(key.start, version.end)).count() as u64,
+            notes: self.spans.iter().filter(|(key, version)| note::is_note(key, version.end)).count() as u64,
         }
     }
 }

@@ -362,7 +362,7 @@ impl Attempt {
                     // A single span leaves its place in line to the client's next try. That of a note has a new time,
                     // so it would be taken for another request, and wait behind this one.
                     let first = Vec::from_iter(parts.iter().flat_map(|part| part.spans.iter().copied()).take(2));
-                    self.is_in_line = !matches!(first[..], [(key, version)] if !is_note(key.start, version.end));
+                    self.is_in_line = !matches!(first[..], [(key, version)] if !is_note(&key, version.end));
                     self.withdraw();
                     self.write_refusal().await?;
                     // Others have committed meanwhile, and would overtake a next try that did not name their revision.

@@ -57,7 +57,7 @@ enum Flaw {
     Broken(&'static str, &'static str),
     #[error("{0}")]
     Ids(&'static str),
-    #[error("a span has the start and end times that are reserved for annotations")]
+    #[error("a span has times that are reserved for annotations")]
     Reserved,
     #[error("a log record names no trace")]
     NoTrace,
@@ -316,7 +316,7 @@ impl Parser {
     /// Returns whether it was valid.
     fn add(&mut self, body: Usable<Normal>) -> Result<bool, Invalid> {
         let span = body.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids));
-        let is_forged = |span: &Span| span.is_note() && self.source != Source::Node;
+        let is_forged = |span: &Span| crate::note::is_refused(&span.key, span.end) && self.source != Source::Node;
         match span.and_then(|span| if is_forged(&span) { Err(Flaw::Reserved) } else { Ok(span) }) {
             Ok(mut span) => {
                 self.allow(|allowance| allowance.admit(&span))?;
