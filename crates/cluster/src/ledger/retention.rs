@@ -55,9 +55,14 @@ impl Settings {
         Some(self.retain_from.saturating_add(retention.as_nanos() as u64))
     }
 
-    /// The same, unless this retention is shorter. That time may be a fast clock's, so it must not expire more.
+    /// Whether there is a retention, and this one is no shorter. Setting it must then expire nothing.
+    pub fn is_covered_by(&self, retention: Option<Duration>) -> bool {
+        self.retention.is_some_and(|before| retention.is_none_or(|after| after >= before))
+    }
+
+    /// The time reached, unless this retention is shorter. That time may be a fast clock's, so it must not expire more.
     pub fn time_reached_for(&self, retention: Option<Duration>) -> Option<u64> {
-        self.time_reached().filter(|_| retention >= self.retention)
+        self.time_reached().filter(|_| self.is_covered_by(retention))
     }
 
     /// Whether a copy in an extent or segment with these bounds may have expired.

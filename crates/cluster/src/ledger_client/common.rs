@@ -32,18 +32,11 @@ impl LedgerClient {
         Ok(teams)
     }
 
-    /// The key across teams that has this hash, or all. Those that have expired by this node's clock are left out.
-    pub async fn across_keys(&self, hash: Option<[u8; 32]>) -> Outcome<Vec<([u8; 32], Arc<AcrossKey>)>> {
-        let Answer::AcrossKeys(mut keys) = self.query(GROUP, Query::Common(CommonQuery::Keys(hash))).await? else {
-            return Err(Fault::garbled());
-        };
-        let now = (self.cx.wall_clock)();
-        keys.retain(|(_, key)| key.expires > now);
-        Ok(keys)
-    }
-
-    /// Like [`Query::Key`], for a key across teams.
-    pub async fn look_up_across(&self, hash: [u8; 32]) -> Outcome<Answer> {
-        self.query(GROUP, Query::Common(CommonQuery::Key { hash, now: (self.cx.wall_clock)() })).await
+    /// The key across teams that has this hash, or all. Some may have expired.
+    pub async fn stored_keys(&self, hash: Option<[u8; 32]>) -> Outcome<Vec<([u8; 32], Arc<AcrossKey>)>> {
+        match self.query(GROUP, Query::Common(CommonQuery::Keys(hash))).await? {
+            Answer::AcrossKeys(keys) => Ok(keys),
+            _ => Err(Fault::garbled()),
+        }
     }
 }

@@ -1,12 +1,17 @@
-//! The time of day, which only retention needs. No one node's clock is believed, unless it is the cluster's only node.
+//! The time of day. No one node's clock is believed, unless it is the cluster's only node.
+//!
+//! Whatever stores a time or judges an end takes an [`AgreedTime`], which only this module makes.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
-use tokio::time::timeout;
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout},
+};
 
 use super::Members;
 use crate::{
@@ -15,6 +20,7 @@ use crate::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
     },
+    bucket::Bucket,
     ledger::{
         retention::{Now, SKEW, STALE},
         root::{Member, Standing},
@@ -24,6 +30,16 @@ use crate::{
 /// How many nodes are asked, and for how long.
 const WITNESSES: usize = 5;
 const PATIENCE: Duration = Duration::from_millis(900);
+/// How long the bucket's clock is waited for, where one can do without.
+const BUCKET_PATIENCE: Duration = Duration::from_millis(1_000);
+/// How long a request waits for the time, and between its looks for the roster.
+const TELLING: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(100));
+/// S3 serves clients whose clocks are up to so many nanoseconds from its own.
+pub const BUCKET_SKEW: u64 = 900_000_000_000;
+/// Clocks that are no more nanoseconds apart than these say the same.
+const NEAR: u64 = 1_000_000_000;
+/// How long a reading is counted on from before it is taken anew, and how long if it overrules this node's clock.
+const FRESH: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(5));
 
 /// Asks a node for its Unix time in nanoseconds.
 #[derive(Serialize, Deserialize)]
@@ -40,7 +56,7 @@ impl Call for ReadClock {
 
     async fn serve(self, cx: Arc<Context>, _: Bytes) -> Outcome<(u64, Vec<u8>)> {
         let time = match self {
-            Self::Wall => (cx.wall_clock)(),
+            Self::Wall => Reading::own(&cx).time,
             Self::Steady => cx.steady_clock(),
         };
         Ok((time, Vec::new()))
@@ -52,7 +68,182 @@ fn is_needed(member: &Member) -> bool {
     member.up || !member.profile.roles.is_gateway()
 }
 
+pub fn too_few_clocks() -> Fault {
+    Fault::unavailable("too few nodes answer to tell the time")
+}
+
+/// What a clock said at an instant, in Unix nanoseconds. The monotonic clock carries that on.
+#[derive(Debug, Clone, Copy)]
+pub struct Reading {
+    time: u64,
+    at: Instant,
+}
+
+impl Reading {
+    pub fn new(time: u64) -> Self {
+        Self { time, at: Instant::now() }
+    }
+
+    fn own(cx: &Context) -> Self {
+        Self::new((cx.wall_clock)())
+    }
+
+    fn at(self, instant: Instant) -> u64 {
+        let (later, earlier) = (instant.saturating_duration_since(self.at), self.at.saturating_duration_since(instant));
+        self.time.saturating_add(later.as_nanos() as u64).saturating_sub(earlier.as_nanos() as u64)
+    }
+
+    pub fn now(self) -> u64 {
+        self.at(Instant::now())
+    }
+
+    pub fn is_fresh(self) -> bool {
+        self.at.elapsed() < FRESH.0
+    }
+
+    fn is_near(self, other: Self) -> bool {
+        self.at(other.at).abs_diff(other.time) <= NEAR
+    }
+}
+
+/// The time of day by most of the cluster's clocks, in Unix nanoseconds.
+#[derive(Debug, Clone, Copy)]
+pub struct AgreedTime(Reading);
+
+impl AgreedTime {
+    /// What it is now.
+    pub fn now(self) -> u64 {
+        self.0.now()
+    }
+
+    /// What it was at an instant.
+    pub fn at(self, instant: Instant) -> u64 {
+        self.0.at(instant)
+    }
+}
+
+/// A reading of other clocks, with one of this node's. If that has jumped since, they may have too.
+#[derive(Clone, Copy)]
+struct Told {
+    others: Reading,
+    own: Reading,
+}
+
+impl Told {
+    fn holds_at(&self, own: Reading) -> bool {
+        self.own.is_fresh() && self.own.is_near(own)
+    }
+}
+
+/// Tells the time from the members' clocks and the bucket's.
+pub struct Clocks {
+    cx: Arc<Context>,
+    bucket: Arc<Bucket>,
+    members: Arc<Members>,
+    /// Whoever takes the next reading holds the lock.
+    by_bucket: Arc<Mutex<Option<Told>>>,
+    by_members: Mutex<Option<Told>>,
+}
+
+impl Clocks {
+    pub fn new(bucket: &Arc<Bucket>, members: &Arc<Members>) -> Self {
+        let (cx, bucket, members) = (members.cx.clone(), bucket.clone(), members.clone());
+        Self { cx, bucket, members, by_bucket: Arc::default(), by_members: Mutex::default() }
+    }
+
+    /// A time that the bucket's clock has reached. The reading outlasts its caller, so a retry finds it however slow that is.
+    pub async fn bucket_clock(&self) -> Outcome<u64> {
+        self.bucket.is_kept()?;
+        let (mut last, own) = (self.by_bucket.clone().lock_owned().await, Reading::own(&self.cx));
+        if let Some(told) = last.filter(|told| told.holds_at(own)) {
+            return Ok(told.others.now());
+        }
+        let (store, name) = (self.cx.engine.store().clone(), self.bucket.charter.name("clock"));
+        let read = async move {
+            let others = Reading::new(store.read_clock(&name).await?);
+            *last = Some(Told { others, own: Reading::new(own.now()) });
+            Ok(others.time)
+        };
+        tokio::spawn(read).await.map_err(Fault::unavailable)?
+    }
+
+    async fn bucket_clock_if_quick(&self) -> Option<Reading> {
+        timeout(BUCKET_PATIENCE, self.bucket_clock()).await.ok()?.ok().map(Reading::new)
+    }
+
+    /// The time for what is saved or judged now. It needs no more nodes than a write does, and usually no call.
+    pub async fn time(&self) -> Outcome<AgreedTime> {
+        let tell = async {
+            let (mut last, own) = (self.by_members.lock().await, Reading::own(&self.cx));
+            let holds = |it: &Told| it.holds_at(own) && (it.others.is_near(own) || it.own.at.elapsed() < FRESH.1);
+            let others = match last.filter(holds) {
+                Some(told) => told.others,
+                None => {
+                    let others = self.likeliest(last.map(|told| told.others)).boxed().await?;
+                    last.insert(Told { others, own }).others
+                }
+            };
+            // A clock that the others confirm is more exact than their answers, which took a while.
+            Ok(AgreedTime(if others.is_near(own) { own } else { others }))
+        };
+        timeout(TELLING.0, tell).await.map_err(|_| too_few_clocks())?
+    }
+
+    /// Without a majority, the bucket's clock chooses among the members', or else the `last` time that was told. If nothing
+    /// does, the later one is taken, by which nothing that is saved expires early, and no key late.
+    async fn likeliest(&self, last: Option<Reading>) -> Outcome<Reading> {
+        self.members.until_witnesses_are_known().await?;
+        let (at, now) = (Instant::now(), self.members.now().await);
+        // If this node was paused, nothing tells when they were read.
+        let Some(Now { earliest, latest }) = now.filter(|_| at.elapsed() < 2 * PATIENCE) else {
+            return if let Some(last) = last { Ok(last) } else { self.bucket_clock().await.map(Reading::new) };
+        };
+        let referee = if latest - earliest > NEAR { self.bucket_clock_if_quick().await.or(last) } else { None };
+        let is_earlier = referee.is_some_and(|it| it.at(at).abs_diff(earliest) < it.at(at).abs_diff(latest));
+        Ok(Reading { time: if is_earlier { earliest } else { latest }, at })
+    }
+
+    /// What the members' clocks say, unless those are further apart than this. Any member is a witness.
+    async fn undisputed(&self, within: u64) -> Outcome<Now> {
+        let now = self.members.read_clocks(ReadClock::Wall, |_| true).await.ok_or_else(too_few_clocks)?;
+        if now.latest - now.earliest > within {
+            let apart = (now.latest - now.earliest) / 1_000_000_000;
+            return Err(Fault::unavailable(format!("the clocks of the nodes that answer are {apart} s apart")));
+        }
+        Ok(now)
+    }
+
+    /// The time for a command that ends things at once and for good, if there is no doubt about it. Clocks that follow one time server
+    /// go wrong together. So a jump of theirs counts only as far as the bucket confirms it, and so does a date that it would not serve.
+    pub async fn vouched_time(&self) -> Outcome<AgreedTime> {
+        let wall = self.undisputed(STALE).map(|now| now.map(|now| Reading::new(now.earliest)));
+        let steady = self.members.steady_now().map(|now| now.map(|now| Reading::new(now.earliest)));
+        let (wall, steady, bucket) = futures::join!(wall, steady, self.bucket_clock_if_quick());
+        let (wall, steady) = (wall?.now(), steady.ok_or_else(too_few_clocks)?.now());
+        let most = match bucket.map(Reading::now) {
+            Some(bucket) if steady > bucket.saturating_add(BUCKET_SKEW) => bucket,
+            bucket => steady.max(bucket.unwrap_or(0)),
+        };
+        Ok(AgreedTime(Reading::new(wall.min(most))))
+    }
+
+    /// The time for a new retention. One that is no shorter never counts from later than its team's cutoff has `reached`.
+    pub async fn time_for_retention(&self, reached: Option<u64>) -> Outcome<AgreedTime> {
+        let Some(reached) = reached else { return self.vouched_time().await };
+        Ok(AgreedTime(Reading::new(reached.min(self.undisputed(SKEW).await?.latest))))
+    }
+}
+
 impl Members {
+    pub async fn until_witnesses_are_known(&self) -> Outcome<()> {
+        let has_roster = async {
+            while self.placement().roster.version == 0 {
+                sleep(TELLING.1).await;
+            }
+        };
+        timeout(TELLING.0, has_roster).await.map_err(|_| Fault::unavailable("this node can't tell the time yet"))
+    }
+
     /// What most of a few members' clocks vouch for.
     pub async fn now(&self) -> Option<Now> {
         self.read_clocks(ReadClock::Wall, is_needed).await
@@ -70,22 +261,16 @@ impl Members {
         let mut witnesses = self.healthy_first(&placement, members.map(|(node, _)| node.clone()).collect());
         witnesses.truncate(WITNESSES);
         let read = async |node: &Addr| timeout(PATIENCE, self.cx.call(node, &clock)).await.ok()?.ok();
-        let readings = join_all(witnesses.iter().map(read)).await.into_iter().flatten().collect();
+        let (mut answers, mut readings) = (FuturesUnordered::from_iter(witnesses.iter().map(read)), Vec::new());
+        while let Some(answer) = answers.next().await {
+            readings.extend(answer);
+            // The rest can't overrule a majority, so a node that hangs holds nothing up.
+            if Now::agreed(readings.clone(), witnesses.len() / 2 + 1).is_some_and(|it| it.latest - it.earliest <= NEAR)
+            {
+                break;
+            }
+        }
         // A roster that is only assumed from the seeds may have a single one of many members.
         Now::agreed(readings, witnesses.len().min(2)).filter(|_| placement.roster.version > 0)
-    }
-
-    /// The time for a new retention, if there is no doubt about it. It can expire all spans at once, so any member is a witness.
-    /// Between two clocks that differ, the time that the team's present cutoff has `reached` decides.
-    pub async fn agreed_time(&self, reached: Option<u64>) -> Outcome<u64> {
-        let now = self
-            .read_clocks(ReadClock::Wall, |_| true)
-            .await
-            .ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
-        if now.latest - now.earliest > if reached.is_some() { SKEW } else { STALE } {
-            let apart = (now.latest - now.earliest) / 1_000_000_000;
-            return Err(Fault::unavailable(format!("the clocks of the nodes that answer are {apart} s apart")));
-        }
-        Ok(reached.unwrap_or(0).clamp(now.earliest, now.latest))
     }
 }

@@ -42,7 +42,7 @@ impl Node {
         let listed = listed.map_err(|name| Error::NotFound(format!("no team has the name {name:?}")))?;
         let mut numbers = Vec::from_iter(listed.iter().map(|team| team.number));
         numbers.sort_unstable();
-        let now = parts.members.agreed_time(None).await?;
+        let now = parts.views.expiry.clocks.vouched_time().await?.now();
         let expires = u64::try_from(u128::from(now) + life.as_nanos()).unwrap_or(u64::MAX);
         let key = Arc::new(AcrossKey { name: name.into(), teams: teams.map(|_| numbers), expires });
         let api_key = format!("{ACROSS}{}", parts.new_secret(0, &format!("across {name:?} {:?}", key.teams), request));
@@ -51,7 +51,8 @@ impl Node {
         if ledger.groups.propose(GROUP, add).await.map_err(Fault::from)? == Err(Refusal::Full) {
             return Err(Error::Invalid(format!("there are {MOST_KEYS} keys across teams already; revoke some")));
         }
-        let stored = if request.is_some() { ledger.across_keys(Some(hash)).await?.pop() } else { Some((hash, key)) };
+        let stored =
+            if request.is_some() { parts.views.across_keys(Some(hash)).await?.pop() } else { Some((hash, key)) };
         let gone = || Error::Conflict("the key that this request made is revoked or expired; use a new id".into());
         Ok((status(&hash, &stored.ok_or_else(gone)?.1, &listed), api_key))
     }
@@ -60,7 +61,7 @@ impl Node {
     #[crate::boxed]
     pub async fn across_keys(&self) -> Result<Vec<AcrossKeyStatus>> {
         let ledger = &self.0.ledger;
-        let mut keys = ledger.across_keys(None).await?;
+        let mut keys = self.0.views.across_keys(None).await?;
         keys.sort_by_key(|(_, key)| key.expires);
         let groups = keys.iter().flat_map(|(_, key)| &key.teams).flatten().map(|&team| ledger.group_of(team)).collect();
         let teams = ledger.names(groups).await?;
@@ -71,7 +72,7 @@ impl Node {
     #[crate::boxed]
     pub async fn revoke_across_key(&self, id: &str) -> Result<()> {
         self.0.has_formed()?;
-        let found = self.0.ledger.across_keys(None).await?.into_iter().find(|(hash, _)| key_id(hash) == id);
+        let found = self.0.ledger.stored_keys(None).await?.into_iter().find(|(hash, _)| key_id(hash) == id);
         if let Some((hash, _)) = &found {
             let revoke = self.0.ledger.groups.propose(GROUP, Command::Common(CommonCommand::RevokeKey(*hash)));
             revoke.await.map_err(Fault::from)?.map_err(Fault::from)?;

@@ -155,8 +155,11 @@ impl Node {
         }
         let now = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;
-            let time = self.0.members.agreed_time(current.view.settings.time_reached_for(retention)).await?;
-            Now { earliest: time, latest: time }
+            let settings = &current.view.settings;
+            let time = self.0.views.expiry.clocks.time_for_retention(settings.time_reached_for(retention)).await?.now();
+            // The cutoff moves on meanwhile, and the same retention must not take it back.
+            let latest = if retention == settings.retention { u64::MAX } else { time };
+            Now { earliest: if settings.is_covered_by(retention) { 0 } else { time }, latest }
         } else {
             Now { earliest: 0, latest: u64::MAX }
         };
@@ -175,7 +178,8 @@ impl Node {
         let caller = Caller::operator(self.0.find_team(team).await?);
         let reached =
             self.0.views.latest(caller.team).await.map_err(no_such_team)?.view.settings.time_reached_for(retention);
-        let end = if retention.is_some() { cutoff(retention, self.0.members.agreed_time(reached).await?) } else { 0 };
+        let time = self.0.views.expiry.clocks.time_for_retention(reached);
+        let end = if retention.is_some() { cutoff(retention, time.await?.now()) } else { 0 };
         let count = SearchRequest::counting(Filter { end: Some(end), ..Filter::default() });
         let work = self.admit_read(&caller, true).await?;
         Ok((end, self.search(&caller, &work, count).await?.total.ok_or_else(Fault::garbled)?))

@@ -118,7 +118,7 @@ impl Node {
             Some(name) => Some(self.0.find_team(name).await?),
             None => None,
         };
-        let set = Command::Common(CommonCommand::Log { team, time: (self.0.cx.wall_clock)() });
+        let set = Command::Common(CommonCommand::Log { team, time: self.0.views.expiry.clocks.time().await?.now() });
         Ok(self.0.amend(GROUP, Subject::Log, self.1, set).await.map(drop)?)
     }
 

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use crate::{
     Caller, Node, Result,
     ledger::common::{GROUP, LogChange},
+    members::AgreedTime,
     write::Writing,
 };
 
@@ -16,10 +17,20 @@ use crate::{
 const TICKS: Duration = Duration::from_secs(3);
 
 impl Node {
-    /// The team that the log went to at some moment, which is given in Unix nanoseconds and by the monotonic clock.
-    ///
-    /// The wall clocks decide only within seconds of a change, so a wrong one can't keep a node from logging.
-    pub fn log_team(&self, time: u64, instant: Instant) -> Option<u32> {
+    /// The time that entries are dated by. There is none if the log has not been on, so that no clock is asked in vain.
+    #[crate::boxed]
+    pub async fn log_time(&self) -> Result<Option<AgreedTime>> {
+        let was_on = self.0.controls.fetched.read().iter().flat_map(|it| &it.controls.log).any(|it| it.team.is_some());
+        Ok(if was_on { Some(self.0.views.expiry.clocks.time().await?) } else { None })
+    }
+
+    /// The team that the log went to at some instant.
+    pub fn log_team(&self, time: AgreedTime, instant: Instant) -> Option<u32> {
+        self.log_team_at(time.at(instant), instant)
+    }
+
+    /// The time of day decides only within seconds of a change, so a wrong one can't keep a node from logging.
+    fn log_team_at(&self, time: u64, instant: Instant) -> Option<u32> {
         let fetched = self.0.controls.fetched.read();
         let (controls, (clock, asked)) = fetched.as_ref().map(|it| (&it.controls, it.clock))?;
         let is_earlier = |change: &&LogChange| {
@@ -33,7 +44,7 @@ impl Node {
     #[crate::boxed]
     pub async fn log_setting(&self) -> Result<Option<String>> {
         self.0.fetch_controls().await?;
-        let Some(team) = self.log_team(u64::MAX, Instant::now()) else { return Ok(None) };
+        let Some(team) = self.log_team_at(u64::MAX, Instant::now()) else { return Ok(None) };
         Ok(self.team_names(&[team]).await?.remove(&team))
     }
 
@@ -54,6 +65,10 @@ impl Node {
     pub async fn save_log(&self, work: &Work, spans: Vec<Span>) -> Result<()> {
         Writing::received(work);
         let caller = Caller { is_patient: true, ..Caller::operator(work.team()) };
-        self.while_kept(work, self.0.writing.ingest(&caller, work, spans)).await.map(drop)
+        let expired = self.while_kept(work, self.0.writing.ingest(&caller, work, spans)).await?;
+        if expired > 0 {
+            tracing::warn!(expired, "entries of the request log were past its team's retention before they were saved");
+        }
+        Ok(())
     }
 }

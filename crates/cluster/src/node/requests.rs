@@ -194,10 +194,12 @@ impl Node {
     #[crate::boxed]
     pub async fn annotate(&self, caller: &Caller, work: &Work, annotations: Vec<Annotation>) -> Result<u64, Error> {
         Writing::received(work);
-        // By a clock that is behind, a note could have expired as it is saved.
-        let settings = work.within(self.0.views.view_for(caller)).await??.view.settings.clone();
-        let reached = settings.time_reached().unwrap_or(settings.retain_from);
-        let (key_id, time) = (caller.key_id(), (self.0.cx.wall_clock)().max(reached));
+        let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
+        let (current, time) = work.within(futures::future::try_join(view, time)).await??;
+        // A cutoff may be ahead of clocks that were put back, and a note must not expire as it is saved.
+        let reached = current.view.settings.time_reached().unwrap_or(current.view.settings.retain_from);
+        drop(current);
+        let (key_id, time) = (caller.key_id(), time.now().max(reached));
         let notes = work.run(async move {
             let (mut notes, mut origins) = (Vec::with_capacity(annotations.len()), HashMap::new());
             for annotation in annotations {

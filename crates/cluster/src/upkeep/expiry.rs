@@ -39,7 +39,7 @@ pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
     let cx = &upkeep.cx;
     let has_jumped = || (cx.wall_clock)() > cx.clock_without_jumps().saturating_add(LAG);
     while !has_jumped() {
-        match upkeep.bucket.check().and_then(|()| upkeep.views.expiry.bucket_clock()).await {
+        match upkeep.bucket.check().and_then(|()| upkeep.views.expiry.clocks.bucket_clock()).await {
             Ok(time) if !has_jumped() => return cx.note_reached(time),
             _ => sleep(ROUND).await,
         }

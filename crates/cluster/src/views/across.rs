@@ -6,7 +6,10 @@ use super::{Views, keys::ended};
 use crate::{
     Access, Caller, Covered, Error, NamedTeam,
     base::fault::Outcome,
-    ledger::{TeamId, common::AcrossKey},
+    ledger::{
+        Answer, Query, TeamId,
+        common::{AcrossKey, CommonQuery, GROUP},
+    },
 };
 
 impl Caller {
@@ -37,8 +40,22 @@ fn not_covered(name: &str) -> Error {
 }
 
 impl Views {
+    /// The key across teams that has this hash, or all, without those that have expired.
+    pub async fn across_keys(&self, hash: Option<[u8; 32]>) -> Outcome<Vec<([u8; 32], Arc<AcrossKey>)>> {
+        let (mut keys, time) = futures::try_join!(self.ledger.stored_keys(hash), self.expiry.clocks.time())?;
+        keys.retain(|(_, key)| key.expires > time.now());
+        Ok(keys)
+    }
+
+    /// Like [`Query::Key`], for a key across teams.
+    pub(super) async fn look_up_across(&self, hash: [u8; 32]) -> Outcome<Answer> {
+        let known = self.ledger.query(GROUP, Query::Common(CommonQuery::Key { hash, now: 0 }));
+        let (known, working) = futures::try_join!(known, self.across_keys(Some(hash)))?;
+        Ok(if working.is_empty() { Answer::Key(None) } else { known })
+    }
+
     pub async fn across_key(&self, caller: &Caller) -> Outcome<Arc<AcrossKey>> {
-        let Some((_, key)) = self.ledger.across_keys(Some(caller.key)).await?.pop() else {
+        let Some((_, key)) = self.across_keys(Some(caller.key)).await?.pop() else {
             self.keys.revoked(caller);
             return Err(ended().into());
         };

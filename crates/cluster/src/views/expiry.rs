@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use futures::{FutureExt, future::try_join_all};
 use tokio::{
     sync::Mutex,
-    time::{Instant, sleep, timeout},
+    time::{sleep, timeout},
 };
 
 use super::{Current, Views};
@@ -24,18 +24,14 @@ use crate::{
         revision::Subject,
     },
     ledger_client::LedgerClient,
-    members::Members,
+    members::{BUCKET_SKEW, Clocks, Members, Reading, too_few_clocks},
 };
 
 /// Ticks make up for fewer nanoseconds than these by themselves.
 pub const LAG: u64 = 4_000_000_000;
-/// S3 serves clients whose clocks are up to so many nanoseconds from its own.
-const BUCKET_SKEW: u64 = 900_000_000_000;
 /// How long a request waits for a cutoff, and between its tries.
 const PATIENCE: Duration = Duration::from_millis(3_000);
 const RETRY: Duration = Duration::from_millis(100);
-/// How long a reading of a clock is counted on from, before it is taken anew.
-const FRESH: Duration = Duration::from_secs(30);
 
 fn lag(view: &View, time: u64) -> u64 {
     cutoff(view.settings.retention, time).saturating_sub(view.settings.retain_from)
@@ -48,46 +44,24 @@ fn overdue_at(retention: Option<Duration>, retain_from: u64, time: u64) -> Range
 
 pub struct Expiry {
     cx: Arc<Context>,
-    bucket: Arc<Bucket>,
+    pub clocks: Clocks,
     ledger: Arc<LedgerClient>,
     members: Arc<Members>,
-    /// The last reading of the bucket's clock, and when it came.
-    reading: Arc<Mutex<Option<(u64, Instant)>>>,
-    /// The same of the members' clocks, and the turn to take the next.
-    others: parking_lot::Mutex<Option<(u64, Instant)>>,
+    /// The last reading of the members' clocks once they have been asked, and the turn to take the next.
+    others: parking_lot::Mutex<Option<Option<Reading>>>,
     refreshing: Arc<Mutex<()>>,
 }
 
 impl Expiry {
     pub fn new(cx: &Arc<Context>, bucket: &Arc<Bucket>, ledger: &Arc<LedgerClient>, members: &Arc<Members>) -> Self {
-        let (cx, bucket, ledger, members) = (cx.clone(), bucket.clone(), ledger.clone(), members.clone());
-        Self {
-            cx,
-            bucket,
-            ledger,
-            members,
-            reading: Arc::default(),
-            others: Default::default(),
-            refreshing: Arc::default(),
-        }
-    }
-
-    /// A time that the bucket's clock has reached. The reading outlasts its caller, so a retry finds it however slow that is.
-    pub async fn bucket_clock(&self) -> Outcome<u64> {
-        self.bucket.is_kept()?;
-        let mut last = self.reading.clone().lock_owned().await;
-        if let Some((time, at)) = last.filter(|(_, at)| at.elapsed() < FRESH) {
-            return Ok(time.saturating_add(at.elapsed().as_nanos() as u64));
-        }
-        let (store, name) = (self.cx.engine.store().clone(), self.bucket.charter.name("clock"));
-        let read = async move { Ok(last.insert((store.read_clock(&name).await?, Instant::now())).0) };
-        tokio::spawn(read).await.map_err(Fault::unavailable)?
+        let (cx, clocks, ledger, members) = (cx.clone(), Clocks::new(bucket, members), ledger.clone(), members.clone());
+        Self { cx, clocks, ledger, members, others: Default::default(), refreshing: Arc::default() }
     }
 
     /// What the members' steady clocks say.
     async fn read_clocks(&self) -> Option<Now> {
         let now = self.members.steady_now().await?;
-        *self.others.lock() = Some((now.earliest, Instant::now()));
+        *self.others.lock() = Some(Some(Reading::new(now.earliest)));
         Some(now)
     }
 
@@ -95,23 +69,18 @@ impl Expiry {
     /// and expires nothing. Just the first call waits for the others.
     async fn presumed_time(self: &Arc<Self>) -> Outcome<u64> {
         if self.others.lock().is_none() {
-            let has_roster = async {
-                while self.members.placement().roster.version == 0 {
-                    sleep(RETRY).await;
-                }
-            };
-            timeout(PATIENCE, has_roster).await.map_err(|_| Fault::unavailable("this node can't tell the time yet"))?;
+            self.members.until_witnesses_are_known().await?;
             self.read_clocks().boxed().await;
         }
         // Without enough clocks no cutoff can catch up, and this node's is all that there is to go by.
-        let (time, at) = *self.others.lock().get_or_insert_with(|| (0, Instant::now()));
-        if (time == 0 || at.elapsed() > FRESH)
+        let others = *self.others.lock().get_or_insert(None);
+        if !others.is_some_and(Reading::is_fresh)
             && let Ok(turn) = self.refreshing.clone().try_lock_owned()
         {
             let expiry = self.clone();
             tokio::spawn(async move { expiry.read_clocks().map(|_| drop(turn)).await });
         }
-        Ok(self.cx.steady_clock().max(time.saturating_add(at.elapsed().as_nanos() as u64)))
+        Ok(self.cx.steady_clock().max(others.map_or(0, Reading::now)))
     }
 
     /// The start times that seem [overdue](overdue_at) here.
@@ -140,7 +109,7 @@ impl Expiry {
         if lagging.is_empty() {
             return Ok(());
         }
-        let time = steady.min(self.bucket_clock().await?);
+        let time = steady.min(self.clocks.bucket_clock().await?);
         let due = lagging.into_iter().filter(|view| lag(view, time) > 0);
         try_join_all(due.map(|view| self.expire(view.team, time))).await.map(drop)
     }
@@ -149,7 +118,7 @@ impl Expiry {
     /// from those that they are wrong.
     async fn check_lag(&self, view: &View, oldest: u64, steady: u64) -> Outcome<()> {
         let overdue = overdue_at(view.settings.retention, view.settings.retain_from.max(oldest), steady);
-        if !overdue.is_empty() && steady.saturating_sub(self.bucket_clock().await?) <= BUCKET_SKEW {
+        if !overdue.is_empty() && steady.saturating_sub(self.clocks.bucket_clock().await?) <= BUCKET_SKEW {
             return Err(Fault::unavailable("the bucket's clock is behind the nodes'"));
         }
         Ok(())
@@ -172,7 +141,7 @@ impl Views {
         let attempt = async || {
             let view = self.latest(team).await?.view;
             let now = self.expiry.read_clocks().await;
-            let now = now.ok_or_else(|| Fault::unavailable("too few nodes answer to tell the time"))?;
+            let now = now.ok_or_else(too_few_clocks)?;
             self.expiry.catch_up_to(std::slice::from_ref(&view), now.earliest).await?;
             let current = self.latest(team).await?;
             self.expiry.check_lag(&current.view, oldest, now.earliest).await?;

@@ -120,7 +120,7 @@ impl Views {
         }
         let (caller @ Caller { team, key, .. }, began) = (Caller::claimed_by(api_key)?, Instant::now());
         let answer = match caller.is_across() {
-            true => self.ledger.look_up_across(key).await,
+            true => self.look_up_across(key).boxed().await,
             false => self.ledger.query(self.ledger.group_of(team), Query::Key { team, key }).await,
         };
         let Answer::Key(scope) = answer? else { return Err(Fault::garbled().into()) };

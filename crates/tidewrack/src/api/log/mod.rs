@@ -6,7 +6,7 @@
 mod spans;
 pub mod writer;
 
-use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{
     extract::{MatchedPath, Request, State},
@@ -80,29 +80,19 @@ struct Sender {
     team: Option<u32>,
 }
 
-#[derive(Clone, Copy)]
-struct Moment {
-    unix_nanos: u64,
-    instant: Instant,
-}
-
-impl Moment {
-    fn now() -> Self {
-        let unix_nanos = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        Self { unix_nanos, instant: Instant::now() }
-    }
-}
-
 struct Entry {
     /// Unique in this run of the node. Its span's ids come from it, so one that is saved twice stands once.
     number: u64,
     kind: Kind,
-    began: Moment,
-    ended: Moment,
+    began: Instant,
+    ended: Instant,
     /// How many it stands for.
     requests: u64,
     details: Details,
 }
+
+/// An entry with its start and end in Unix nanoseconds.
+type Dated = (Entry, (u64, u64));
 
 impl Entry {
     fn memory(&self) -> usize {
@@ -128,8 +118,8 @@ struct Unsaved {
 }
 
 impl Log {
-    fn add(&self, kind: Kind, began: Moment, mut details: Details) {
-        let (Unsaved { entries, memory, kinds, numbered }, ended) = (&mut *self.unsaved.lock(), Moment::now());
+    fn add(&self, kind: Kind, began: Instant, mut details: Details) {
+        let (Unsaved { entries, memory, kinds, numbered }, ended) = (&mut *self.unsaved.lock(), Instant::now());
         let (count, sum) = kinds.entry(kind.clone()).or_default();
         if let Some(sum) = sum.map(|at| &mut entries[at]) {
             (sum.requests, sum.ended) = (sum.requests + 1, ended);
@@ -170,7 +160,7 @@ impl Api {
     pub(super) fn log_refusal(&self, authorization: &str, route: &str, status: StatusCode) {
         let Some(sender) = self.sender(authorization) else { return };
         let kind = Kind { sender, method: Method::POST.to_string(), route: route.into(), status: status.as_u16() };
-        self.log.add(kind, Moment::now(), Details::default());
+        self.log.add(kind, Instant::now(), Details::default());
     }
 }
 
@@ -181,7 +171,7 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let Some(authorization) = request.headers().get(header::AUTHORIZATION).filter(|_| is_logged).cloned() else {
         return next.run(request).await;
     };
-    let (began, notes) = (Moment::now(), Notes::default());
+    let (began, notes) = (Instant::now(), Notes::default());
     let (method, route, path) = (request.method().to_string(), route.to_owned(), clipped(request.uri().path()));
     let mut status = scopeguard::guard(ABANDONED, |status| {
         let details = Details { path, ..std::mem::take(&mut *notes.edit()) };
@@ -205,7 +195,7 @@ mod tests {
         let add = |key: &str, status, query: &str| {
             let (sender, route) = (Sender { key_id: key.into(), team: None }, "/v1/search".into());
             let details = Details { query: Some(query.into()), ..Details::default() };
-            log.add(Kind { sender, method: "POST".into(), route, status }, Moment::now(), details);
+            log.add(Kind { sender, method: "POST".into(), route, status }, Instant::now(), details);
         };
         (0..20_000).for_each(|turn| add("flood", [200, 429][turn % 2], &"x".repeat(1_000)));
         add("other", 429, "mine");

@@ -6,7 +6,7 @@ use prost::Message;
 use regex::Regex;
 use serde_json::{Value, json};
 
-use super::{Details, Entry, Kind};
+use super::{Dated, Details, Entry, Kind};
 use crate::api::types::TeamReport;
 
 const SERVER: i32 = 2;
@@ -139,8 +139,13 @@ impl Span {
     }
 
     /// `run` tells this run of the node from all others, and `names` has the teams by number.
-    pub(super) fn of_entry(entry: &Entry, run: &[u8], names: &BTreeMap<u32, String>, redactor: &Redactor) -> Self {
-        let Entry { number, kind: Kind { sender, method, route, status }, began, ended, requests, details } = entry;
+    pub(super) fn of_entry(
+        (entry, times): &Dated,
+        run: &[u8],
+        names: &BTreeMap<u32, String>,
+        redactor: &Redactor,
+    ) -> Self {
+        let Entry { number, kind: Kind { sender, method, route, status }, requests, details, .. } = entry;
         let Details { teams, query, stats, tool, trace, action, path } = details;
         let (mut attributes, clean) = (Attributes::default(), |text: &String| redactor.clean(text));
         match (sender.team, &teams[..]) {
@@ -158,8 +163,7 @@ impl Span {
             text.iter().for_each(|text| attributes.add(format!("tidewrack.{key}"), clean(text)));
         }
         attributes.add("stats", json!(stats));
-        let (name, times) = (format!("{method} {route}"), (began.unix_nanos, ended.unix_nanos));
-        let span = Self::new(&[run, &number.to_le_bytes()], name, times, attributes);
+        let span = Self::new(&[run, &number.to_le_bytes()], format!("{method} {route}"), *times, attributes);
         Self { kind: SERVER, status: (*status >= 400).then_some(Status { code: ERROR }), ..span }
     }
 

@@ -6,10 +6,10 @@ use tidewrack_cluster::{Error, Result};
 use tidewrack_engine::Class;
 use tidewrack_index::pause;
 use tidewrack_spans::otlp;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Entry, Moment,
+    Dated, Entry,
     spans::{self, Redactor, Span},
 };
 use crate::api::{Api, admin::team_report};
@@ -28,7 +28,7 @@ pub struct Writer {
     names: Arc<BTreeMap<u32, String>>,
     /// Entries whose team is not known yet, and then those for each team. No more are taken until these are saved.
     taken: Vec<Entry>,
-    due: Vec<(u32, Arc<Vec<Entry>>)>,
+    due: Vec<(u32, Arc<Vec<Dated>>)>,
     /// The team and the hour that usage was last saved for.
     reported: Option<(u32, u64)>,
 }
@@ -72,17 +72,22 @@ impl Writer {
         if !node.refresh_controls(!self.taken.is_empty()).await {
             return Ok(());
         }
-        let mut by_team = BTreeMap::<_, Vec<_>>::new();
-        for entry in self.taken.drain(..) {
-            // So the requests that turn the log on and off are both in it.
-            let team = [entry.began, entry.ended].into_iter().find_map(|at| node.log_team(at.unix_nanos, at.instant));
-            if let Some(team) = team {
-                by_team.entry(team).or_default().push(entry);
+        if !self.taken.is_empty()
+            && let Some(time) = node.log_time().await?
+        {
+            let mut by_team = BTreeMap::<_, Vec<_>>::new();
+            for entry in self.taken.drain(..) {
+                // So the requests that turn the log on and off are both in it.
+                if let Some(team) = [entry.began, entry.ended].into_iter().find_map(|at| node.log_team(time, at)) {
+                    let times = (time.at(entry.began), time.at(entry.ended));
+                    by_team.entry(team).or_default().push((entry, times));
+                }
             }
+            self.due.extend(by_team.into_iter().map(|(team, entries)| (team, Arc::new(entries))));
         }
-        self.due.extend(by_team.into_iter().map(|(team, entries)| (team, Arc::new(entries))));
+        self.taken.clear();
         while let Some((team, entries)) = self.due.last().cloned() {
-            let mut unnamed = Vec::from_iter(entries.iter().filter_map(|entry| entry.kind.sender.team));
+            let mut unnamed = Vec::from_iter(entries.iter().filter_map(|(entry, _)| entry.kind.sender.team));
             unnamed.retain(|team| !self.names.contains_key(team));
             if !unnamed.is_empty() {
                 // A group that is down must not hold up the other teams' entries. Its own still have their keys' ids.
@@ -97,9 +102,11 @@ impl Writer {
     }
 
     async fn save_usage(&mut self) -> Result<()> {
-        let (node, Moment { unix_nanos: now, instant }) = (&self.api.node, Moment::now());
-        let due = node.log_team(now, instant).map(|team| (team, now - now % HOUR_NANOS));
-        let Some((team, hour)) = due.filter(|_| due != self.reported && node.logs_usage()) else { return Ok(()) };
+        let node = &self.api.node;
+        let Some(time) = (if node.logs_usage() { node.log_time().await? } else { None }) else { return Ok(()) };
+        let now = time.now();
+        let due = node.log_team(time, Instant::now()).map(|team| (team, now - now % HOUR_NANOS));
+        let Some((team, hour)) = due.filter(|_| due != self.reported) else { return Ok(()) };
         let teams = node.status().await?.teams.into_iter().filter(|it| it.spans > 0 || it.stored_bytes > 0);
         let reports = Arc::new(Vec::from_iter(teams.map(team_report)));
         self.save(team, reports, move |report| Span::of_usage(report, (hour, now))).await?;
