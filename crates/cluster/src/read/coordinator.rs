@@ -59,7 +59,9 @@ impl Reading {
         let after = after.flatten();
         let (gaps, verdicts) = cursor.map(|cursor| (cursor.gaps, cursor.verdicts)).unwrap_or_default();
         let looks_back = request.by_trace && request.order == Order::Oldest;
-        let needs_expired = looks_back || !request.query.trace_conditions().is_empty();
+        let has_notes = || request.query.fields().iter().any(|fields| fields.note().is_some());
+        let needs_expired =
+            looks_back || (request.by_trace && has_notes()) || !request.query.trace_conditions().is_empty();
         let begins_verdicts = sequence.is_none() && request.limit > 0 && needs_expired;
         let is_held = begins_verdicts && self.hold_expiring(caller).boxed().await?;
         let search = Search {

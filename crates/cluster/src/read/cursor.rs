@@ -18,7 +18,7 @@ pub struct Cursor {
     pub after: Option<SpanKey>,
     /// Only for a search by trace, oldest first.
     pub gaps: Gaps,
-    /// Only for that, and for a query with `TRACE(...)`.
+    /// Only for that, for one by trace with a condition on annotations, and for a query with `TRACE(...)`.
     pub verdicts: Option<Verdicts>,
 }
 

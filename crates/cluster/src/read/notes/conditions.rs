@@ -27,7 +27,8 @@ pub struct Noted<'a> {
     parts: Parts,
 }
 
-/// A search's query with something else for each condition. Only those inside `TRACE` see notes that have expired since an earlier page.
+/// A search's query with something else for each condition. Those inside `TRACE` see notes that have expired since an earlier page.
+/// So do all of a search by trace, where they decide which page a trace is on.
 fn replaced(snapshot: &Snapshot, search: &Search, by: impl FnMut(Wanted) -> Query) -> Query {
     let by = RefCell::new(by);
     let replace = |query: &Query, start| {
@@ -35,7 +36,10 @@ fn replaced(snapshot: &Snapshot, search: &Search, by: impl FnMut(Wanted) -> Quer
             by.borrow_mut()(Wanted { query, with_values: false, ..Wanted::values(&name) }.unexpired(snapshot, start))
         })
     };
-    replace(&search.query.map_conditions(&|inner| replace(inner, 0)), search.filter.start)
+    replace(
+        &search.query.map_conditions(&|inner| replace(inner, 0)),
+        if search.by_trace { 0 } else { search.filter.start },
+    )
 }
 
 impl<'a> Noted<'a> {
