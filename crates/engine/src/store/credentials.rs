@@ -14,7 +14,7 @@ use object_store::{
 use reqwest::Url;
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{
@@ -24,6 +24,9 @@ use super::{
 
 /// The providers answer from memory until their keys have five minutes left, so asking this often costs nothing.
 const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// They work that time out once, by a clock that may be wrong, and count it by one that stops while the machine is suspended. So each
+/// is replaced after this long, and the next asks the source anew.
+const PROVIDER_LIFE: Duration = Duration::from_secs(60);
 const PATIENCE: Duration = Duration::from_secs(10);
 /// Requests wait for so many tries at getting the first keys, and from then on fail until one succeeds.
 const FIRST_TRIES: u32 = 3;
@@ -129,7 +132,7 @@ impl Credentials {
                 (settings, tls)
             }
         };
-        // The providers are private to the builder, so it makes a client that is never used. `new` reads no variables.
+        // `new` reads no variables.
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name("unused")
             .with_region(region)
@@ -138,9 +141,14 @@ impl Credentials {
         for (key, value) in settings.into_iter().filter_map(|(key, value)| Some((key, value?))) {
             builder = builder.with_config(key, value);
         }
-        let source = builder.build().map_err(StoreError::failed)?.credentials().clone();
-        Ok(Arc::new(Renewed { source, latest: OnceLock::new() }))
+        let source = provider_of(&builder)?;
+        Ok(Arc::new(Renewed { source, builder, latest: OnceLock::new() }))
     }
+}
+
+/// The providers are private to the builder, so it makes a client that is never used.
+fn provider_of(builder: &AmazonS3Builder) -> Result<AwsCredentialProvider, StoreError> {
+    Ok(builder.clone().build().map_err(StoreError::failed)?.credentials().clone())
 }
 
 fn sts_of(region: &str) -> String {
@@ -188,6 +196,7 @@ type Latest = Option<Result<Arc<AwsCredential>, StoreError>>;
 #[derive(Debug)]
 struct Renewed {
     source: AwsCredentialProvider,
+    builder: AmazonS3Builder,
     latest: OnceLock<watch::Receiver<Latest>>,
 }
 
@@ -198,7 +207,8 @@ impl CredentialProvider for Renewed {
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
         let start = || {
             let (sender, receiver) = watch::channel(None);
-            tokio::spawn(renew(self.source.clone(), sender));
+            let builder = self.builder.clone();
+            tokio::spawn(renew(self.source.clone(), move || provider_of(&builder).ok(), sender));
             receiver
         };
         let mut latest = self.latest.get_or_init(start).clone();
@@ -208,9 +218,16 @@ impl CredentialProvider for Renewed {
     }
 }
 
-async fn renew(source: AwsCredentialProvider, latest: watch::Sender<Latest>) {
-    let mut failures = 0_u32;
+async fn renew(
+    mut source: AwsCredentialProvider,
+    next: impl Fn() -> Option<AwsCredentialProvider>,
+    latest: watch::Sender<Latest>,
+) {
+    let (mut failures, mut made) = (0_u32, Instant::now());
     while !latest.is_closed() {
+        if made.elapsed() >= PROVIDER_LIFE {
+            (source, made) = (next().unwrap_or(source), Instant::now());
+        }
         let keys = match timeout(PATIENCE, source.get_credential()).await {
             Ok(Ok(keys)) => check(&keys).map(|()| keys).map_err(|error| error.to_string()),
             Ok(Err(error)) => Err(super::with_root_cause(error)),
@@ -233,6 +250,17 @@ async fn renew(source: AwsCredentialProvider, latest: watch::Sender<Latest>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn new_keys_are_asked_for_though_their_provider_thinks_that_the_old_ones_last() {
+        let lasting = |key| Credentials::keys(key, "secret").provider("us-east-1").ok();
+        let (sender, latest) = watch::channel(None);
+        tokio::spawn(renew(lasting("first").unwrap(), move || lasting("second"), sender));
+        for (seconds, key) in [(5, "first"), (120, "second")] {
+            sleep(Duration::from_secs(seconds)).await;
+            assert_eq!(latest.borrow().clone().unwrap().unwrap().key_id, key);
+        }
+    }
 
     /// Making a provider sends nothing.
     #[test]
