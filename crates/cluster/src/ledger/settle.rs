@@ -58,10 +58,8 @@ impl Account {
         let damaged = LazyCell::new(|| {
             Vec::from_iter(self.view.segments.values().filter(|sealed| sealed.damaged).map(|sealed| sealed.bounds()))
         });
-        let mut is_safe = |start: u64, saved: u64| {
-            let within = |value, (first, last)| (first..=last).contains(&value);
-            !is_doubtful(saved) && !damaged.iter().any(|it| within(start, it.starts) && within(saved, it.saved))
-        };
+        let mut is_safe =
+            |start: u64, saved: u64| !is_doubtful(saved) && !damaged.iter().any(|it| it.covers(start, saved));
         // Until the replay after a loss is final, it may replace a copy. So a request leaves a copy and a receipt to show that it
         // came later. Until the repair is, a mark may hide a copy for nothing.
         let may_replay = self.view.found.values().any(|found| found.stage != Stage::Final);

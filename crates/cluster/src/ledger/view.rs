@@ -133,6 +133,11 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    /// Whether it may hold a copy with this start and sequence number.
+    pub fn covers(self, start: u64, saved: u64) -> bool {
+        (self.starts.0..=self.starts.1).contains(&start) && (self.saved.0..=self.saved.1).contains(&saved)
+    }
+
     /// For a source that has notes, if it does, none of which was saved before this time.
     pub fn noted_from(self, first: Option<u64>) -> Bounds {
         Bounds { starts: first.map_or(self.starts, |first| (first, u64::MAX)), ..self }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::{StreamExt, stream};
 use tidewrack_engine::Work;
 use tidewrack_index::{Burial, Mark};
-use tidewrack_spans::TraceId;
+use tidewrack_spans::{TraceId, note};
 
 use super::stuck::{Stuck, deleted};
 use crate::{
@@ -13,7 +13,7 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{USUAL_MEMORY, metered},
     },
-    ledger::{Refusal, Sealed, TeamCommand, View, epoch::Epoch, policy::MOST_DEAD},
+    ledger::{Bounds, Refusal, Sealed, TeamCommand, View, epoch::Epoch, policy::MOST_DEAD},
     upkeep::{
         Upkeep,
         suspects::{Step, Suspects},
@@ -24,6 +24,8 @@ use crate::{
 const ASKED: (usize, usize) = (256, 16);
 /// Asking a segment about any number of traces costs about as much as looking so many up in a directory.
 const LOOK_UPS_PER_SEGMENT: usize = 32;
+/// How many marks without a copy one record removes, and how many such records a round has.
+const ORPHANS: (usize, usize) = (4_096, 32);
 
 /// How far a team's marks and deletions have got. A new leader starts afresh.
 #[derive(Default)]
@@ -56,12 +58,37 @@ fn buriable_through(view: &View) -> u64 {
     view.sealed_through().min(view.settings.lost.first().map_or(u64::MAX, |lost| lost - 1))
 }
 
+/// The marks of notes whose copies are gone, since every segment that could hold one has been `asked` about it. That is what becomes
+/// of a note that expires before its replacement is sealed. A span's mark goes when the cutoff passes its start, but a note's is no time.
+fn orphans(view: &View, asked: &BTreeMap<u128, u64>) -> Vec<Mark> {
+    let through = buriable_through(view);
+    let all = Bounds { starts: note::STARTS.into_inner(), saved: (0, through) };
+    let asked_through = |sealed: &Sealed| match asked.get(&sealed.id()) {
+        Some(&through) if sealed.segment.dead.rows() <= MOST_DEAD => through,
+        _ => sealed.marked_through,
+    };
+    let segments = view.segments.values().filter(|sealed| sealed.segment.last_start >= all.starts.0);
+    let behind = Vec::from_iter(segments.map(|it| (it.bounds(), asked_through(it))).filter(|it| it.1 < through));
+    let is_orphan = |mark: &Mark| {
+        mark.replaced <= through
+            && !view.settings.undecided.contains(&mark.replaced)
+            && behind
+                .iter()
+                .all(|&(bounds, asked)| mark.replaced <= asked || !bounds.covers(mark.key.start, mark.saved))
+    };
+    view.marks_within(all).filter(is_orphan).take(ORPHANS.0 * ORPHANS.1).collect()
+}
+
 impl Upkeep {
     /// Buries the copies that marks name, and has segments forget what no cursor needs.
     pub(super) async fn bury_marks(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
         progress.keep_to(view);
         let (through, busy, asked) = (buriable_through(view), view.busy(), &mut progress.marked_through);
         asked.retain(|id, _| view.segments.contains_key(id));
+        for marks in orphans(view, asked).chunks(ORPHANS.0).map(<[_]>::to_vec) {
+            let remove = TeamCommand::Resolve { epoch: view.epoch(), marks, decided: Default::default() };
+            self.ledger.propose(view.team, remove).await?;
+        }
         // The rewrite that is due for one with too many dead rows will apply its marks.
         let is_free = |sealed: &&Arc<Sealed>| {
             !sealed.damaged && !busy.contains(&sealed.id()) && sealed.segment.dead.rows() <= MOST_DEAD
