@@ -114,6 +114,7 @@ fn writes_are_kept_again_once_the_only_clock_is_put_right() {
     play(1, calm(), async |world| {
         let node = world.any();
         set_clock(&node, 40);
+        world.bucket.advance_clock(DAY * 40);
         world.retain_days(&node, Some(30)).await;
         assert_eq!(world.offer(&[span(1)]).await, 1);
         set_clock(&node, 0);
