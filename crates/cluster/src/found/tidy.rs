@@ -41,7 +41,7 @@ async fn write_again(
     work: &Work,
     out: &mut Uploader,
 ) -> Outcome<Option<FoundObject>> {
-    let cutoff = view.cutoff_of(old);
+    let cutoff = view.kept_of(old);
     let stays = |key: &SpanKey| key.start >= cutoff && !view.purging.contains_key(&key.trace);
     let (draft, left, _memory) = if old.is_raw() {
         let ((records, memory), mut kept) = (object::records_of(old, work).await?, Vec::new());

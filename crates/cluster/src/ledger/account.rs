@@ -292,6 +292,7 @@ impl Account {
         self.forget_archived();
         self.raise_horizon(now);
         self.age_holds(now);
+        self.age_probation(tick);
         self.follow_clocks(tick);
         self.spread.tick(tick);
         self.history.tick(&self.view);

@@ -245,6 +245,10 @@ impl Ledger {
             self.note_leftovers(std::mem::take(leftovers));
         }
         self.living(team)?;
+        if let TeamCommand::OnProbation { time, sure, command } = command {
+            self.edit(team, |account| account.begin_probation(time, sure));
+            return self.team_command(team, *command);
+        }
         if let TeamCommand::Open { replicas, roster, .. } = &command {
             self.admit(replicas, *roster)?;
         }
@@ -323,6 +327,8 @@ impl Ledger {
             TeamCommand::Hold => Ok(account.hold(context.clock)),
             TeamCommand::Prolong { snapshot } => Ok(account.prolong(snapshot, context.clock)),
             TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
+            TeamCommand::TakeBack { error } => Ok(account.correct_date(error)),
+            TeamCommand::OnProbation { .. } => unreachable!("it was unwrapped above"),
         });
         if ends_job && self.durable == durable {
             self.abandoned += 1;

@@ -24,6 +24,19 @@ impl Cutoffs {
     pub fn at(&self, saved: u64) -> u64 {
         super::retention::cutoff_among(&self.former, self.retain_from, saved)
     }
+
+    /// Those that `at` works out from some others.
+    pub(super) fn combined<'a>(others: impl Iterator<Item = &'a Self>, at: impl Fn(u64) -> u64) -> Self {
+        let mut former = Vec::from_iter(others.flat_map(|it| &it.former).map(|&(to, _)| (to, at(to))));
+        former.sort_unstable();
+        former.dedup();
+        Self { retain_from: at(u64::MAX), former }
+    }
+
+    pub(super) fn raise(&mut self, to: u64) {
+        self.retain_from = self.retain_from.max(to);
+        self.former.retain(|&(_, from)| from > to);
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -47,22 +60,19 @@ impl Settings {
     }
 
     fn all_cutoffs(&self) -> Vec<Cutoffs> {
-        self.holds.taken.iter().map(|(_, held)| held.clone()).chain([self.cutoffs()]).collect()
+        let held = self.holds.taken.iter().map(|(_, held)| held);
+        held.chain(self.probation.cutoffs()).cloned().chain([self.cutoffs()]).collect()
     }
 
     /// Only what has expired by these may leave storage.
     pub fn kept(&self) -> Cutoffs {
         let all = self.all_cutoffs();
-        let least = |saved| all.iter().map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(0);
-        let mut former = Vec::from_iter(all.iter().flat_map(|it| &it.former).map(|&(to, _)| (to, least(to))));
-        former.sort_unstable();
-        former.dedup();
-        Cutoffs { retain_from: least(u64::MAX), former }
+        Cutoffs::combined(all.iter(), |saved| all.iter().map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(0))
     }
 
     /// Whether a segment may keep copies that only a former cutoff hides. Merged with later ones, they would show again.
     pub fn keeps_apart(&self, Bounds { starts, saved }: Bounds) -> bool {
-        if self.holds.taken.is_empty() {
+        if self.holds.taken.is_empty() && self.probation.len() == 0 {
             return false;
         }
         let all = self.all_cutoffs();

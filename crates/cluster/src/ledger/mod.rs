@@ -24,6 +24,7 @@ mod lineage;
 mod long_merges;
 mod paged;
 pub mod policy;
+mod probation;
 mod recent;
 mod records;
 pub mod replay;

@@ -229,6 +229,17 @@ pub enum TeamCommand {
     Inherit {
         last_start: u64,
     },
+    /// Carries out a command that expires spans as of `time`. What lies beyond `sure`, or beyond the time that the cutoff has
+    /// reached, is [on probation](super::probation).
+    OnProbation {
+        time: u64,
+        sure: u64,
+        command: Box<TeamCommand>,
+    },
+    /// The date that is on probation was ahead by so many nanoseconds.
+    TakeBack {
+        error: u64,
+    },
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.

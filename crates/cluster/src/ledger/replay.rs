@@ -43,10 +43,15 @@ impl View {
         self.settings.cutoff_for(epoch::start(found.loss))
     }
 
+    /// The same for those that may leave storage.
+    pub fn kept_of(&self, found: &FoundObject) -> u64 {
+        self.cutoff_of(found).min(self.settings.probation.floor(epoch::start(found.loss)))
+    }
+
     /// Whether an object should be written again, for the spans that are cleared, deleted or expired.
     pub fn is_untidy(&self, found: &FoundObject) -> bool {
         let is_behind = found.purged_through < self.deletions && !self.purging.is_empty();
-        let may_shrink = found.left() < found.entries.len() || found.starts.0 < self.cutoff_of(found);
+        let may_shrink = found.left() < found.entries.len() || found.starts.0 < self.kept_of(found);
         found.stage == Stage::Final && !found.damaged && (is_behind || may_shrink)
     }
 }
@@ -133,7 +138,7 @@ impl Account {
         let (view, mut swap) = (&self.view, Swap::default());
         for (&id, found) in view.found.iter() {
             let is_sealed = matches!(found.stage, Stage::Replayed(through) if through <= view.sealed_through());
-            if (found.stage == Stage::Final && found.left() == 0) || found.starts.1 < view.cutoff_of(found) {
+            if (found.stage == Stage::Final && found.left() == 0) || found.starts.1 < view.kept_of(found) {
                 swap.objects.push(id);
             } else if is_sealed && view.settings.lost.is_empty() {
                 swap.new_found.push(Arc::new(FoundObject { stage: Stage::Final, ..FoundObject::clone(found) }));

@@ -26,6 +26,9 @@ pub struct Now {
 }
 
 impl Now {
+    /// It says nothing.
+    pub const ANY: Self = Self { earliest: 0, latest: u64::MAX };
+
     /// What these readings agree on, if there are at least `least`.
     pub fn agreed(mut readings: Vec<u64>, least: usize) -> Option<Self> {
         readings.sort_unstable();
@@ -37,6 +40,11 @@ impl Now {
 /// Spans that start before this have expired.
 pub fn cutoff(retention: Option<Duration>, now: u64) -> u64 {
     retention.map_or(0, |retention| u128::from(now).saturating_sub(retention.as_nanos()) as u64)
+}
+
+/// How long a span may stay in storage once it has expired.
+pub fn slack(retention: Duration) -> Duration {
+    Duration::from_secs((retention.as_secs() / 4).clamp(60, 86_400))
 }
 
 pub(super) fn cutoff_among(former: &[(u64, u64)], present: u64, saved: u64) -> u64 {
@@ -115,7 +123,7 @@ impl Account {
         Done::Plain
     }
 
-    fn move_cutoff(&mut self, to: u64) {
+    pub(super) fn move_cutoff(&mut self, to: u64) {
         let (before, sequence) = (self.view.settings.retain_from, self.view.sequence);
         if to < before {
             self.view.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| _ = self.close(id));

@@ -71,7 +71,10 @@ impl Account {
             for ((index, &(key, version)), recent) in (0..).zip(&part.spans).zip(self.recent.standing(part)) {
                 let sealed = sealed.next_if(|(at, _)| *at == index).map(|&(_, copy)| copy);
                 has_rival |= key.start < settings.cutoff_for(0);
+                let may_return = |saved| key.start >= settings.probation.floor(saved);
                 if key.start < settings.retain_from {
+                    // It was rejected, and must not show if the cutoff is taken back.
+                    marks.extend(may_return(saved).then_some(Mark { key, saved, replaced: saved }));
                     fates.push(Fate::Loses);
                     continue;
                 }
@@ -97,7 +100,8 @@ impl Account {
                     _ => Fate::Stands,
                 };
                 has_rival |= fate == Fate::Loses;
-                let loser = if fate == Fate::Stands { earlier.map(|copy| copy.saved) } else { Some(saved) };
+                let replaced = earlier.or(recent.or(sealed).filter(|copy| may_return(copy.saved)));
+                let loser = if fate == Fate::Stands { replaced.map(|copy| copy.saved) } else { Some(saved) };
                 marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
                 fates.push(fate);
             }

@@ -228,6 +228,8 @@ pub struct Settings {
     pub originals: super::v4::Originals,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub holds: super::holds::Holds,
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub probation: super::probation::Probation,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

@@ -215,7 +215,9 @@ impl Clocks {
 
     /// The time for a command that ends things at once and for good, if there is no doubt about it. Clocks that follow one time server
     /// go wrong together. So a jump of theirs counts only as far as the bucket confirms it, and so does a date that it would not serve.
-    pub async fn vouched_time(&self) -> Outcome<AgreedTime> {
+    ///
+    /// It comes with as much of it as is sure: what the clocks have reached without a jump, and nothing if the bucket is silent.
+    pub async fn vouched_time(&self) -> Outcome<(AgreedTime, u64)> {
         let wall = self.undisputed(STALE).map(|now| now.map(|now| Reading::new(now.earliest)));
         let steady = self.members.steady_now().map(|now| now.map(|now| Reading::new(now.earliest)));
         let (wall, steady, bucket) = futures::join!(wall, steady, self.bucket_clock_if_quick());
@@ -224,13 +226,13 @@ impl Clocks {
             Some(bucket) if steady > bucket.saturating_add(BUCKET_SKEW) => bucket,
             bucket => steady.max(bucket.unwrap_or(0)),
         };
-        Ok(AgreedTime(Reading::new(wall.min(most))))
+        Ok((AgreedTime(Reading::new(wall.min(most))), bucket.map_or(0, Reading::now).min(steady)))
     }
 
     /// The time for a new retention. One that is no shorter never counts from later than its team's cutoff has `reached`.
-    pub async fn time_for_retention(&self, reached: Option<u64>) -> Outcome<AgreedTime> {
+    pub async fn time_for_retention(&self, reached: Option<u64>) -> Outcome<(AgreedTime, u64)> {
         let Some(reached) = reached else { return self.vouched_time().await };
-        Ok(AgreedTime(Reading::new(reached.min(self.undisputed(SKEW).await?.latest))))
+        Ok((AgreedTime(Reading::new(reached.min(self.undisputed(SKEW).await?.latest))), reached))
     }
 }
 

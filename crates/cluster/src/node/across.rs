@@ -42,7 +42,7 @@ impl Node {
         let listed = listed.map_err(|name| Error::NotFound(format!("no team has the name {name:?}")))?;
         let mut numbers = Vec::from_iter(listed.iter().map(|team| team.number));
         numbers.sort_unstable();
-        let now = parts.views.expiry.clocks.vouched_time().await?.now();
+        let now = parts.views.expiry.clocks.vouched_time().await?.0.now();
         let expires = u64::try_from(u128::from(now) + life.as_nanos()).unwrap_or(u64::MAX);
         let key = Arc::new(AcrossKey { name: name.into(), teams: teams.map(|_| numbers), expires });
         let api_key = format!("{ACROSS}{}", parts.new_secret(0, &format!("across {name:?} {:?}", key.teams), request));

@@ -153,17 +153,19 @@ impl Node {
             let caught_up = timeout_at(began + CATCHING_UP, self.0.views.caught_up(team, 0)).await;
             current = caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
         }
-        let now = if retention.is_some() {
+        let set = |now| TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };
+        let set = if retention.is_some() {
             self.0.lease.may_acknowledge().await?;
-            let settings = &current.view.settings;
-            let time = self.0.views.expiry.clocks.time_for_retention(settings.time_reached_for(retention)).await?.now();
-            // The cutoff moves on meanwhile, and the same retention must not take it back.
-            let latest = if retention == settings.retention { u64::MAX } else { time };
-            Now { earliest: if settings.is_covered_by(retention) { 0 } else { time }, latest }
+            let (settings, clocks) = (&current.view.settings, &self.0.views.expiry.clocks);
+            let (time, sure) = clocks.time_for_retention(settings.time_reached_for(retention)).await?;
+            match time.now() {
+                _ if retention == settings.retention => set(Now::ANY),
+                latest if settings.is_covered_by(retention) => set(Now { latest, ..Now::ANY }),
+                time => set(Now { earliest: time, latest: time }).on_probation(time, sure),
+            }
         } else {
-            Now { earliest: 0, latest: u64::MAX }
+            set(Now::ANY)
         };
-        let set = TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };
         self.0.amend_team(team, Subject::Retention, self.1, set).await?;
         // A restore that lacked it would expire spans at once. It must work without the bucket too.
         if is_longer && self.0.bucket.answers() {
@@ -179,7 +181,7 @@ impl Node {
         let reached =
             self.0.views.latest(caller.team).await.map_err(no_such_team)?.view.settings.time_reached_for(retention);
         let time = self.0.views.expiry.clocks.time_for_retention(reached);
-        let end = if retention.is_some() { cutoff(retention, time.await?.now()) } else { 0 };
+        let end = if retention.is_some() { cutoff(retention, time.await?.0.now()) } else { 0 };
         let count = SearchRequest::counting(Filter { end: Some(end), ..Filter::default() });
         let work = self.admit_read(&caller, true).await?;
         Ok((end, self.search(&caller, &work, count).await?.total.ok_or_else(Fault::garbled)?))

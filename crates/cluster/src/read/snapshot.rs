@@ -223,10 +223,11 @@ impl Snapshot {
         }
     }
 
-    /// Whether no span has been deleted or has expired since an earlier view.
+    /// Whether no span has been deleted, has expired or has come back since an earlier view.
     pub fn has_all_of(&self, earlier: &Self) -> bool {
         let first = if *earlier.has_read_notes.lock() { 0 } else { *earlier.starts(&Filter::default()).start() };
-        self.current.view.deletions == earlier.current.view.deletions && self.cutoff() <= earlier.cutoff().max(first)
+        let changes = |it: &Self| (it.current.view.deletions, it.current.view.settings.probation.corrections);
+        changes(self) == changes(earlier) && self.cutoff() <= earlier.cutoff().max(first)
     }
 
     /// Like [`Self::replan`], for a read that has given out nothing yet. An old sequence number without what was deleted

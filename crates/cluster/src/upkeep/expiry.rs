@@ -24,7 +24,9 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
         let outcome = async {
             let Some(now) = upkeep.steady_now_for(&views).await else { return Ok(()) };
             let paced = upkeep.keep_pace(&views, now, &mut paces).await;
-            paced.and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
+            let misled = views.iter().filter(|view| view.settings.probation.error_at(now.latest).is_some());
+            let corrected = try_join_all(misled.map(|view| upkeep.views.take_back_wrong_date(view.team))).await;
+            paced.and(corrected).and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
         };
         if let Err(fault) = outcome.await {
             tracing::debug!(group, %fault, "retention could not catch up");
@@ -49,7 +51,7 @@ pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
 impl Upkeep {
     /// `None` if no team needs it.
     async fn steady_now_for(&self, views: &[View]) -> Option<Now> {
-        views.iter().find(|view| view.settings.retention.is_some())?;
+        views.iter().find(|view| view.settings.retention.is_some() || view.settings.probation.len() > 0)?;
         self.members.steady_now().await
     }
 

@@ -59,7 +59,9 @@ async fn count_commits(upkeep: Arc<Upkeep>, group: u32) {
 
 async fn tick(upkeep: Arc<Upkeep>, group: u32) {
     loop {
-        let expires = |(view, _): (&View, _)| view.settings.retention.is_some() || view.settings.retain_from > 0;
+        let expires = |(view, _): (&View, _)| {
+            view.settings.retention.is_some() || view.settings.retain_from > 0 || view.settings.probation.len() > 0
+        };
         let state = upkeep.ledger.groups.leading(group).map(|ledger| (ledger.clock, ledger.views().any(expires)));
         let Some((from, needs_time)) = state else {
             sleep(TICK).await;

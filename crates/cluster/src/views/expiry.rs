@@ -1,7 +1,7 @@
 //! Moves cutoffs of retention that have fallen behind the time, as after a stop.
 //!
-//! A cutoff that is far behind the nodes' clocks may mean a stop, or that those are all wrong. What expires is gone for good,
-//! so it moves at once only as far as the clocks got without a jump, and as the bucket's clock has got too.
+//! A cutoff that is far behind the nodes' clocks may mean a stop, or that those are all wrong. So it moves at once only as far as
+//! the clocks got without a jump, and as the bucket's clock has got too. If they all go back soon after, so does the cutoff.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -21,7 +21,7 @@ use crate::{
     ledger::{
         Answer, Query, TeamCommand, TeamId, View,
         retention::{Now, STALE, cutoff},
-        revision::Subject,
+        revision::{Revision, Subject},
     },
     ledger_client::LedgerClient,
     members::{BUCKET_SKEW, Clocks, Members, Reading, too_few_clocks},
@@ -124,17 +124,30 @@ impl Expiry {
         Ok(())
     }
 
+    async fn revision(&self, team: TeamId) -> Outcome<Revision> {
+        match self.ledger.query(self.ledger.group_of(team), Query::Revision(Subject::Retention(team))).await? {
+            Answer::Revision(seen) => Ok(seen),
+            _ => Err(Fault::garbled()),
+        }
+    }
+
     pub async fn expire(&self, team: TeamId, time: u64) -> Outcome<()> {
-        let subject = Subject::Retention(team);
-        let Answer::Revision(seen) = self.ledger.query(self.ledger.group_of(team), Query::Revision(subject)).await?
-        else {
-            return Err(Fault::garbled());
-        };
-        self.ledger.propose_at(team, subject, seen, TeamCommand::CatchUp { time }).await.map(drop)
+        let (seen, command) = (self.revision(team).await?, TeamCommand::CatchUp { time }.on_probation(time, time));
+        self.ledger.propose_at(team, Subject::Retention(team), seen, command).await.map(drop)
     }
 }
 
 impl Views {
+    /// Shows again what a date on [probation](crate::ledger::Settings::probation) has hidden, as far as most nodes' clocks and
+    /// the bucket's have gone back from it.
+    pub async fn take_back_wrong_date(&self, team: TeamId) -> Outcome<()> {
+        let (seen, view) = (self.expiry.revision(team).await?, self.latest(team).await?.view);
+        let now = self.expiry.members.now().await.ok_or_else(too_few_clocks)?;
+        let time = now.latest.max(self.expiry.clocks.bucket_clock().await?);
+        let Some(error) = view.settings.probation.error_at(time) else { return Ok(()) };
+        self.ledger.propose_at(team, Subject::Retention(team), seen, TeamCommand::TakeBack { error }).await.map(drop)
+    }
+
     /// The team's view, once its cutoff is as far as the clocks vouch for. The caller needs it for no span that starts before
     /// `oldest`, so a cutoff that stays behind is no obstacle if only this node's clock puts those spans in doubt.
     pub async fn caught_up(&self, team: TeamId, oldest: u64) -> Outcome<Current> {

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use crate::ledger::{Sealed, View};
+use crate::ledger::{Sealed, View, retention::slack};
 
 /// A segment's dead rows are in the ledger, and go with every search of it. With more than this it is rewritten at once.
 pub const MOST_DEAD: u32 = 16 << 10;
@@ -19,7 +19,7 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
     let listed: BTreeSet<u128> =
         view.directories.values().flat_map(|listing| listing.segments.iter().copied()).collect();
     // Expired spans are hidden at once. They leave a segment that is only partly expired this much later.
-    let slack = settings.retention.map_or(0, |retention| (retention.as_secs() / 4).clamp(60, 86_400) * 1_000_000_000);
+    let slack = settings.retention.map_or(0, |retention| slack(retention).as_nanos() as u64);
     let kept = settings.kept();
     let stale = |sealed: &Sealed| {
         let segment = &sealed.segment;

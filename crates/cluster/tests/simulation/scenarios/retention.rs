@@ -4,6 +4,7 @@ mod cursors;
 mod dates;
 mod kinds;
 mod notes;
+mod probation;
 mod skew;
 
 use std::sync::{Arc, atomic::Ordering};

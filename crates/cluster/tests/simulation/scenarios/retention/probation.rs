@@ -24,7 +24,9 @@ impl World {
 
 #[test]
 fn what_a_wrong_date_has_hidden_is_back_once_it_is_right() {
-    for (nodes, meanwhile, restarts) in [(1, Some(30), false), (3, Some(30), true), (3, Some(60), false), (3, None, true)] {
+    for (nodes, meanwhile, restarts) in
+        [(1, Some(30), false), (3, Some(30), true), (3, Some(60), false), (3, None, true)]
+    {
         play(nodes, calm(), async |world| {
             world.offer(&[aged(1, 31), aged(2, 29), span(3)]).await;
             world.annotate(1, 7).await;
