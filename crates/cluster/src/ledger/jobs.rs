@@ -147,7 +147,7 @@ impl Account {
     pub fn drop_expired(&mut self) {
         let (kept, busy) = (self.view.settings.kept(), self.view.busy());
         let expired = |sealed: &&Arc<Sealed>| {
-            sealed.segment.last_start < kept.at(sealed.segment.last_saved) && !busy.contains(&sealed.id())
+            sealed.segment.last_time() < kept.at(sealed.segment.last_saved) && !busy.contains(&sealed.id())
         };
         let objects: Vec<_> = self.view.segments.values().filter(expired).map(|sealed| sealed.id()).collect();
         let marks = self.view.marks.iter().take_while(|((key, _), _)| key.start < kept.retain_from);

@@ -121,7 +121,7 @@ impl Sealed {
 
     /// Its bounds with times that take in those that retention goes by, in place of the starts.
     pub fn expiring(&self) -> Bounds {
-        self.bounds().noted_from(self.segment.first_noted)
+        Bounds { starts: (self.segment.first_time(), self.segment.last_time()), ..self.bounds() }
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration}
 
 use parking_lot::Mutex;
 use tidewrack_engine::{Stage, Stats, Wait, Work};
-use tidewrack_index::{Filter, Hit, Mark, Search};
+use tidewrack_index::{Filter, Hit, Mark, Search, Segment};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
 use tokio::time::sleep;
@@ -319,8 +319,14 @@ impl Snapshot {
             let start = self.current.view.settings.cutoff_for(saved.1).max(*times.start());
             saved.0 <= self.sequence && saved.1 > filter.saved_after && starts.1 >= start && starts.0 <= *times.end()
         };
+        // The starts of notes are no times.
+        let has_expired =
+            |segment: &Segment| segment.last_time() < self.current.view.settings.cutoff_for(segment.last_saved);
         let segments = self.current.catalog().segments.within(times.clone()).filter(|(at, outline)| {
-            outline.has_notes == wants_notes && relevant(at) && !self.left_out.contains(&outline.object.id)
+            outline.has_notes == wants_notes
+                && relevant(at)
+                && !(wants_notes && has_expired(&self.current.catalog().segments[*at as usize].segment))
+                && !self.left_out.contains(&outline.object.id)
         });
         let segments = segments.map(|(at, _)| at).collect();
         let has_any = |content: &Content| 0 < if wants_notes { content.notes } else { content.without_notes() };

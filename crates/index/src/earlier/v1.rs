@@ -75,6 +75,7 @@ impl From<&Segment> for crate::Segment {
             last_replaced: old.last_replaced,
             is_ahead: false,
             first_noted: None,
+            last_noted: None,
             stretches: Vec::new(),
             dead: Default::default(),
             layout: crate::segment::Layout {

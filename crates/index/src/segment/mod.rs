@@ -109,6 +109,9 @@ pub struct Segment {
     /// If it holds [notes](tidewrack_spans::note), and so no spans, the earliest time that one was saved.
     #[serde(with = "crate::stored::since_5")]
     pub first_noted: Option<u64>,
+    /// And the latest, unless it was written in format 5.
+    #[serde(with = "crate::stored::since_6")]
+    pub last_noted: Option<u64>,
 }
 
 /// Where to start reading a segment, and the sizes that bound the memory of merging it.
@@ -143,6 +146,11 @@ impl Segment {
     /// The earliest of its times that retention goes by.
     pub fn first_time(&self) -> u64 {
         self.first_noted.unwrap_or(self.first_start)
+    }
+
+    /// None of them is later than this.
+    pub fn last_time(&self) -> u64 {
+        self.last_noted.unwrap_or(self.last_start)
     }
 
     /// The footer and tables, which a searcher prefetches if it has room.
@@ -193,6 +201,7 @@ impl Segment {
             layout: Layout::default(),
             dead: Dead::default(),
             first_noted: None,
+            last_noted: None,
         }
     }
 }

@@ -134,6 +134,7 @@ impl RowWriter {
         segment.last_replaced = segment.last_replaced.max(row.replaced);
         if row.is_note() {
             segment.first_noted = Some(segment.first_noted.unwrap_or(u64::MAX).min(row.time()));
+            segment.last_noted = segment.last_noted.max(Some(row.time()));
         }
         if self.grid.len() >= BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES {
             self.end_block(&mut writer.tables);
