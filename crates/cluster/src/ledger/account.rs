@@ -66,11 +66,14 @@ pub struct Applied {
     /// What that cutoff stands for.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub retention: Option<Duration>,
+    /// How many of its notes were for deleted traces.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub dropped: u32,
 }
 
 impl Applied {
     pub(super) fn by(view: &View) -> Self {
-        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false, retention: None }
+        Self { retain_from: view.settings.retain_from, saved: 0, has_rival: false, retention: None, dropped: 0 }
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Context {
     pub held: u64,
     /// Whether extents are limited by their number, since no leader has set their [room](super::room).
     pub counts_extents: bool,
+    /// Whether the command asks for [`Applied::dropped`].
+    pub counts_dropped: bool,
 }
 
 /// Whether there is room for a request of so many spans, beside the identities and marks that the group holds.
@@ -141,6 +143,9 @@ impl Account {
         if seen.is_some() {
             (applied.saved, applied.has_rival) = (self.view.sequence + 1, settled.has_rival);
             applied.retention = self.view.settings.retention;
+        }
+        if context.counts_dropped {
+            applied.dropped = settled.dropped;
         }
         self.save(parts, settled);
         Arc::make_mut(&mut self.applied[0]).insert(request, applied);

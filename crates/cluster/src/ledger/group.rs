@@ -263,7 +263,8 @@ impl Ledger {
             _ => (0, false),
         };
         let counts_extents = self.room_for_extents().is_none();
-        let context = Context { clock: self.clock, allowance: self.allowance, held, counts_extents };
+        let counts_dropped = matches!(command, TeamCommand::Commit { counts_dropped: true, .. });
+        let context = Context { clock: self.clock, allowance: self.allowance, held, counts_extents, counts_dropped };
         let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
         let durable = self.durable;
         let outcome = self.edit(team, |account| match command {
@@ -288,10 +289,10 @@ impl Ledger {
                 account.turns.leave(request);
                 Ok(Done::Plain)
             }
-            TeamCommand::Commit { request, key, parts, staged, seen: None } => {
+            TeamCommand::Commit { request, key, parts, staged, seen: None, .. } => {
                 account.commit(request, &key, (parts, staged), None, context)
             }
-            TeamCommand::Commit { request, key, parts, staged, seen: Some(seen) } => {
+            TeamCommand::Commit { request, key, parts, staged, seen: Some(seen), .. } => {
                 account.note_inherited();
                 account.in_turn((request, seen), parts.clone(), context.clock, |account| {
                     account.commit(request, &key, (parts, staged), Some(seen), context)

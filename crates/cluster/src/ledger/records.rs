@@ -127,6 +127,9 @@ pub enum TeamCommand {
         /// A sequence number that the team had reached when this was proposed. Released formats have none.
         #[serde(with = "tidewrack_index::stored::since_4")]
         seen: Option<u64>,
+        /// Whether its outcome says how many notes were dropped.
+        #[serde(with = "tidewrack_index::stored::since_6")]
+        counts_dropped: bool,
     },
     Delete {
         key: [u8; 32],

@@ -6,7 +6,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use tidewrack_index::Mark;
-use tidewrack_spans::SpanKey;
+use tidewrack_spans::{SpanKey, note::is_note};
 
 use super::{Part, account::Account, found::Stage};
 
@@ -44,6 +44,8 @@ pub struct Settled {
     pub marks: Vec<Mark>,
     /// Whether one of those copies has an equal end, so that their order matters, or such a copy may be hidden.
     pub has_rival: bool,
+    /// How many notes are for deleted traces.
+    pub dropped: u32,
 }
 
 impl Account {
@@ -65,6 +67,7 @@ impl Account {
         let may_replay = self.view.found.values().any(|found| found.stage != Stage::Final);
         let is_mended = !may_replay && !settings.may_save_strays() && settings.undecided.is_empty();
         let (mut all_fates, mut marks, mut has_rival) = (Vec::new(), Vec::new(), may_replay);
+        let mut dropped = 0;
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
             let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
@@ -82,6 +85,7 @@ impl Account {
                 has_rival |= earlier.is_some_and(|copy| copy.version.end == version.end);
                 let fate = match (earlier, decide) {
                     _ if self.deleted.contains(&key.trace) || part.deleted.binary_search(&key.trace).is_ok() => {
+                        dropped += u32::from(is_note(&key, version.end));
                         Fate::Loses
                     }
                     _ if key.start < cutoff => Fate::Loses,
@@ -112,7 +116,7 @@ impl Account {
             all_fates.push(fates);
         }
         marks.shrink_to_fit();
-        Some(Settled { fates: all_fates, marks, has_rival })
+        Some(Settled { fates: all_fates, marks, has_rival, dropped })
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

@@ -86,7 +86,14 @@ impl Team {
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
         self.requests += 1;
         let seen = self.seen.or(Some(self.view().sequence)).filter(|_| !self.is_replayed);
-        self.run(TeamCommand::Commit { request: self.requests, key: KEY, parts: vec![Arc::new(part)], staged: 0, seen })
+        self.run(TeamCommand::Commit {
+            request: self.requests,
+            key: KEY,
+            parts: vec![Arc::new(part)],
+            staged: 0,
+            seen,
+            counts_dropped: false,
+        })
     }
 
     fn save(&mut self, extent: u64, span: u64, version: Version) -> Result<Done, Refusal> {
@@ -166,12 +173,26 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
         let extent = team.open();
         team.save(extent, 1, version(5, 1)).unwrap();
         let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 2))]))];
-        let slow = |seen| TeamCommand::Commit { request: 99, key: KEY, parts: parts.clone(), staged: 0, seen };
+        let slow = |seen| TeamCommand::Commit {
+            request: 99,
+            key: KEY,
+            parts: parts.clone(),
+            staged: 0,
+            seen,
+            counts_dropped: false,
+        };
         let is_overtaken = |outcome| matches!(outcome, Ok(Done::Overtaken(_)));
         // Its place is no leave to replace what it has not seen, however often that try arrives.
         assert!(is_overtaken(team.run(slow(Some(0)))) && is_overtaken(team.run(slow(Some(0)))));
         let rival = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 3))]))];
-        let quick = |seen| TeamCommand::Commit { request: 98, key: KEY, parts: rival.clone(), staged: 0, seen };
+        let quick = |seen| TeamCommand::Commit {
+            request: 98,
+            key: KEY,
+            parts: rival.clone(),
+            staged: 0,
+            seen,
+            counts_dropped: false,
+        };
         assert!(is_overtaken(team.run(quick(Some(1)))));
         assert!(!is_overtaken(team.save(extent, 2, version(5, 1))), "other spans don't wait");
         match end {
@@ -192,7 +213,8 @@ fn the_next_try_of_a_single_span_takes_its_place_in_line() {
     team.save(extent, 1, version(5, 1)).unwrap();
     let mut is_saved = |request, content, seen| {
         let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, content))]))];
-        let commit = TeamCommand::Commit { request, key: KEY, parts, staged: 0, seen: Some(seen) };
+        let commit =
+            TeamCommand::Commit { request, key: KEY, parts, staged: 0, seen: Some(seen), counts_dropped: false };
         matches!(team.run(commit), Ok(Done::Saved { .. }))
     };
     assert!(!is_saved(96, 2, 0) && !is_saved(97, 3, 1));
@@ -316,7 +338,15 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
     let parts = vec![Arc::new(team.part(last, vec![(key(2), version(7, 1))]))];
     team.run(TeamCommand::Stage { request: 99, spans: 1, parts, lets_floor_rise: true }).unwrap();
     assert_eq!(team.view().sequence, 3, "staging shows nothing");
-    team.run(TeamCommand::Commit { request: 99, key: KEY, parts: Vec::new(), staged: 1, seen: Some(0) }).unwrap();
+    team.run(TeamCommand::Commit {
+        request: 99,
+        key: KEY,
+        parts: Vec::new(),
+        staged: 1,
+        seen: Some(0),
+        counts_dropped: false,
+    })
+    .unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
 }
 
@@ -337,7 +367,8 @@ fn staged_requests_that_overlap_let_the_floor_rise() {
         floor = stage(&mut team, request + 1, Vec::new());
         team.wait(1, 0, 1_000);
         let seen = Some(team.view().sequence);
-        team.run(TeamCommand::Commit { request, key: KEY, parts: Vec::new(), staged: 1, seen }).unwrap();
+        team.run(TeamCommand::Commit { request, key: KEY, parts: Vec::new(), staged: 1, seen, counts_dropped: false })
+            .unwrap();
         team.seal(extent);
     }
     let held = team.ledger.views().next().unwrap().1;
@@ -357,6 +388,7 @@ fn a_request_commits_whole_and_once() {
         parts: parts.to_vec(),
         staged,
         seen: Some(0),
+        counts_dropped: false,
     };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
@@ -627,7 +659,7 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     team.run(retain(Some(1_000), 100)).unwrap();
     let extent = team.open();
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
-    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0) };
+    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0), counts_dropped: false };
     for nonce in [101, 102] {
         assert!(matches!(
             team.run(commit.clone()),

@@ -221,7 +221,7 @@ impl Node {
         }?;
         notes.retain(|note| deleted.binary_search(&note.key.trace).is_err());
         let dropped = (keys.len() - notes.len()) as u64;
-        self.ingest(caller, work, notes).await.map(|_| dropped)
+        self.ingest(caller, work, notes).await.map(|overtaken| dropped + overtaken)
     }
 
     /// Starts reading the annotations of some traces, which are sorted, or else all. See also [`Node::read_unsealed`].

@@ -93,6 +93,7 @@ struct Saved {
     /// The cutoff of retention that its spans were judged by.
     retain_from: u64,
     spans: usize,
+    /// Spans that were past it, or notes for deleted traces.
     expired: usize,
     /// The start times of the copies that its writer dropped.
     repeats: Vec<u64>,
@@ -321,7 +322,7 @@ impl Attempt {
         Ok(Saved {
             retain_from,
             spans: spans.len(),
-            expired: spans.partition_point(|span| span.key.start < retain_from),
+            expired: spans.partition_point(|span| span.key.start < retain_from) + applied.dropped as usize,
             repeats: Vec::new(),
         })
     }
@@ -346,7 +347,14 @@ impl Attempt {
             // This comes after `seen` was read, which may have been since a standstill.
             let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
             seen = if may_be_abandoned { 0 } else { seen };
-            let commit = TeamCommand::Commit { request, key, staged, parts: parts.clone(), seen: Some(seen) };
+            let commit = TeamCommand::Commit {
+                request,
+                key,
+                staged,
+                parts: parts.clone(),
+                seen: Some(seen),
+                counts_dropped: true,
+            };
             let done = self.writing.ledger.propose(self.caller.team, commit).await;
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey))) {
                 // A loss may take the revocation. The client must hear of that whether or not this is logged.
