@@ -170,6 +170,10 @@ impl Bucket {
         self.weather.lock().clock.0 += by;
     }
 
+    pub fn turn_clock_back(&self, by: Duration) {
+        self.weather.lock().clock.0 -= by;
+    }
+
     pub fn corrupt_uploads(&self, chance: f64) {
         self.weather.lock().corruption = chance;
     }
