@@ -30,7 +30,7 @@ No fix can keep both guarantees there. Take two runs that start from the same di
 ahead. Monotonic clocks don't outlast a reboot, so every input is the same, and so is every answer. The first run must hide the spans that are now past the retention, and the second must show them.
 
 Hiding them at once and erasing them slowly does not help. The second run's searches still miss them. And to show them again once the clocks go back, the first run would have to do so when its clocks go wrong in that direction, which
-the promises rule out: clocks that are put right bring nothing back. `9941ae1` got the second run right and the first wrong, after every stop. Today's rule is wrong only if every clock is.
+the promises rule out: clocks that are put right bring nothing back. `9941ae1` got the second run right and the first wrong, after every stop. Today's rule is wrong only if every clock is. [Bug 315](bug-315-wrong-date-at-a-start.md) later chose to bring the spans back in just that case.
 
 ## Cost
 
