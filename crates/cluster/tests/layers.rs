@@ -1,4 +1,4 @@
-//! The crate's folders import each other one way, so there is no circle among them.
+//! The crate's folders import each other one way, so there is no circle among them. Only a few files may read the node's own clock.
 
 #![allow(clippy::unwrap_used)]
 
@@ -29,6 +29,28 @@ const LAYERS: [&str; 15] = [
 
 /// The root, and the files that hold only unit tests.
 const EXEMPT: [&str; 3] = ["lib.rs", "tests.rs", "ledger/scale.rs"];
+
+/// The files that may read this node's clock. All others take the `AgreedTime` of `members/clocks.rs`.
+const OWN_CLOCK: [&str; 13] = [
+    // They hand it on, or compare it with others.
+    "api/config.rs",
+    "node/mod.rs",
+    "base/mod.rs",
+    "members/clocks.rs",
+    // They notice its jumps.
+    "bucket/guard/lease.rs",
+    "upkeep/expiry.rs",
+    // It only steers work.
+    "write/tick.rs",
+    "worker/job.rs",
+    // After a loss it ranks unproven copies, and dates records that can't be read.
+    "write/gateway.rs",
+    "found/keep.rs",
+    "found/tidy.rs",
+    // HTTP's `Date`.
+    "api/bouncer.rs",
+    "api/server/http2.rs",
+];
 
 fn files(folder: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
@@ -89,6 +111,18 @@ fn imports_go_one_way() {
         wrong.extend(upward.map(|name| format!("{} uses {name}", parts.join("/"))));
     }
     assert!(wrong.is_empty(), "these imports go up: {wrong:#?}");
+}
+
+#[test]
+fn nothing_else_takes_one_nodes_clock_for_the_time() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut readers = Vec::from_iter(["src", "../tidewrack/src/api"].iter().flat_map(|it| files(&root.join(it))));
+    readers.retain(|path| {
+        let text = fs::read_to_string(path).unwrap();
+        ["wall_clock", "SystemTime::now", "UNIX_EPOCH.elapsed", "Utc::now"].iter().any(|way| text.contains(way))
+            && !OWN_CLOCK.iter().chain(&EXEMPT).any(|name| path.ends_with(name))
+    });
+    assert!(readers.is_empty(), "these must take the agreed time: {readers:#?}");
 }
 
 #[test]
