@@ -7,7 +7,10 @@
 **Cause.** A new retention was dated by the wall clocks alone. The guard against jumps and the bucket's clock applied only to a cutoff that moved by itself.
 
 **Fix** (`members/clocks.rs`). A retention that is no shorter never moves the cutoff ahead, and counts from the time that it has reached.
-A first or shorter one, its preview and a new key across teams take the *vouched* time. There a jump counts only as far as the bucket confirms it. If the nodes started over 15 minutes ahead of the bucket, its clock is taken.
+A first or shorter one, its preview and a new key across teams take the *vouched* time. There a jump counts only as far as the bucket confirms it.
+What only the nodes' clocks vouch for, as when they started ahead, expires [on probation](bug-315-wrong-date-at-a-start.md).
+
+**A failed attempt.** At first the bucket's clock overruled nodes that had started over 15 minutes ahead of it. A scenario whose bucket is behind showed that this one wrong clock then kept spans.
 
 **Cost.** Those requests read the bucket's clock, at most every 30 s, and wait up to 1 s for it. Setting the same retention again no longer makes a cutoff catch up after all clocks started behind; a restart does.
 

@@ -34,8 +34,6 @@ const PATIENCE: Duration = Duration::from_millis(900);
 const BUCKET_PATIENCE: Duration = Duration::from_millis(1_000);
 /// How long a request waits for the time, and between its looks for the roster.
 const TELLING: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(100));
-/// S3 serves clients whose clocks are up to so many nanoseconds from its own.
-pub const BUCKET_SKEW: u64 = 900_000_000_000;
 /// Clocks that are no more nanoseconds apart than these say the same.
 const NEAR: u64 = 1_000_000_000;
 /// How long a reading is counted on from before it is taken anew, and how long if it overrules this node's clock.
@@ -214,19 +212,16 @@ impl Clocks {
     }
 
     /// The time for a command that ends things at once and for good, if there is no doubt about it. Clocks that follow one time server
-    /// go wrong together. So a jump of theirs counts only as far as the bucket confirms it, and so does a date that it would not serve.
+    /// go wrong together. So a jump of theirs counts only as far as the bucket confirms it.
     ///
-    /// It comes with as much of it as is sure: what the clocks have reached without a jump, and nothing if the bucket is silent.
+    /// It comes with as much of it as is sure: what they have reached without a jump, and the bucket's clock has too.
     pub async fn vouched_time(&self) -> Outcome<(AgreedTime, u64)> {
         let wall = self.undisputed(STALE).map(|now| now.map(|now| Reading::new(now.earliest)));
         let steady = self.members.steady_now().map(|now| now.map(|now| Reading::new(now.earliest)));
         let (wall, steady, bucket) = futures::join!(wall, steady, self.bucket_clock_if_quick());
         let (wall, steady) = (wall?.now(), steady.ok_or_else(too_few_clocks)?.now());
-        let most = match bucket.map(Reading::now) {
-            Some(bucket) if steady > bucket.saturating_add(BUCKET_SKEW) => bucket,
-            bucket => steady.max(bucket.unwrap_or(0)),
-        };
-        Ok((AgreedTime(Reading::new(wall.min(most))), bucket.map_or(0, Reading::now).min(steady)))
+        let bucket = bucket.map_or(0, Reading::now);
+        Ok((AgreedTime(Reading::new(wall.min(steady.max(bucket)))), steady.min(bucket)))
     }
 
     /// The time for a new retention. One that is no shorter never counts from later than its team's cutoff has `reached`.

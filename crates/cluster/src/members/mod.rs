@@ -26,7 +26,7 @@ use std::{
     time::Duration,
 };
 
-pub use clocks::{AgreedTime, BUCKET_SKEW, Clocks, Reading, too_few_clocks};
+pub use clocks::{AgreedTime, Clocks, Reading, too_few_clocks};
 pub use founding::{find_cluster, is_other_release};
 pub use heartbeat::HEARTBEAT;
 pub use homes::Demand;

@@ -24,11 +24,13 @@ use crate::{
         revision::{Revision, Subject},
     },
     ledger_client::LedgerClient,
-    members::{BUCKET_SKEW, Clocks, Members, Reading, too_few_clocks},
+    members::{Clocks, Members, Reading, too_few_clocks},
 };
 
 /// Ticks make up for fewer nanoseconds than these by themselves.
 pub const LAG: u64 = 4_000_000_000;
+/// S3 serves clients whose clocks are up to so many nanoseconds from its own.
+const BUCKET_SKEW: u64 = 900_000_000_000;
 /// How long a request waits for a cutoff, and between its tries.
 const PATIENCE: Duration = Duration::from_millis(3_000);
 const RETRY: Duration = Duration::from_millis(100);

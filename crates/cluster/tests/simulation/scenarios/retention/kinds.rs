@@ -53,7 +53,9 @@ fn a_stored_span_with_the_end_of_notes_is_a_span() {
         world.offer(&[span(1), odd]).await;
         assert_eq!(world.retained().await, [span(1), odd]);
         world.seal_each(3..=6).await;
-        world.until_segments(1).await;
+        world.admin("merging starts", async |node| node.compact().await).await;
+        wait(30_000).await;
+        assert!(world.total("merges") > 0);
         assert_eq!(world.retained().await, [span(1), span(3), span(4), span(5), span(6), odd]);
     });
 }
