@@ -31,7 +31,7 @@ const LAYERS: [&str; 15] = [
 const EXEMPT: [&str; 3] = ["lib.rs", "tests.rs", "ledger/scale.rs"];
 
 /// The files that may read this node's clock. All others take the `AgreedTime` of `members/clocks.rs`.
-const OWN_CLOCK: [&str; 13] = [
+const OWN_CLOCK: [&str; 14] = [
     // They hand it on, or compare it with others.
     "api/config.rs",
     "node/mod.rs",
@@ -40,6 +40,7 @@ const OWN_CLOCK: [&str; 13] = [
     // They notice its jumps.
     "bucket/guard/lease.rs",
     "upkeep/expiry.rs",
+    "write/standstill.rs",
     // It only steers work.
     "write/tick.rs",
     "worker/job.rs",
