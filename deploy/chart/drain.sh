@@ -18,7 +18,11 @@ if ! status=$(tidewrack status --json --retry-for 10s); then
   exit 0
 fi
 
-for address in $(echo "$status" | grep -o "\"$POD_PREFIX[0-9]*$POD_SUFFIX:[0-9]*\"" | tr -d '"' | sort -rV); do
-  pod=${address#"$POD_PREFIX"}
-  [ "${pod%%[.:]*}" -lt "$NODES" ] || tidewrack drain "$address"
+# A drained pod that restarts is a member again, so each turn has a new status.
+while true; do
+  last=$(echo "$status" | grep -o "\"$POD_PREFIX[0-9]*$POD_SUFFIX:[0-9]*\"" | tr -d '"' | sort -V | tail -n 1)
+  pod=${last#"$POD_PREFIX"}
+  [ -n "$last" ] && [ "${pod%%[.:]*}" -ge "$NODES" ] || exit 0
+  tidewrack drain "$last"
+  status=$(tidewrack status --json)
 done

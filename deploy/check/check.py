@@ -259,7 +259,9 @@ def run_drain_job(folder: Path, nodes: int, url: str = f"https://{HOSTS[0]}:{API
     assert job["metadata"]["annotations"]["helm.sh/hook"] == "pre-upgrade,pre-rollback"
     [container] = job["spec"]["template"]["spec"]["containers"]
     (tools := folder / "bin").mkdir(exist_ok=True)
-    scripts = {"tidewrack": f'exec {BINARY} "$@"', "getent": "case $2 in 127.0.0.[1-4] | *.svc) ;; *) exit 2 ;; esac"}
+    # The first drain has no lasting effect, as when its pod restarts and joins again.
+    command = f'[ "$1" = drain ] && mkdir {folder}/rejoined 2>/dev/null || exec {BINARY} "$@"'
+    scripts = {"tidewrack": command, "getent": "case $2 in 127.0.0.[1-4] | *.svc) ;; *) exit 2 ;; esac"}
     for name, script in scripts.items():
         (tools / name).write_text(f"#!/bin/sh\n{script}\n")
         (tools / name).chmod(0o755)
