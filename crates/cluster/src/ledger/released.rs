@@ -40,4 +40,6 @@ fn logged_commands_lead_to_the_same_states() {
     assert!(replay::<Roster>(3, include_bytes!("../../tests/samples/root-steps-v3")) > 40);
     assert!(replay::<Ledger>(4, include_bytes!("../../tests/samples/steps-v4")) > 700);
     assert!(replay::<Roster>(4, include_bytes!("../../tests/samples/root-steps-v4")) > 40);
+    assert!(replay::<Ledger>(5, include_bytes!("../../tests/samples/steps-v5")) > 700);
+    assert!(replay::<Roster>(5, include_bytes!("../../tests/samples/root-steps-v5")) > 40);
 }
