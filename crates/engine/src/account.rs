@@ -148,6 +148,8 @@ pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
     pub is_seal: AtomicBool,
+    /// Whether it is upkeep that writes are about to wait for.
+    pub is_pressing: AtomicBool,
     /// What it shares with the other parts of its request on this node.
     pub request: Arc<Request>,
     number: AtomicU64,
@@ -199,6 +201,7 @@ impl Account {
             class,
             team,
             is_seal: false.into(),
+            is_pressing: false.into(),
             request,
             number: number.into(),
             attained: 0.into(),
@@ -225,6 +228,7 @@ impl Account {
         match self.class {
             Class::Ingest => return 1,
             Class::Search => return SEARCH_PRICE,
+            Class::Upkeep if self.is_pressing.load(Relaxed) => return 1,
             Class::Upkeep => {}
         }
         let (tally, (least, most)) = (self.tally.lock(), UPKEEP_PRICE);

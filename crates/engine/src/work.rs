@@ -56,6 +56,11 @@ impl Work {
         Self { is_repeated: true, ..self.clone() }
     }
 
+    /// Gives upkeep the same share as ingest from now on, since writes are about to wait for it.
+    pub fn hasten(&self) {
+        self.account.is_pressing.store(true, Relaxed);
+    }
+
     /// Notes a call to another node, which earns part of a hedge.
     pub fn earn_hedge(&self) {
         self.engine.0.reader.flights.allowance.lock().earn();

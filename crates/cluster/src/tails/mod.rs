@@ -8,6 +8,7 @@ mod growth;
 mod pinned;
 mod replays;
 mod replica;
+mod sealing;
 mod share;
 mod standby;
 
@@ -84,6 +85,8 @@ struct Entry {
     used: Instant,
     /// When it may be dropped to make room. An open extent's never may.
     spare_from: Option<Instant>,
+    /// Whether its seal is computing, or waits for its turn to.
+    needs_cpu: bool,
 }
 
 pub struct Tails {
@@ -92,7 +95,7 @@ pub struct Tails {
     pub budget: usize,
     entries: Mutex<BTreeMap<u128, Entry>>,
     freed: Notify,
-    /// Since when every write has found them over budget.
+    /// Since when every write has found them full.
     full_since: Mutex<Option<Instant>>,
     /// A tail is no longer in use. That is far too frequent to wake writes for.
     released: Arc<Notify>,
@@ -144,6 +147,7 @@ impl Tails {
             held: Arc::new(empty()),
             used: now,
             spare_from: Some(now),
+            needs_cpu: false,
         });
         entry.used = now;
         entry.spare_from = entry.spare_from.filter(|_| !open);
@@ -155,6 +159,7 @@ impl Tails {
         if let Some(entry) = self.entries.lock().get_mut(&stream) {
             entry.spare_from = Some(Instant::now() + after);
         }
+        self.freed.notify_waiters();
     }
 
     /// Keeps a tail for longer, unless it is spare already. Searches rebuild any number of those, whatever the budget.
@@ -232,10 +237,11 @@ impl Tails {
     fn has_room_for(&self, team: TeamId) -> bool {
         let teams = if self.memory() > self.budget { self.trim() } else { BTreeMap::new() };
         let (own, total) = (teams.get(&team).copied().unwrap_or(0), teams.values().sum::<usize>());
+        let is_full = total > self.budget && total > self.limit_for_writes();
         let mut full_since = self.full_since.lock();
-        *full_since = (total > self.budget).then(|| full_since.unwrap_or_else(Instant::now));
+        *full_since = is_full.then(|| full_since.unwrap_or_else(Instant::now));
         drop(full_since);
-        total <= self.budget
+        !is_full
             || (total < self.ceiling() && (own <= self.budget / 4 / teams.len() || self.kept(|_| true) <= self.budget))
             || self.is_bystander(team, 0)
     }

@@ -2,7 +2,7 @@
 
 mod directories;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::Either};
@@ -174,6 +174,7 @@ impl RunningJob {
             biased;
             outputs = work => outputs?,
             never = worker.spare_tail_if_stuck(self.team, &self.inputs) => match never {},
+            never = self.hasten_if_crowded() => match never {},
             () = self.given_up(job) => {
                 tracing::warn!(team = self.team, job, "a seal or merge was given up by the ledger, and is stopped");
                 worker.cx.metrics.failed_jobs.inc();
@@ -213,6 +214,15 @@ impl RunningJob {
             worker.checkers.refresh(self.team);
         }
         Ok(())
+    }
+
+    /// Runs beside a job. A seal gives way to other work only while writes have room to go on without it.
+    async fn hasten_if_crowded(&self) -> Infallible {
+        if let Inputs::Extent(_) = self.inputs {
+            self.worker.replica.tails.until_crowded().await;
+            self.work.hasten();
+        }
+        std::future::pending().await
     }
 
     /// Ends once the ledger no longer lists the job, which then can never commit.
@@ -286,7 +296,8 @@ impl RunningJob {
             .replica
             .complete(&self.worker.cx, stream(self.team, id), extent.saved.len() as u32, &extent.replicas)
             .await?;
-        let _slot = self.worker.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
+        let computing = self.worker.replica.tails.computing(stream(self.team, id));
+        let slot = self.worker.seal_slots[usize::from(extent.content.bytes > HEAVY_BYTES)].acquire().await;
         if extent.outdated {
             return Ok(outputs(self.rewrite_tail(job, id, &extent, keep).await?, marked_through, view));
         }
@@ -295,12 +306,11 @@ impl RunningJob {
         let memory = index::seal_memory(&*tail().await?);
         let _memory = self.memory_to_seal(memory + UPLOAD_MEMORY.min(memory)).await?;
         let (tail, mut out) = (tail().await?, self.uploader(job));
-        let written = self.work.run(async move {
-            let written = index::seal(&tail, &extent.visible(), &keep, &mut out).await?;
-            drop(tail);
-            out.stored().await.map(|()| written)
-        });
-        Ok(outputs(written.await?, marked_through, view))
+        let seal = async move { index::seal(&tail, &extent.visible(), &keep, &mut out).await.map(|it| (it, out)) };
+        let (written, out) = self.work.run(seal).await?;
+        drop((computing, slot));
+        out.stored().await?;
+        Ok(outputs(written, marked_through, view))
     }
 
     /// Beside a large merge, upkeep's share has room for one small seal. So that the others don't wait for all of that merge,

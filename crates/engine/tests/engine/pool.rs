@@ -94,6 +94,18 @@ async fn a_large_step_does_not_make_its_callers_future_large() {
 }
 
 #[tokio::test]
+async fn a_seal_that_writes_will_wait_for_gets_as_much_cpu_as_they_do() {
+    let (engine, written) = (threaded(), Arc::new(AtomicU64::new(0)));
+    let (write, seal) = (engine.work(1, Class::Ingest), engine.sealing(1));
+    seal.hasten();
+    tokio::select! {
+        () = write.run(compute(u64::MAX, written.clone())) => unreachable!(),
+        () = seal.run(compute(5_000, Arc::default())) => {}
+    }
+    assert!(written.load(Relaxed) < 20_000, "writes made {written:?} steps beside the seal's 5,000");
+}
+
+#[tokio::test]
 async fn upkeep_leaves_a_thread_free() {
     let (engine, running) = (engine(Limits { inline: false, cores: 2, ..limits() }), Arc::new(AtomicU64::new(0)));
     let job = async |team| {

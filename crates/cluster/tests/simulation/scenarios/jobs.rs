@@ -13,6 +13,7 @@ use super::*;
 use crate::bucket::Verb;
 
 const UPKEEP_MEMORY: &str = "budget_used{budget=\"upkeep_bytes\"}";
+const TAILS_MEMORY: &str = "budget_used{budget=\"tail_bytes\"}";
 
 /// Has a team that does not exist fill the ingest door, and keep asking for more.
 async fn crowd_the_door(node: Node) {
@@ -115,21 +116,44 @@ fn a_merges_memory_starves_no_large_seal() {
     });
 }
 
+/// Writes a span of 3 MiB, and says whether it was saved.
+async fn write_large(world: &World, machine: &Machine, id: u64) -> bool {
+    let large = vec![span(id).span_with_long_name(&Arc::default(), (3 << 20) + id as usize)];
+    let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large).await;
+    world.request((1, machine), Class::Ingest, save).await == Some(Ok(0))
+}
+
+#[test]
+fn writes_go_on_beside_seals_that_only_wait_for_the_store() {
+    play(1, Config { seal_after: Duration::from_millis(1), ..calm() }, async |world| {
+        let (machine, mut id) = (world.any(), 1);
+        world.add_team().await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        while write_large(world, &machine, id).await {
+            assert!(machine.metric(TAILS_MEMORY) < 186 << 20, "nothing bounds the tails");
+            // Each span gets an extent of its own.
+            wait(250).await;
+            id += 1;
+        }
+        let mib = machine.metric(TAILS_MEMORY) >> 20;
+        assert!(mib >= 145, "writes stopped at {mib} MiB, with no work for the CPU");
+        world.bucket.release();
+    });
+}
+
 #[test]
 fn a_writer_whose_seals_have_stalled_is_passed_over() {
     play(3, calm(), async |world| {
         let machine = world.any();
         world.add_team().await;
         world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
-        let tails = || world.machines().into_iter().map(|machine| machine.metric("budget_used{budget=\"tail_bytes\"}"));
+        let tails = || world.machines().into_iter().map(|machine| machine.metric(TAILS_MEMORY));
         // The team's one writer fills its 124 MiB, and the rest has to go to another.
         let (mut id, mut longest) = (0, Duration::ZERO);
         while tails().sum::<u64>() < 180 << 20 {
             id += 1;
-            let (large, began) =
-                (vec![span(id).span_with_long_name(&Arc::default(), (3 << 20) + id as usize)], world.sim.now());
-            let save = async |node: Node, caller: Caller, work| node.ingest(&caller, &work, large).await;
-            assert_eq!(world.request((1, &machine), Class::Ingest, save).await, Some(Ok(0)));
+            let began = world.sim.now();
+            assert!(write_large(world, &machine, id).await);
             longest = longest.max(world.sim.now() - began);
         }
         assert!(tails().any(|bytes| bytes > 124 << 20), "no writer was full");
