@@ -342,7 +342,7 @@ impl Attempt {
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
         let mut seen = self.caller.seen.unwrap_or(self.request.seen);
-        let applied @ Applied { saved, has_rival, retention, retain_from } = loop {
+        let applied @ Applied { saved, has_rival, retention, retain_from, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             // This comes after `seen` was read, which may have been since a standstill.
             let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
