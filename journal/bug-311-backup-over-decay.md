@@ -9,7 +9,6 @@
 **Fix.** The default is `--recheck all` again. If a cluster is named and can't be flushed, the backup is made and the status is 1.
 
 A run that reads everything may take a day, and one request that failed for 30 s ended it, after which the next began anew. Now a run begins no more copies after such a failure, lets those under way end, and goes on with the rest. It gives up when one object has failed three times, and names it.
-Such an object is also no longer on record as whole, so a run with `--recheck SIZE` does not trust it.
 
 **Cost.** Each run reads the whole backup: 166 s in place of 17 for 37,000 small objects, by the earlier measurement. With a store that stays down, a run takes about three times as long to fail.
 
