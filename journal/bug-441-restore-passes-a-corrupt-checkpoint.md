@@ -11,3 +11,4 @@
 **Cost.** If the last leader died while its checkpoint arrived damaged, nothing is lost, and yet the restore needs that option. The bucket can't tell the two apart.
 
 **Test.** `an_older_checkpoint_does_not_pass_for_a_corrupt_one` in `faults/test_restore_damage.py`, which fails on 0.3.0.
+A scenario in `damage.rs` required the silent fallback. It now requires the refusal, and the same spans as before with that option.

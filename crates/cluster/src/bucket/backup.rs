@@ -37,14 +37,16 @@ use self::{
 };
 use super::{
     Charter,
+    charter::Age,
     checks::{Checks, on_any_core},
     deed::{Deed, Stage, Title},
     endpoints::{self, Fit, MARK},
-    restore::{losses, views},
+    epochs,
+    restore::{losses, outdated_groups, views},
 };
 use crate::{
     StartError,
-    ledger::{Checkpoint, Deleted, TeamId, View},
+    ledger::{Checkpoint, Deleted, TeamId, View, epoch, object_maker},
 };
 
 const ROUNDS: u32 = 100;
@@ -82,14 +84,25 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     to.check_conditions().await?;
     let own = deed.title.charter.clone();
     let run = Run::begin(to, &own).await?;
-    // What this lists and the source's later checkpoints don't is of no use to any other run either.
     let checks = &Checks::open(to, charter.name("copied/"), random, now).await?;
-    let (trusted, ways) = (trusted(from, &charter, checks, recheck).await, Ways::new(from, to, &own, nodes));
-    let (present, (failures, outages, copied)) = (trusted.clone(), Default::default());
-    let mut copier = Copier { from, to, charter: &charter, ways, checks, present, failures, outages, copied };
+    let (trusted, ways) = (trusted(from, &charter, checks, recheck).await?, Ways::new(from, to, &own, nodes));
+    let (present, (failures, outages, copied, outdated)) = (trusted.clone(), Default::default());
+    let mut copier = Copier {
+        from,
+        to,
+        charter: &charter,
+        ways,
+        checks,
+        present,
+        failures,
+        outages,
+        copied,
+        without_damaged,
+        outdated,
+    };
     let checkpoints = checks.keeping(copier.copy_groups(&run.earlier)).await?;
     let needed: BTreeSet<_> = views(&checkpoints).flat_map(View::objects).map(|object| object.id).collect();
-    let losses = losses(&checkpoints, &(&needed - &copier.present));
+    let losses = outdated_groups(&copier.outdated) + &losses(&checkpoints, &(&needed - &copier.present));
     if !losses.is_empty() && !without_damaged {
         return Err(StartError::Mismatch(format!(
             "the bucket is not whole, so any earlier backup stays as it was.{losses}\n\
@@ -99,12 +112,12 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     while matches!(deed.title.stage, Stage::Earlier(_)) || deed.is_the_only() {
         deed = deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
     }
-    crate::bucket::epochs::carry_over(from, to).await?;
+    epochs::carry_over(from, to).await?;
     run.finish(checkpoints.iter().flatten().collect(), random).await?;
     // The store may have copied an object that then turned out to be corrupt.
     let there = BTreeSet::from_iter(checks.listed.keys().chain(&copier.present).chain(copier.failures.keys()).copied());
     // The backup is the new one now, so nothing that follows fails the run.
-    let kept = match clear_away(to, &run, &there, &needed).await {
+    let kept = match clear_away(to, &run, &garbage(&checkpoints, &there - &needed), &needed).await {
         Ok(None) => String::new(),
         Ok(Some(refusal)) => {
             format!(
@@ -130,29 +143,55 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
 
 /// The objects that the source still needs, and that this run takes on the word of earlier ones. It leaves out `recheck` bytes of
 /// them, those that were seen longest ago, so that the runs read through the backup in turn.
-async fn trusted(from: &Store, charter: &Charter, checks: &Checks, mut recheck: u64) -> BTreeSet<u128> {
+async fn trusted(
+    from: &Store,
+    charter: &Charter,
+    checks: &Checks,
+    mut recheck: u64,
+) -> Result<BTreeSet<u128>, StoreError> {
     let groups = if checks.listed.is_empty() { 0 } else { charter.groups };
     let newest =
         join_all((0..groups).map(async |group| charter.newest_checkpoint(from, group).await.ok().flatten())).await;
     let mut kept = Vec::from_iter(views(&newest).flat_map(View::objects).filter(|it| checks.age(it.id).is_some()));
     kept.sort_by_key(|object| Reverse(checks.age(object.id)));
-    let is_due = |object: &Object| {
+    let is_due = |object: &&Object| {
         // A short object takes as long to read as a MiB does.
         let left = recheck.saturating_sub(object.len.max(1 << 20));
         std::mem::replace(&mut recheck, left) > 0
     };
-    kept.into_iter().skip_while(is_due).map(|object| object.id).collect()
+    let (due, trusted) = kept.split_at(kept.iter().take_while(is_due).count());
+    if !due.is_empty() {
+        // The run may find one damaged, and end before it has replaced it.
+        due.iter().for_each(|&object| checks.note(object, None));
+        checks.store().await?;
+    }
+    Ok(trusted.iter().map(|object| object.id).collect())
+}
+
+/// Those of the objects that no later state of the source lists either. A deletion may land late, when the backup has such a state.
+fn garbage(checkpoints: &[Option<Checkpoint>], unlisted: BTreeSet<u128>) -> Vec<u128> {
+    let teams = checkpoints.iter().flatten().flat_map(|checkpoint| &checkpoint.teams);
+    let (teams, groups) = (BTreeMap::from_iter(teams.map(|(view, _)| (view.team, view))), checkpoints.len() as u32);
+    let is_garbage = |&id: &u128| {
+        let (team, _) = object_maker(id);
+        let is_lost = |group: &Checkpoint| epoch::of_team(team, groups) < epoch::of(group.durable);
+        match teams.get(&team) {
+            Some(view) => view.settings.deleted || !view.may_need(id),
+            None => checkpoints[(team % groups) as usize].as_ref().is_some_and(is_lost),
+        }
+    };
+    unlisted.into_iter().filter(is_garbage).collect()
 }
 
 /// Deletes what a finished run does not need, with the versions that a bucket keeps of it. If those must stay, it says why.
 async fn clear_away(
     to: &Store,
     run: &Run<'_>,
-    there: &BTreeSet<u128>,
+    garbage: &[u128],
     needed: &BTreeSet<u128>,
 ) -> Result<Option<String>, StoreError> {
     run.delete_earlier().await?;
-    to.delete(&Vec::from_iter(there - needed)).await?;
+    to.delete(garbage).await?;
     match to.with_old_versions().await? {
         Ok(ids) => Ok(to.erase_old_versions(&Vec::from_iter(&ids - needed), |_| ()).await?.into_values().next()),
         Err(refusal) => Ok(Some(refusal)),
@@ -228,6 +267,9 @@ struct Copier<'a> {
     outages: BTreeMap<u128, u32>,
     /// The length of each object that was copied.
     copied: Vec<(u64, Way)>,
+    without_damaged: bool,
+    /// The groups whose newest checkpoint is corrupt, so that an older one was copied.
+    outdated: BTreeSet<u32>,
 }
 
 impl Copier<'_> {
@@ -247,18 +289,30 @@ impl Copier<'_> {
                 sleep(BETWEEN_ROUNDS).await;
             }
             // The listed one may be replaced before it is read.
-            let newest = match self.charter.newest_checkpoint(self.from, group).await {
-                Ok(Some(newest)) if newest.durable < durable => {
+            let newest = match self.charter.last_whole_checkpoint(self.from, group).await {
+                // Running nodes mend it.
+                Ok(Some((_, Age::Outdated))) if !self.without_damaged || round < TRIES => {
+                    obstacle = "its newest checkpoint is corrupt, and only --without-damaged takes an older one".into();
+                    continue;
+                }
+                Ok(Some((newest, _))) if newest.durable < durable => {
                     let cause = "the destination is newer than the source, so it stays as it was; are they swapped?";
                     return Err(StartError::Mismatch(cause.into()));
                 }
-                Ok(Some(newest)) => newest,
+                Ok(Some((newest, age))) => {
+                    self.outdated.extend((age == Age::Outdated).then_some(group));
+                    newest
+                }
                 Err(error @ (StoreError::UnknownFormat(_) | StoreError::Corrupt(_))) => return Err(error.into()),
                 unread => {
                     obstacle = unread.map_or_else(|error| error.to_string(), |_| "it has no checkpoint".into());
                     continue;
                 }
             };
+            if epoch::of(newest.durable) > epoch::of(durable) {
+                // If the run fails, a restore must not give out the numbers in the names of the objects that it leaves.
+                epochs::carry_over(self.from, self.to).await?;
+            }
             let damaged = self.failures.iter().filter(|&(_, &failures)| failures >= TRIES);
             let damaged = BTreeSet::from_iter(damaged.map(|(&id, _)| id));
             let lacking = |present: &BTreeSet<_>, view: &View| {
@@ -314,8 +368,6 @@ impl Copier<'_> {
         while let Some((object, copied)) = copies.next().await {
             let (outcome, way, stamp) = match copied {
                 Err(StoreError::Unavailable(cause)) => {
-                    // Its copy may have been found damaged first.
-                    self.checks.note(object, None);
                     let outages = self.outages.entry(object.id).or_default();
                     *outages += 1;
                     if *outages == OUTAGES {

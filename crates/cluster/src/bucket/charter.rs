@@ -23,6 +23,14 @@ pub struct Charter {
     pub(super) proof: [u8; 32],
 }
 
+/// Whether a checkpoint is its group's last.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Age {
+    Newest,
+    /// A later one is corrupt, and a flush may have relied on that.
+    Outdated,
+}
+
 impl Charter {
     pub(super) fn new(id: u64, groups: u32, replicas: Option<usize>, secret: &str) -> Self {
         let proof = blake3::derive_key("tidewrack charter", &[&id.to_le_bytes(), secret.as_bytes()].concat());
@@ -75,20 +83,31 @@ impl Charter {
         Ok(numbers)
     }
 
-    /// One that is corrupt gives way to an older one. Nothing relies on a checkpoint before the older ones are deleted.
+    /// One that is corrupt gives way to an older one.
     pub async fn newest_checkpoint(&self, store: &Store, group: u32) -> Result<Option<Checkpoint>, StoreError> {
+        Ok(self.last_whole_checkpoint(store, group).await?.map(|(checkpoint, _)| checkpoint))
+    }
+
+    /// The same, and whether one gave way to it.
+    pub(super) async fn last_whole_checkpoint(
+        &self,
+        store: &Store,
+        group: u32,
+    ) -> Result<Option<(Checkpoint, Age)>, StoreError> {
         'listing: for _ in 0..LISTINGS {
-            let mut read = Ok(None);
+            let (mut read, mut age) = (Ok(None), Age::Newest);
             for number in backup::runs::counted(store, self, group).await?.into_iter().rev() {
                 read = get_with_format(store, &self.checkpoint_name(group, number)).await;
                 match read {
                     Ok(None) => continue 'listing,
-                    Err(StoreError::Corrupt(_)) => {}
+                    Err(StoreError::Corrupt(_)) => age = Age::Outdated,
                     _ => break,
                 }
             }
             // A backup that an upgrade overtakes must not store this in the earlier format.
-            return Ok(read?.inspect(|(_, format)| tidewrack_format::reached(*format)).map(|(newest, _)| newest));
+            return Ok(read?
+                .inspect(|(_, format)| tidewrack_format::reached(*format))
+                .map(|(newest, _)| (newest, age)));
         }
         Err(StoreError::Unavailable("checkpoints are still being written; stop every node first".into()))
     }

@@ -26,7 +26,7 @@ use super::{
 use crate::{
     StartError,
     base::random::Random,
-    ledger::{Bounds, Change, Checkpoint, Ledger, Swap, View},
+    ledger::{Bounds, Change, Checkpoint, Ledger, Swap, View, retention},
 };
 
 /// Nodes of earlier formats don't answer a roll call.
@@ -43,6 +43,8 @@ pub struct Restore {
     pub without_damaged: bool,
     /// To read only the end of each object, which finds those that are missing or cut short.
     pub quick: bool,
+    /// To lift the teams' retentions, which may have been made longer since the checkpoints.
+    pub without_retention: bool,
 }
 
 /// Reports what the bucket holds and what a restore would lose. If confirmed, and no node is running on it, it also makes
@@ -58,11 +60,11 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
 pub async fn check_share(store: &Store, share: Share, random: u64, now: u64) -> Result<String, StartError> {
     let deed = Deed::required(store, false).await?;
     let reading = Reading::new(store, &deed.title.origin().charter, random, now).await?.only(share);
-    let (checkpoints, damaged) = reading.read(true).await?;
+    let read = reading.read(true).await?;
     reading.store_checks().await?;
-    match losses(&checkpoints, &damaged) {
+    match read.losses() {
         losses if losses.is_empty() => {
-            Ok(format!("This share of the bucket is whole.{}", reading.not_read(&checkpoints)))
+            Ok(format!("This share of the bucket is whole.{}", reading.not_read(&read.checkpoints)))
         }
         losses => Err(StartError::Mismatch(format!("this share of the bucket is not whole.{losses}"))),
     }
@@ -88,10 +90,10 @@ pub async fn restore_asking(
         false => Reading::new(store, &old.charter, new.id, now).await?,
     };
     if !asked.confirmed {
-        return Ok(examine(&reading, asked).await?.report);
+        return Ok(examine(&reading, asked, now).await?.report);
     }
     let unstarted = Some(&before.title.charter).filter(|_| before.title.displaced().is_some());
-    let prepared = prepare(store, &before, &new, &random, examine(&reading, asked), networks);
+    let prepared = prepare(store, &before, &new, &random, examine(&reading, asked, now), networks);
     let prepared = match unstarted {
         Some(unstarted) => while_stopped(store, unstarted, random.number(), prepared).left_future(),
         None => prepared.right_future(),
@@ -223,12 +225,17 @@ struct Examined {
     report: String,
 }
 
-async fn examine(reading: &Reading<'_>, asked: Restore) -> Result<Examined, StartError> {
-    let (read, damaged) = reading.read(asked.confirmed).await?;
+async fn examine(reading: &Reading<'_>, asked: Restore, now: u64) -> Result<Examined, StartError> {
+    let found = reading.read(asked.confirmed).await?;
+    let (losses, read) = (found.losses(), found.checkpoints);
     let mut checkpoints = read.clone();
-    let losses = losses(&checkpoints, &damaged);
-    checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams).for_each(|(view, _)| leave_out(view, &damaged));
-    let report = format!("{}{}{losses}", summary(&checkpoints), reading.not_read(&read));
+    for (view, _) in checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams) {
+        leave_out(view, &found.damaged);
+        if asked.without_retention {
+            Arc::make_mut(&mut view.settings).keep_as_long(None, 0, view.sequence);
+        }
+    }
+    let report = format!("{}{}{}{losses}", summary(&checkpoints), expiring(&checkpoints, now), reading.not_read(&read));
     if !losses.is_empty() && !asked.without_damaged {
         return Err(StartError::Mismatch(format!(
             "the bucket is not whole, and nothing was changed.\n{report}\n\
@@ -263,6 +270,35 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
         segments().count(),
         views(checkpoints).flat_map(|view| view.extents.values()).map(|extent| extent.content.spans).sum::<u64>(),
     )
+}
+
+/// Names the teams whose retention has passed some of their spans since the checkpoints. `now` is in Unix seconds.
+fn expiring(checkpoints: &[Option<Checkpoint>], now: u64) -> String {
+    let has_passed_some = |view: &&View| {
+        let cutoff = retention::cutoff(view.settings.retention, now.saturating_mul(1_000_000_000));
+        view.segments.values().any(|sealed| sealed.bounds().starts.0 < cutoff)
+    };
+    let teams = Vec::from_iter(views(checkpoints).filter(has_passed_some).map(|view| &view.settings.name));
+    if teams.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\n{} teams have spans past their retention, which the restored cluster erases from this bucket at once: {:?}. If a \
+         retention has been made longer since, add --without-retention, and set them all again afterwards.",
+        teams.len(),
+        &teams[..teams.len().min(NAMED)]
+    )
+}
+
+/// A line for each group that goes on from an older checkpoint than its newest.
+pub(super) fn outdated_groups(groups: &BTreeSet<u32>) -> String {
+    let line = |group| {
+        format!(
+            "\nThe newest checkpoint of ledger group {group} is corrupt. The one before it may lack flushed spans, and have \
+             keys that were revoked."
+        )
+    };
+    groups.iter().map(line).collect()
 }
 
 /// A line for each loss that the damage means. A directory is none, since the nodes make it again.

@@ -161,8 +161,10 @@ impl Parts {
         if needed.is_empty() {
             return Ok(numbers);
         }
-        let listed = store.stamps().await?;
-        let doubtful = needed.iter().filter(|needed| needed.was_damaged || !listed.contains_key(&needed.object.id));
+        let listed = store.lengths().await?;
+        let doubtful = needed
+            .iter()
+            .filter(|needed| needed.was_damaged || listed.get(&needed.object.id) != Some(&needed.object.len));
         let damaged =
             restore::damaged(store, doubtful.map(|needed| needed.object).collect(), false, drop).boxed().await?;
         if damaged.is_empty() {

@@ -352,7 +352,7 @@ impl World {
     pub async fn restore(&self, prefix: &'static str, bucket: Bucket, without_damaged: bool) -> Self {
         self.machines().iter().for_each(|machine| self.sim.power_loss(&machine.addr));
         let seed = self.random(|rng| std::array::from_fn(|_| rng.bits() as u8));
-        let asked = tidewrack_cluster::Restore { confirmed: true, without_damaged, quick: false };
+        let asked = tidewrack_cluster::Restore { confirmed: true, without_damaged, ..Default::default() };
         tidewrack_cluster::restore(&bucket.store(None), SECRET, seed, asked).await.unwrap();
         let restored = Self::new(&self.sim, prefix, 1, self.config.clone(), bucket);
         restored.clients.inherit_keys(&self.clients);

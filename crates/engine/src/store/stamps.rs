@@ -10,6 +10,7 @@ use object_store::{ObjectMeta, ObjectStoreExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Endpoint, Store, StoreError, retry::Timeout};
+use crate::{PAGE, page::STORED_PAGE};
 
 /// The objects in a page of S3's listings.
 const LISTED_AT_ONCE: usize = 1_000;
@@ -22,9 +23,19 @@ impl Store {
 
     /// The objects of [`Self::list`], each with its [stamp](Self::stamp).
     pub async fn stamps(&self) -> Result<BTreeMap<u128, u64>, StoreError> {
+        self.list_with(stamp).await
+    }
+
+    /// The same objects, each with its length without the checksums of its pages.
+    pub async fn lengths(&self) -> Result<BTreeMap<u128, u64>, StoreError> {
+        let checksums = |size: u64| size.div_ceil(STORED_PAGE as u64) * (STORED_PAGE - PAGE) as u64;
+        self.list_with(|object| object.size.saturating_sub(checksums(object.size))).await
+    }
+
+    async fn list_with(&self, fact: impl Fn(&ObjectMeta) -> u64) -> Result<BTreeMap<u128, u64>, StoreError> {
         let listings = try_join_all(Vec::from_iter(self.endpoints.iter().map(Endpoint::list_data))).await?;
         let all = listings.iter().enumerate().flat_map(|(at, listing)| listing.iter().map(move |object| (at, object)));
-        Ok(all.filter_map(|(at, object)| Some((self.id_at(at, object.location.clone())?, stamp(object)))).collect())
+        Ok(all.filter_map(|(at, object)| Some((self.id_at(at, object.location.clone())?, fact(object)))).collect())
     }
 
     pub(super) async fn head(&self, id: u128) -> Result<Option<ObjectMeta>, StoreError> {

@@ -36,6 +36,10 @@ pub struct Args {
     /// Read only the end of each object, which finds those that are missing or cut short
     #[arg(long)]
     quick: bool,
+    // It is off because a retention is a promise to erase, and the bucket can't know that one was made longer.
+    /// Lift every team's retention, so that nothing expires until you have set them again
+    #[arg(long, conflicts_with_all = ["share", "undo"])]
+    without_retention: bool,
     /// Only read this share of the objects, such as 3/16, and note in the bucket which are whole. For two days no run reads those again
     #[arg(long, value_name = "I/N", conflicts_with_all = ["yes", "without_damaged", "quick", "undo"])]
     share: Option<Share>,
@@ -64,7 +68,12 @@ pub async fn run(args: Args) -> Result<()> {
         let nodes = tidewrack_cluster::nodes_without_roll_call(&store).await?;
         join_all(nodes.iter().map(refuse_if_running)).await.into_iter().collect::<Result<()>>()?;
     }
-    let asked = Restore { confirmed: args.yes, without_damaged: args.without_damaged, quick: args.quick };
+    let asked = Restore {
+        confirmed: args.yes,
+        without_damaged: args.without_damaged,
+        quick: args.quick,
+        without_retention: args.without_retention,
+    };
     let report = tidewrack_cluster::restore_asking(&store, &secret, process::random()?, asked, &networks, now).await?;
     terminal::report(&report)?;
     ensure!(args.yes, "nothing was changed; add --yes to restore");

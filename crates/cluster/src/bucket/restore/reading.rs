@@ -11,10 +11,11 @@ use tidewrack_index::Object;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::views;
+use super::{losses, outdated_groups, views};
 use crate::{
     bucket::{
         Charter,
+        charter::Age,
         checks::{Checks, on_any_core},
         sound,
     },
@@ -55,6 +56,22 @@ pub(super) struct Reading<'a> {
     share: Share,
 }
 
+/// What a reading has found.
+#[derive(Default)]
+pub(super) struct Read {
+    /// Each group's last whole one.
+    pub checkpoints: Vec<Option<Checkpoint>>,
+    /// The groups that have a later one, which is corrupt.
+    outdated: BTreeSet<u32>,
+    pub damaged: BTreeSet<u128>,
+}
+
+impl Read {
+    pub fn losses(&self) -> String {
+        outdated_groups(&self.outdated) + &losses(&self.checkpoints, &self.damaged)
+    }
+}
+
 impl<'a> Reading<'a> {
     pub fn quick(store: &'a Store, charter: &'a Charter) -> Self {
         Self { store, charter, checks: None, share: Share { number: 1, of: 1 } }
@@ -69,33 +86,39 @@ impl<'a> Reading<'a> {
         Self { share, ..self }
     }
 
-    /// Each group's checkpoint, and the objects that are damaged. It writes to the bucket only if it `may_write`.
-    pub async fn read(&self, may_write: bool) -> Result<(Vec<Option<Checkpoint>>, BTreeSet<u128>), StoreError> {
+    /// It writes to the bucket only if it `may_write`.
+    pub async fn read(&self, may_write: bool) -> Result<Read, StoreError> {
         let groups = stream::iter(0..self.charter.groups).map(|group| self.read_group(group));
-        let all = groups.buffered(GROUPS_AT_ONCE).boxed().try_collect::<(Vec<_>, Vec<_>)>();
-        let (checkpoints, damaged) = match &self.checks {
-            Some(checks) if may_write => checks.keeping(all).await?,
-            _ => all.await?,
-        };
-        Ok((checkpoints, damaged.into_iter().flatten().collect()))
+        let all = groups.buffered(GROUPS_AT_ONCE).boxed().try_fold(Read::default(), |mut all, group| {
+            all.checkpoints.extend(group.checkpoints);
+            all.outdated.extend(group.outdated);
+            all.damaged.extend(group.damaged);
+            ready(Ok(all))
+        });
+        match &self.checks {
+            Some(checks) if may_write => checks.keeping(all).await,
+            _ => all.await,
+        }
     }
 
     /// A cluster that runs deletes what its merges replace, so an object counts as damaged only if a checkpoint that was read
     /// after its failure still lists it.
-    async fn read_group(&self, group: u32) -> Result<(Option<Checkpoint>, BTreeSet<u128>), StoreError> {
+    async fn read_group(&self, group: u32) -> Result<Read, StoreError> {
         let (mut seen, mut failed) = (BTreeSet::new(), BTreeSet::new());
         let note = |object: Object| {
             self.checks.iter().for_each(|checks| checks.note(object, checks.listed.get(&object.id).copied()))
         };
         for _ in 0..ROUNDS {
-            let checkpoint = sound(self.charter.newest_checkpoint(self.store, group).await)?;
-            let mut unread = self.own_objects(std::slice::from_ref(&checkpoint));
-            unread.retain(|object| !self.is_trusted(object) && seen.insert(object.id));
+            let (checkpoint, age) = sound(self.charter.last_whole_checkpoint(self.store, group).await)?.unzip();
+            let checkpoints = vec![checkpoint];
+            let (_, mut unread) = self.trusted_and_others(&checkpoints);
+            unread.retain(|object| seen.insert(object.id));
             // Small ones are the next to be merged.
             unread.sort_unstable_by_key(|object| object.len);
             let found = damaged(self.store, unread, self.checks.is_none(), note).await?;
             if found.is_empty() {
-                return Ok((checkpoint, failed));
+                let outdated = BTreeSet::from_iter((age == Some(Age::Outdated)).then_some(group));
+                return Ok(Read { checkpoints, outdated, damaged: failed });
             }
             failed.extend(found);
         }
@@ -104,18 +127,21 @@ impl<'a> Reading<'a> {
         )))
     }
 
-    fn own_objects(&self, checkpoints: &[Option<Checkpoint>]) -> Vec<Object> {
+    /// The objects of this share that an earlier run has read lately and no node has found damaged, and the rest.
+    fn trusted_and_others(&self, checkpoints: &[Option<Checkpoint>]) -> (Vec<Object>, Vec<Object>) {
+        let marked = views(checkpoints).flat_map(View::irreplaceable).filter(|&(_, is_damaged)| is_damaged);
+        let marked = BTreeSet::from_iter(marked.map(|(object, _)| object.id));
         let is_own = |object: &Object| xxh3_64(&object.id.to_be_bytes()) % self.share.of == self.share.number - 1;
-        views(checkpoints).flat_map(View::objects).filter(is_own).collect()
-    }
-
-    fn is_trusted(&self, object: &Object) -> bool {
-        self.checks.as_ref().and_then(|checks| checks.age(object.id)).is_some_and(|age| age < TRUSTED_FOR)
+        let is_trusted = |object: &Object| {
+            let age = self.checks.as_ref().and_then(|checks| checks.age(object.id));
+            age.is_some_and(|age| age < TRUSTED_FOR) && !marked.contains(&object.id)
+        };
+        views(checkpoints).flat_map(View::objects).filter(is_own).partition(is_trusted)
     }
 
     /// A line about the objects that earlier runs had read, if any.
     pub fn not_read(&self, checkpoints: &[Option<Checkpoint>]) -> String {
-        let trusted = self.own_objects(checkpoints).into_iter().filter(|object| self.is_trusted(object));
+        let trusted = self.trusted_and_others(checkpoints).0.into_iter();
         self.checks.as_ref().and_then(|checks| checks.not_read(trusted)).unwrap_or_default()
     }
 

@@ -201,7 +201,7 @@ fn restore_without_segments_after(pause_ms: u64) -> bool {
 }
 
 #[test]
-fn a_restore_notices_a_lost_checkpoint_and_passes_over_one_that_arrived_damaged() {
+fn a_restore_notices_a_lost_checkpoint_and_passes_over_a_damaged_one_only_if_told_to() {
     play(1, calm(), async |world| {
         world.seal_each([1]).await;
         let (flushed, bucket) = flush_now(world).await;
@@ -212,7 +212,8 @@ fn a_restore_notices_a_lost_checkpoint_and_passes_over_one_that_arrived_damaged(
 
         let (folder, _) = checkpoint.as_ref().rsplit_once('/').unwrap();
         bucket.objects().put(&format!("{folder}/{:020}", 1_000).into(), "damaged".into()).await.unwrap();
-        examine_restored(world, flushed, bucket).await;
+        assert!(try_restore(&bucket).await.unwrap_err().contains("newest checkpoint of ledger group 0 is corrupt"));
+        crate::random::examine_remains(world, flushed, &world.restore("restored", bucket, true).await).await;
     });
 }
 

@@ -21,7 +21,7 @@ use crate::{
     world::SECRET,
 };
 
-const CONFIRMED: Restore = Restore { confirmed: true, without_damaged: false, quick: false };
+const CONFIRMED: Restore = Restore { confirmed: true, without_damaged: false, quick: false, without_retention: false };
 
 /// The bucket's objects with this in their names.
 async fn named(bucket: &Bucket, part: &str) -> Vec<Path> {
