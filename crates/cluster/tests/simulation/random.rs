@@ -260,7 +260,7 @@ async fn lose_the_majority(world: &World, mut rng: Rng) {
 }
 
 /// Checks that what is left of a cluster has all that was flushed, and still settles resends.
-async fn examine_remains(world: &World, flushed: Moment, remains: &World) {
+pub async fn examine_remains(world: &World, flushed: Moment, remains: &World) {
     for team in 0..world.clients.teams() {
         let found = remains.audit(team).await;
         let history = world.clients.history(team).clone();
