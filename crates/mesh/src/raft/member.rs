@@ -232,6 +232,8 @@ impl<M: Machine> Member<M> {
         }
         let work = async {
             recovery::recover(self, &store).await?;
+            // The fences that it has inherited may leave it out. Once it leads, admitting itself would end its term for any heir.
+            self.admit(self.link.me()).await.ok();
             let running = Running::start(&self.node, &self.link, &store).await?;
             self.status.lock().running = Some(running.clone());
             self.set_waiting("it is restarting".to_owned());
