@@ -149,10 +149,21 @@ fn a_flush_after_a_loss_covers_what_is_replayed() {
     });
 }
 
+impl World {
+    /// Has other nodes lead, so that this one's log can be kept behind.
+    async fn have_others_lead(&self, machine: &Machine) {
+        self.isolate(machine);
+        wait(3_000).await;
+        self.sim.heal();
+        wait(3_000).await;
+    }
+}
+
 #[test]
 fn a_survivor_whose_log_is_behind_keeps_the_spans_that_it_holds() {
     play(3, calm(), async |world| {
         let [first, second, survivor] = [0, 1, 2].map(|at| world.machines()[at].clone());
+        world.have_others_lead(&survivor).await;
         world.seal_each([1]).await;
         world.hold_checkpoints();
         let behind = survivor.addr.clone();
@@ -384,6 +395,7 @@ fn a_request_that_lacks_a_part_is_listed_though_no_log_is_left() {
 fn every_part_of_an_acknowledged_request_is_saved_again() {
     play(3, Config { part_spans: 2, ..calm() }, async |world| {
         let machines = world.machines();
+        world.have_others_lead(&machines[2]).await;
         world.seal_each([1]).await;
         world.hold_checkpoints();
         let behind = machines[2].addr.clone();
