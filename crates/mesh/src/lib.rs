@@ -13,5 +13,5 @@ mod traffic;
 pub use blocking::before_blocking_work;
 pub use disk::{Appender, Disk, DiskFuture, FileInfo, LocalDisk, read_durable};
 pub use journal::{Journal, JournalError};
-pub use net::{Addr, Handler, Lane, MAX_BODY, NetConfig, NetError, Network, Offer, SHORT_REPLY, TcpNetwork};
+pub use net::{Addr, Handler, Lane, MAX_BODY, Meter, NetConfig, NetError, Network, Offer, SHORT_REPLY, TcpNetwork};
 pub use traffic::Traffic;

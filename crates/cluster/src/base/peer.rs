@@ -65,6 +65,8 @@ pub enum Service {
     BackUp,
     AllSeats,
     Reweighed,
+    Uploaded,
+    Rescuing,
 }
 
 impl Service {

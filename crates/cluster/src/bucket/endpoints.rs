@@ -3,14 +3,16 @@
 //! An object's endpoint follows from the list, and whoever takes an endpoint for their own deletes what they don't need
 //! there. So each endpoint records its place in the list. If there are several they also share a mark, since the second
 //! endpoints of a cluster and of its backup have the same place. And the first lists the ids of the others, since rival
-//! founders with different lists leave the same mark.
+//! founders with different lists leave the same mark. A copy has all of these, so the first must also know the others' [epochs](super::epochs).
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Charter, Record, StartError, agree, deed::Deed, encode, get, sound};
+use super::{Charter, Record, StartError, agree, deed::Deed, encode, epochs::Mark, get, sound};
 use crate::base::fault::{Fault, Outcome};
 
 pub const PLACE: &str = "place";
@@ -27,6 +29,8 @@ pub enum Fit {
     Unclaimed,
     /// One of them knows nothing of it: its URL is mistyped, or it was emptied.
     Gap,
+    /// One of them has gone on with another copy of the first.
+    Taken,
     Wrong,
 }
 
@@ -35,6 +39,7 @@ impl Fit {
     pub fn require(self, with_gaps: bool) -> Result<(), StartError> {
         match self {
             Self::Wrong => Err(StartError::Mismatch(OUT_OF_ORDER.into())),
+            Self::Taken => Err(StartError::Mismatch(super::loss::Loss::Taken.to_string())),
             Self::Gap if !with_gaps => {
                 Err(StartError::Mismatch(format!("{OUT_OF_ORDER}, or one of them has been emptied")))
             }
@@ -86,8 +91,9 @@ pub async fn survey(store: &Store, has_fitted: bool, repairs: &mut Vec<Repair>) 
             endpoint,
         ))
     });
-    let mut has_gap = false;
-    for (at, (place, mark, id, damaged, endpoint)) in (1..).zip(try_join_all(others).await?) {
+    let epochs = try_join_all(store.each_endpoint().skip(1).map(async |endpoint| Mark::at(&endpoint).await));
+    let ((others, epochs), mut has_gap) = (futures::try_join!(try_join_all(others), epochs)?, false);
+    for (at, (place, mark, id, damaged, endpoint)) in (1..).zip(others) {
         let own = match (first_mark, mark) {
             (None, Some(_)) => Deed::read(store).await?.map(|deed| mark_of(&deed.title.origin().charter)),
             _ => first_mark,
@@ -108,6 +114,11 @@ pub async fn survey(store: &Store, has_fitted: bool, repairs: &mut Vec<Repair>) 
                 Some(record) if is_damaged && is_vouched => repairs.push(Repair(endpoint.clone(), name, record)),
                 record => has_gap |= record.is_some(),
             }
+        }
+    }
+    for mark in BTreeSet::from_iter(epochs.into_iter().flatten()) {
+        if !mark.is_in(store).await? {
+            return Ok(Fit::Taken);
         }
     }
     Ok(match (has_gap, first_mark) {

@@ -12,7 +12,10 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, future::try_join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use prometheus_client::metrics::counter::Counter;
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
@@ -25,6 +28,7 @@ use super::{
     Charter, PLACE,
     deed::{Deed, Stage},
     endpoints::{self, Fit, Repair},
+    epochs::Mark,
     loss::Loss,
     roll_call::{self, LOOK_EVERY},
     sound,
@@ -63,7 +67,11 @@ pub struct Bucket {
     doubts: AtomicUsize,
     /// Whether it is the one that the other nodes have and not a copy of it, once they have said so.
     shared: watch::Sender<Option<bool>>,
-    /// A peer whose bucket is shared has shown a token that is not in this one.
+    /// The roster has no place for the node yet.
+    is_stranger: AtomicBool,
+    /// That of the last accepted loss that this node has gone through.
+    mark: parking_lot::RwLock<Option<Mark>>,
+    /// This node and a peer disagree on whether it has something.
     pub challenged: Notify,
     /// Why it keeps old versions of deleted objects, for the groups that this node leads.
     pub unerased: parking_lot::Mutex<BTreeMap<u32, String>>,
@@ -116,6 +124,8 @@ impl Bucket {
             is_unanswered: false.into(),
             doubts: 0.into(),
             shared: Default::default(),
+            is_stranger: false.into(),
+            mark: Default::default(),
             challenged: Notify::new(),
             unerased: Default::default(),
             failed_collections: Counter::default(),
@@ -143,6 +153,7 @@ impl Bucket {
         if checked.is_none_or(|at| at.elapsed() > BUCKET_CHECK) {
             self.confirm().await?;
             if checked.is_none() {
+                refuse_if(self.lacks_mark().await?.then_some(Loss::History))?;
                 self.store.check_conditions().await?;
                 endpoints::settle(&self.store, &self.charter).await?;
             }
@@ -157,6 +168,28 @@ impl Bucket {
 
     pub fn note_shared(&self, is_shared: bool) {
         self.shared.send_replace(Some(is_shared));
+    }
+
+    pub fn note_stranger(&self, is_stranger: bool) {
+        self.is_stranger.store(is_stranger, Ordering::Relaxed);
+    }
+
+    pub(super) fn is_stranger(&self) -> bool {
+        self.is_stranger.load(Ordering::Relaxed) && *self.shared.borrow() == Some(false)
+    }
+
+    pub(super) fn mark(&self) -> Option<Mark> {
+        *self.mark.read()
+    }
+
+    pub(super) fn take_on(&self, mark: Mark) {
+        let mut own = self.mark.write();
+        *own = own.max(Some(mark));
+    }
+
+    async fn lacks_mark(&self) -> Result<bool, StoreError> {
+        let Some(mark) = self.mark() else { return Ok(false) };
+        Ok(!mark.is_in(&self.store).await?)
     }
 
     /// Succeeds only if no restore had begun to take the bucket before the call. Any restore then sees the checkpoints
@@ -227,7 +260,11 @@ impl Bucket {
         let (has_fitted, mut repairs) = (self.has_fitted.load(Ordering::Relaxed), Vec::new());
         let is_one = self.store.each_endpoint().len() == 1;
         let fit = if is_one { Fit::Right } else { endpoints::survey(&self.store, has_fitted, &mut repairs).await? };
-        self.endpoints.note(matches!(fit, Fit::Gap | Fit::Wrong).then_some(Loss::Endpoint));
+        self.endpoints.note(match fit {
+            Fit::Gap | Fit::Wrong => Some(Loss::Endpoint),
+            Fit::Taken => Some(Loss::Taken),
+            Fit::Right | Fit::Unclaimed => self.lacks_mark().await?.then_some(Loss::History),
+        });
         if fit == Fit::Right && self.loss().is_none() {
             self.has_fitted.store(true, Ordering::Relaxed);
             try_join_all(repairs.into_iter().map(Repair::make)).await?;
@@ -305,8 +342,13 @@ impl Bucket {
                 }
             }
         };
+        // A command on a copy of the first endpoint is heard only at the others.
+        let answer_elsewhere = self.store.each_endpoint().skip(1).map(async |endpoint| {
+            self.repeat(|| roll_call::answer(&endpoint, &self.charter, &me).map(|_| false)).await;
+        });
         futures::join!(
             answer,
+            join_all(answer_elsewhere),
             look,
             self.repeat(|| self.look_at_endpoints().map(|_| false)),
             self.repeat(|| self.clear_predecessor().map(|cleared| cleared == Ok(true))),

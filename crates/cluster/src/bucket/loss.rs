@@ -42,6 +42,17 @@ pub enum Loss {
          --store-url. To move to a copy, stop every node before you make it"
     )]
     Copy,
+    #[error(
+        "one of the store's URLs has been through a `restore` or `accept-loss` that the first has not, so the list mixes \
+         copies and originals. If this list is right, stop the other cluster, delete `named/last-epoch` at each URL, and \
+         run `tidewrack flush` to see whether objects are missing"
+    )]
+    Taken,
+    #[error(
+        "this node has been through an `accept-loss` that its bucket has not, so that was on another copy of the bucket. \
+         Give the node that --store-url, or else an empty data folder"
+    )]
+    History,
 }
 
 impl Loss {

@@ -8,6 +8,7 @@
 //! | `mark` | at each endpoint, if there are several, a number that they share |
 //! | `id`, `ids` | at each endpoint but the first, a number of its own; at the first, the list of those |
 //! | `epochs/{number}` | a random number; it claims that epoch for one `accept-loss` or `restore` |
+//! | `last-epoch` | at each endpoint but the first, the last of those, with its number |
 //! | `cursors/{number}` | in format 4, ids of traces that a cursor had listed; they are deleted |
 //! | `{cluster}/founders` | the addresses of the founding nodes |
 //! | `{cluster}/seeds/{hash}/{seat}` | nothing; it says which seeds a founder has |
@@ -25,18 +26,21 @@
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
+//! | `{cluster}/fences/{group}/{epoch}` | the node that accepts a loss of the group's majority, and those that have answered it |
+//! | `{cluster}/reached/{group}` | at each endpoint but the first, the number of a checkpoint; see [`progress`] |
 //!
 //! Each record is a format version byte and postcard. A node's data folder has its [`Charter`] as `charter`,
 //! followed by its XXH3-64.
 //!
 //! Any request may land minutes late, so no whole record is written over, and none that is still of use has a name that
 //! was ever deleted. The exceptions hold nothing about data: the roll call, `clock`, and `charter`, which running nodes mend.
-//! Checks are written over too, since any state of them is true.
+//! Checks, `last-epoch` and `reached` are written over too, since any state of them is true.
 //!
 //! The charter's version stands for the whole cluster's. A node refuses to start on a later one, and a running node
 //! stops changing the bucket. So an upgrade [raises](Charter::raise) it before anything is stored in a new format.
 
 pub mod backup;
+mod border;
 mod charter;
 mod checks;
 mod deed;
@@ -45,6 +49,7 @@ pub mod epochs;
 mod forming;
 mod guard;
 mod loss;
+pub mod progress;
 pub mod restore;
 pub mod roll_call;
 mod start;
@@ -55,6 +60,7 @@ pub mod voters;
 
 use std::io;
 
+pub use border::Border;
 use bytes::Bytes;
 pub use charter::Charter;
 pub use endpoints::PLACE;

@@ -20,6 +20,7 @@ use super::{
     deed::{Deed, Stage, Title},
     encode, endpoints, epochs, get,
     guard::lease::refuse_if_cut_off,
+    progress,
     roll_call::{TIME_TO_ANSWER, while_stopped},
     sound,
 };
@@ -83,6 +84,11 @@ pub async fn restore_asking(
 ) -> Result<String, StartError> {
     let (before, random) = (Deed::required(store, asked.without_damaged).await?, Random::new(&seed));
     let old = before.title.origin();
+    if !asked.without_damaged
+        && let Some(&group) = progress::groups_behind(store, &old.charter).await?.first()
+    {
+        return Err(StartError::Mismatch(progress::refusal(group, "add --without-damaged")));
+    }
     // An earlier restore's id is not taken again, even with the same seed.
     let new = old.charter.successor(random.number().wrapping_add(before.number << 32), secret);
     let reading = match asked.quick {
@@ -162,6 +168,7 @@ async fn prepare(
 async fn withdraw(store: &Store, new: &Charter, before: Title) -> Result<(), StoreError> {
     if let Some(fence) = Deed::read(store).await?.filter(|deed| deed.title.charter == *new) {
         fence.advance(store, before).await?;
+        epochs::unmark(store).await?;
     }
     new.delete_records(store, "").await
 }
@@ -189,6 +196,7 @@ pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartErr
     };
     while_stopped(store, new, random, std::future::ready(Ok(()))).await?;
     deed.advance(store, old.clone()).await?.ok_or_else(overtaken)?;
+    epochs::unmark(store).await?;
     new.delete_records(store, "").await.ok();
     Ok(match old.charter.is_of_backup() {
         true => "The bucket is a backup again.".into(),

@@ -2,11 +2,11 @@
 //!
 //! The caller may have no way to the nodes, and an idle cluster writes nothing. So the caller leaves a record, which
 //! every node looks for, unless it [hears](lease) that another has just looked and found none. One that finds it, and is not
-//! excused, leaves its address and takes the record away.
+//! excused, leaves its address and takes the record away. It stands at every endpoint, since a list may mix copies and originals.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt, future::try_join_all};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Addr;
@@ -72,15 +72,19 @@ async fn ask<T, E: From<StoreError>>(
     work: impl Future<Output = Result<T, E>>,
 ) -> Result<Result<T, Reply>, E> {
     let (call, present, question) = (charter.name(CALL), charter.name(PRESENT), encode(&question));
-    store.delete_named(&present).await?;
-    store.put_named(&call, question.clone()).await?;
-    let stands = async || {
-        if store.get_named(&call).await?.as_ref() == Some(&question) {
-            return Ok::<_, E>(Ok(()));
+    let put = async |endpoint: Store| {
+        endpoint.delete_named(&present).await?;
+        endpoint.put_named(&call, question.clone()).await
+    };
+    try_join_all(store.each_endpoint().map(put)).await?;
+    let stands_at = async |endpoint: Store| {
+        if endpoint.get_named(&call).await?.as_ref() == Some(&question) {
+            return Ok::<_, StoreError>(Ok(()));
         }
-        let nodes: Vec<Addr> = get(store, &present).await.ok().flatten().unwrap_or_default();
+        let nodes: Vec<Addr> = get(&endpoint, &present).await.ok().flatten().unwrap_or_default();
         Ok(Err(nodes.into_iter().next().map_or(Reply::Unclear, Reply::Node)))
     };
+    let stands = || try_join_all(store.each_endpoint().map(&stands_at)).map_ok(Result::<(), Reply>::from_iter);
     let listen = async {
         loop {
             sleep(LOOK_EVERY / 4).await;
@@ -98,8 +102,11 @@ async fn ask<T, E: From<StoreError>>(
         replied = listen => replied,
         outcome = finish => outcome,
     };
-    store.delete_named(&call).await?;
-    store.delete_named(&present).await?;
+    let clear = async |endpoint: Store| {
+        endpoint.delete_named(&call).await?;
+        endpoint.delete_named(&present).await
+    };
+    try_join_all(store.each_endpoint().map(clear)).await?;
     outcome
 }
 

@@ -139,7 +139,8 @@ impl Members {
         self.cx.metrics.delay.set(pace.delay.as_secs_f64());
         self.cx.metrics.speed.set(pace.speed);
         let roster = &self.placement().roster;
-        let listed_at = *self.listed_at.lock();
+        // Until it is known whether the node may enter the roster, this keeps it out.
+        let listed_at = self.listed_at.lock().or((roster.version == 0 && !self.bucket.is_shared()).then_some(0));
         Report {
             own: Heartbeat {
                 from: self.cx.me.clone(),
@@ -242,6 +243,10 @@ pub async fn send(members: Arc<Members>) {
         };
         if members.report_to(&node, false, &mut told).await {
             (candidates, pause) = (vec![node], EAGER);
+            if members.applied_to.lock().is_some() {
+                rest(2 * HEARTBEAT).await;
+                continue;
+            }
             let forming = !members.is_listed() || members.starting.lock().is_some() || members.arrival.lock().is_some();
             rest(if forming && members.placement().roster.members.len() < 20 { EAGER } else { HEARTBEAT }).await;
         }

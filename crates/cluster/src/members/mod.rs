@@ -15,6 +15,7 @@ mod protection;
 mod readiness;
 mod same_bucket;
 mod seats;
+mod second_look;
 mod stops;
 mod twins;
 mod voters;
@@ -33,7 +34,7 @@ pub use homes::Demand;
 use parking_lot::{Mutex, MutexGuard};
 pub use placement::{Placement, mix, takes};
 pub use readiness::{ADDRESS, Leaping};
-pub use same_bucket::compare_buckets;
+pub use second_look::Uploaded;
 use tidewrack_mesh::{Addr, Disk, Journal};
 use tokio::{
     sync::{Notify, watch},
@@ -48,7 +49,7 @@ use crate::{
         fault::{Fault, Outcome},
         space,
     },
-    bucket::{Charter, roll_call::lease::Lease},
+    bucket::{Bucket, Charter, roll_call::lease::Lease},
     ledger::{TeamId, assignment::Assignment, epoch::Epoch, root::Roster, rule::Rule},
     ledger_client::LedgerClient,
 };
@@ -61,6 +62,7 @@ pub struct Members {
     cx: Arc<Context>,
     ledger: Arc<LedgerClient>,
     lease: Arc<Lease>,
+    bucket: Arc<Bucket>,
     charter: Charter,
     disk: Arc<dyn Disk>,
     journal: Journal,
@@ -82,8 +84,8 @@ pub struct Members {
     seats_taken: Mutex<Option<BTreeSet<u32>>>,
     /// The epoch that the cluster is being forced into, and when this node was told.
     leaping: Mutex<Option<(Epoch, Instant)>>,
-    /// Whether others have been found to have this node's bucket.
-    shares_bucket: std::sync::atomic::AtomicBool,
+    /// The roster of the cluster that this node asks to join, until it has shown that it has the same bucket.
+    applied_to: Mutex<Option<Arc<Placement>>>,
     /// The groups whose voters this node is changing.
     moving: Mutex<BTreeSet<u32>>,
     /// The root group's voters according to the bucket, if the node had to look.
@@ -113,11 +115,12 @@ impl Members {
         cx: &Arc<Context>,
         ledger: &Arc<LedgerClient>,
         lease: &Arc<Lease>,
-        charter: Charter,
+        bucket: &Arc<Bucket>,
         disk: &Arc<dyn Disk>,
         journal: Journal,
         merge_memory: usize,
     ) -> Self {
+        let charter = bucket.charter.clone();
         let assumed = Roster { version: 0, ..Roster::founding(&cx.config.seeds, charter.groups) };
         Self {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
@@ -126,7 +129,7 @@ impl Members {
             rule_found: Mutex::default(),
             seats_taken: Mutex::default(),
             leaping: Mutex::default(),
-            shares_bucket: false.into(),
+            applied_to: Mutex::default(),
             moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
@@ -146,6 +149,7 @@ impl Members {
             cx: cx.clone(),
             ledger: ledger.clone(),
             lease: lease.clone(),
+            bucket: bucket.clone(),
             charter,
             disk: disk.clone(),
             journal,
@@ -159,6 +163,7 @@ impl Members {
         self.cx.serve::<seats::AllSeats>(self);
         self.cx.serve::<weights::Reweighed>(self);
         self.cx.serve::<Leaping>(self);
+        self.cx.serve::<Uploaded>(self);
         self.cx.serve::<twins::WhoIs>(self);
         self.cx.serve::<health::Echo>(self);
         self.cx.serve::<health::Witness>(self);
@@ -170,6 +175,7 @@ impl Members {
         self.cx.tasks.keep_running(heartbeat::send(self.clone()));
         self.cx.tasks.keep_running(space::tend(self.cx.clone(), self.disk.clone(), self.journal.clone()));
         health::start(self);
+        self.cx.tasks.keep_running(same_bucket::compare_buckets(self.clone()));
         self.cx.tasks.keep_running(dozing::tend(self.clone()));
         let (cx, members) = (self.cx.clone(), self.clone());
         let (dozes, alarm) = (move || cx.tasks.dozes(), move || members.must_report.notify_one());
@@ -237,6 +243,12 @@ impl Members {
     fn absorb(&self, mut placement: MutexGuard<Arc<Placement>>, news: Roster) {
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
+        let must_apply = placement.roster.version == 0 && !self.may_enter(&roster);
+        self.bucket.note_stranger(must_apply);
+        *self.applied_to.lock() = must_apply.then(|| Arc::new(Placement::new(roster.clone(), self.charter.replicas)));
+        if must_apply {
+            return;
+        }
         self.note_listing(&roster);
         self.cx.metrics.count_nodes(&roster);
         let next = Arc::new(Placement::new(roster, self.charter.replicas));
@@ -257,7 +269,7 @@ impl Members {
     /// Takes in what has changed since a version of the assignment, if that is still this node's.
     fn absorb_assignment(&self, since: u64, news: Assignment) {
         let mut placement = self.placement.lock();
-        if placement.roster.assignment.version == since {
+        if placement.roster.assignment.version == since && self.applied_to.lock().is_none() {
             self.reweighed.send_if_modified(|()| news.weights != placement.roster.assignment.weights);
             *placement = Arc::new(placement.reassigned(news));
         }

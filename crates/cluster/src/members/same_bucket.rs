@@ -3,26 +3,28 @@
 //! So the node stores a token that is new, and asks the root voters and a few other members whether they see it. It changes
 //! nothing else in the bucket until they do. Nodes that have passed this outweigh those that have not, so a running cluster
 //! keeps its bucket however many nodes start on a copy. If none has, as after a power cut, most of the voters decide.
+//!
+//! A newcomer stays out of the roster until it has passed, so it gets no vote and no spans, and has no say in this test.
 
 use std::{
-    collections::BTreeMap,
-    pin::pin,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use tidewrack_mesh::Addr;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{Members, health::Test};
+use super::{Members, Placement, health::Test};
 use crate::{
-    base::fault::Outcome,
+    Error,
+    base::fault::{Fault, Outcome},
     bucket::{
-        Bucket,
         roll_call::lease::Sees,
         tokens::{Sighting, Token},
     },
+    ledger::root::{Roster, Standing},
 };
 
 const POLL: Duration = Duration::from_millis(50);
@@ -46,47 +48,78 @@ fn verdict(answers: &BTreeMap<Addr, Sighting>, voters: &[Addr]) -> Option<bool> 
     }
 }
 
-pub async fn compare_buckets(members: Arc<Members>, bucket: Arc<Bucket>) {
+pub async fn compare_buckets(members: Arc<Members>) {
     members.formed.subscribe().wait_for(|&formed| formed).await.ok();
-    let began = Instant::now();
-    while members.placement().roster.version == 0 && began.elapsed() < ROSTER_PATIENCE {
+    let (bucket, began) = (&members.bucket, Instant::now());
+    while members.to_compare_with().roster.version == 0 && began.elapsed() < ROSTER_PATIENCE {
         sleep(POLL).await;
     }
     let mut is_outweighed = false;
     loop {
-        let unheard = members.compare_once(&bucket, &mut is_outweighed).await;
-        let Some(unheard) = unheard.ok().filter(|_| bucket.is_shared()) else {
-            sleep(PAUSE.0).await;
-            continue;
-        };
+        let unheard = members.compare_once(&mut is_outweighed).await;
+        sleep(PAUSE.0).await;
+        let Some(unheard) = unheard.ok().filter(|_| bucket.is_shared()) else { continue };
         // A voter that was cut off may have gone on with another bucket.
         let is_up = |node: &Addr| members.placement().roster.members.get(node).is_some_and(|member| member.up);
-        let mut challenged = pin!(bucket.challenged.notified());
-        loop {
-            sleep(PAUSE.1).await;
-            if unheard.iter().any(is_up) || futures::poll!(&mut challenged).is_ready() {
-                break;
-            }
-        }
+        while timeout(PAUSE.1, bucket.challenged.notified()).await.is_err() && !unheard.iter().any(is_up) {}
     }
 }
 
 impl Members {
+    /// Whether this node may act on a roster, and ask for a place in it. A member may, since it must start in an outage too.
+    pub(super) fn may_enter(&self, roster: &Roster) -> bool {
+        self.bucket.is_shared()
+            || roster.members.get(&self.cx.me).is_some_and(|member| member.standing != Standing::Left)
+            || self.ledger.root.voters(0).is_some_and(|voters| voters.contains(&self.cx.me))
+    }
+
+    fn to_compare_with(&self) -> Arc<Placement> {
+        let applied_to = self.applied_to.lock().clone();
+        applied_to.unwrap_or_else(|| self.placement())
+    }
+
+    pub(super) fn new_token(&self) -> Token {
+        Token { number: self.cx.random.number(), has_passed: self.bucket.is_shared() }
+    }
+
+    pub(super) async fn sighting_by(&self, peer: &Addr, token: Token) -> Outcome<Sighting> {
+        self.cx.call(peer, &Sees(Some(token))).await?.token.ok_or_else(Fault::garbled)
+    }
+
+    /// Fails unless each of these nodes shows that it has this node's bucket.
+    pub async fn require_same_bucket(&self, nodes: &BTreeSet<Addr>) -> Outcome<()> {
+        let (me, token) = (&self.cx.me, self.new_token());
+        let refusal = |peer, cause| format!("node {peer} {cause}, so nothing was changed. Put that right, or stop it");
+        let ask = async |peer: Addr| match timeout(PATIENCE.1, self.sighting_by(&peer, token)).await {
+            Ok(Ok(Sighting { sees: true, .. })) => Ok(()),
+            Ok(Ok(_)) => Err(Error::Invalid(refusal(peer, format!("has another copy of the bucket than {me}"))).into()),
+            _ => Err(Fault::unavailable(refusal(peer, format!("has not shown that it has the same bucket as {me}")))),
+        };
+        let asks = Vec::from_iter(nodes.iter().filter(|node| *node != me).cloned().map(ask));
+        if asks.is_empty() {
+            return Ok(());
+        }
+        self.bucket.show_token(token).await?;
+        let outcome = try_join_all(asks).await;
+        self.bucket.remove_token(token).await;
+        outcome.map(drop)
+    }
+
     /// Acts on the verdict, and returns the voters that have not answered. Once a node that has passed has outweighed this one,
     /// its silence changes nothing.
-    async fn compare_once(&self, bucket: &Bucket, is_outweighed: &mut bool) -> Outcome<Vec<Addr>> {
-        let (cx, placement) = (&self.cx, self.placement());
+    async fn compare_once(&self, is_outweighed: &mut bool) -> Outcome<Vec<Addr>> {
+        let (cx, bucket, placement) = (&self.cx, &self.bucket, self.to_compare_with());
         let mut voters = placement.roster.voters.last().cloned().unwrap_or_default();
-        let mut peers = self.witnesses();
+        let mut peers = placement.witnesses(&cx.me, |_| true);
         peers.retain(|peer| !voters.contains(peer));
         peers.extend(voters.iter().filter(|voter| **voter != cx.me).cloned());
         // The seeds may have ceased to be the voters.
         voters.retain(|_| placement.roster.version > 0);
-        let token = Token { number: cx.random.number(), has_passed: bucket.is_shared() };
+        let token = self.new_token();
         let mut answers = BTreeMap::from([(cx.me.clone(), Sighting { sees: true, has_passed: token.has_passed })]);
         if !peers.is_empty() {
             bucket.show_token(token).await?;
-            let ask = async |peer: Addr| Some((peer.clone(), cx.call(&peer, &Sees(Some(token))).await.ok()?.token?));
+            let ask = async |peer: Addr| Some((peer.clone(), self.sighting_by(&peer, token).await.ok()?));
             let (mut calls, began) = (FuturesUnordered::from_iter(peers.clone().into_iter().map(ask)), Instant::now());
             while let patience = verdict(&answers, &voters).map_or(PATIENCE.1, |_| PATIENCE.0)
                 && let Ok(Some(answer)) = timeout_at(began + patience, calls.next()).await
@@ -98,7 +131,9 @@ impl Members {
         if let Some(is_shared) = verdict(&answers, &voters).filter(|_| !*is_outweighed || has_passed_with(true)) {
             *is_outweighed = !is_shared && has_passed_with(false);
             bucket.note_shared(is_shared);
-            self.shares_bucket.store(is_shared, Relaxed);
+            if is_shared && self.applied_to.lock().is_some() {
+                self.must_report.notify_one();
+            }
             self.conclude(Test::Copy, (!is_shared).then(|| Test::Copy.describe(&cx.me, "")));
         }
         if !peers.is_empty() {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::Duration,
 };
 
@@ -63,7 +63,7 @@ impl Call for Seats {
             Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
         };
         let groups = (0..=ledger.group_count).filter_map(seated).collect();
-        let shares_bucket = members.shares_bucket.load(Relaxed);
+        let shares_bucket = members.bucket.is_shared();
         Ok((Standpoint { boot: members.boot, groups, awaited: members.awaited(), shares_bucket }, Vec::new()))
     }
 }

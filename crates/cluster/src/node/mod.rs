@@ -26,7 +26,7 @@ use crate::{
     Config, Host, StartError,
     base::{Context, random::Random},
     bucket::{
-        Bucket,
+        Border, Bucket,
         roll_call::lease::{Lease, Sees},
     },
     duplicates::Checkers,
@@ -50,6 +50,7 @@ struct Parts {
     cx: Arc<Context>,
     disk: Arc<dyn Disk>,
     bucket: Arc<Bucket>,
+    border: Border,
     lease: Arc<Lease>,
     ledger: Arc<LedgerClient>,
     members: Arc<Members>,
@@ -74,15 +75,16 @@ impl Node {
         let origin = folder::check(&*disk, network.local()).await?;
         let charter = members::find_cluster(&config, &network, engine.store(), &disk, &random).await?;
         charter.keep(&disk).await?;
-        let cx = Context::new(config, charter.id, network, engine, wall_clock, random);
-        let bucket = Arc::new(Bucket::new(charter.clone(), cx.engine.store().clone()));
+        let bucket = Arc::new(Bucket::new(charter, engine.store().clone()));
+        let border = Border::open(network, bucket.clone(), &*disk).await?;
+        let cx = Context::new(config, bucket.charter.id, Arc::new(border.clone()), engine, wall_clock, random);
         let (ledger, journal) =
             futures::try_join!(LedgerClient::open(cx.clone(), &disk, &bucket), Journal::open(disk.folder("journal")))?;
         let ledger = Arc::new(ledger);
         let tails = Arc::new(Tails::new(&cx.engine, cx.metrics.tail_bytes.clone()));
         let merge_memory = Worker::merge_memory(&cx.engine);
         let lease = Arc::new(Lease::new(cx.clone(), bucket.clone()));
-        let members = Arc::new(Members::new(&cx, &ledger, &lease, charter, &disk, journal.clone(), merge_memory));
+        let members = Arc::new(Members::new(&cx, &ledger, &lease, &bucket, &disk, journal.clone(), merge_memory));
         let views = Arc::new(Views::new(ledger.clone(), Expiry::new(&cx, &bucket, &ledger, &members)));
         let replica = Arc::new(Replica::new(cx.clone(), journal, tails.clone()));
         let reading = Arc::new(Reading::new(&cx, &members, &views, &replica));
@@ -94,6 +96,7 @@ impl Node {
             cx,
             disk,
             bucket,
+            border,
             lease,
             ledger,
             members,
@@ -109,6 +112,7 @@ impl Node {
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
         parts.cx.serve::<rescue::StillAsked>(&parts);
+        parts.cx.serve::<rescue::IsRescuing>(&parts);
         parts.cx.serve::<rescue::Journaled>(&parts.replica);
         parts.cx.serve::<census::Census>(&parts);
         parts.cx.serve::<controls::Limited>(&parts);
@@ -118,7 +122,8 @@ impl Node {
         parts.cx.serve::<Keep>(&parts.replica);
         parts.members.start(join::join(parts.clone(), origin));
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
-        parts.cx.tasks.keep_running(members::compare_buckets(parts.members.clone(), parts.bucket.clone()));
+        parts.cx.tasks.keep_running(parts.border.clone().judge(parts.cx.engine.store().clone(), parts.disk.clone()));
+        parts.cx.tasks.keep_running(rescue::lift_fences(parts.clone()));
         parts.cx.serve::<Sees>(&parts.lease);
         let members = parts.members.clone();
         let voters = move || members.placement().roster.voters.last().cloned().unwrap_or_default();

@@ -1,31 +1,37 @@
-//! Keeps a group's newest checkpoint in the bucket, and no other.
+//! Keeps a group's newest checkpoint in the bucket, and no other unless that could [stand in](successors) for a missing object.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt, future::OptionFuture};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, StoreError};
 use tidewrack_index::Object;
 use tokio::time::Instant;
 
-use super::Upkeep;
+use super::{Upkeep, successors};
 use crate::{
+    Error,
     base::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
     },
-    bucket,
+    bucket::{self, progress},
     ledger::{Checkpoint, Command, Ledger},
+    members::Uploaded,
 };
 
 /// A quiet group's checkpoint is read back this often, since it may be lost, or an older one may land late.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
 
+/// A checkpoint's segments, and its other objects that can't be made again.
+type Objects = Arc<BTreeSet<u128>>;
+
 /// The last checkpoint that this node stored.
-#[derive(Clone, Copy)]
 pub struct Stored {
     durable: u64,
     seen: Instant,
+    objects: Objects,
 }
 
 /// What a node is asked about checkpoints, and its other writes to the bucket.
@@ -80,7 +86,7 @@ impl Upkeep {
         let ledger = self.ledger.groups.leading(group).filter(|ledger| ledger.durable >= durable);
         let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
         // Flushes that waited together share one look at the bucket.
-        if !stored.is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
+        if !stored.as_ref().is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
             self.secure(group, &ledger, &mut stored).await?;
         }
         let needed = ledger.views().flat_map(|(view, _)| view.irreplaceable());
@@ -89,63 +95,121 @@ impl Upkeep {
 
     /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
     pub(super) async fn report_checkpoint(&self, group: u32) {
-        let stored = self.checkpoints[group as usize].try_lock().ok().and_then(|stored| Some((*stored)?.durable));
+        let stored = self.checkpoints[group as usize].try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
         let is_news = |&stored: &u64| self.ledger.groups.leading(group).is_some_and(|it| it.secured < Some(stored));
         if let Some(durable) = stored.filter(is_news) {
             self.ledger.groups.propose(group, Command::Secured(durable)).await.ok();
         }
     }
 
-    /// Returns once the bucket's newest checkpoint needs no object that this state doesn't.
-    pub(super) async fn checkpoint(&self, group: u32, ledger: &Ledger) -> Outcome<()> {
+    /// Returns once the bucket's newest checkpoint needs no object that this state doesn't. `afresh` is for a caller that will
+    /// delete such objects: the store may have gone back to an older one since the last look.
+    pub(super) async fn checkpoint(&self, group: u32, ledger: &Ledger, afresh: bool) -> Outcome<()> {
         let mut stored = self.checkpoints[group as usize].lock().await;
-        match *stored {
-            Some(Stored { durable, .. }) if durable > ledger.durable => Ok(()),
-            Some(Stored { durable, seen }) if durable == ledger.durable && seen.elapsed() < TRUSTED_FOR => Ok(()),
+        match &*stored {
+            Some(last) if last.durable > ledger.durable => Ok(()),
+            Some(last) if last.durable == ledger.durable && last.seen.elapsed() < TRUSTED_FOR && !afresh => Ok(()),
             _ => self.secure(group, ledger, &mut stored).await,
         }
     }
 
     /// Sees that this state's checkpoint is whole and the newest, and that any restore will go on from it.
+    #[crate::boxed]
     async fn secure(&self, group: u32, ledger: &Ledger, stored: &mut Option<Stored>) -> Outcome<()> {
         let seen = Instant::now();
         self.bucket.check().await?;
         let (store, charter) = (self.cx.engine.store(), &self.bucket.charter);
         let name = charter.checkpoint_name(group, ledger.durable);
-        let is_there = stored.is_some_and(|stored| stored.durable == ledger.durable)
-            && bucket::sound(store.get_named(&name).await)?.is_some();
-        if !is_there {
-            self.upload(&name, ledger.checkpoint()).await?;
+        let (objects, is_new) = match stored.as_ref().filter(|last| last.durable == ledger.durable) {
+            Some(last) if bucket::sound(store.get_named(&name).await)?.is_some() => (last.objects.clone(), false),
+            _ => (self.store_checkpoint(group, ledger, stored.as_ref()).await?, true),
+        };
+        let shown = OptionFuture::from(is_new.then(|| self.members.show(Uploaded::Record(name))));
+        let (kept, listed) = futures::join!(self.bucket.confirm(), async {
+            futures::try_join!(
+                self.older_checkpoints(group, ledger),
+                charter.last_fence(store, group).err_into(),
+                shown.map(Option::transpose)
+            )
+        });
+        let (numbers, fence, _) = kept.and(listed)?;
+        if fence > ledger.epoch {
+            self.fences.send_modify(|met| _ = met.insert((group, fence)));
+            return Err(Fault::elsewhere(format!(
+                "`accept-loss` has shut ledger group {group} out of the bucket. If that command was broken off, start the \
+                 nodes that it had found, or run it again"
+            )));
         }
-        let (numbers, kept) = futures::join!(charter.checkpoints(store, group), self.bucket.confirm());
-        let numbers = kept.and(numbers.map_err(Fault::from))?;
+        for older in numbers.into_iter().rev() {
+            if self.missing_since((group, older), stored.as_ref(), &objects).await?.is_some() {
+                break;
+            }
+            store.delete_named(&charter.checkpoint_name(group, older)).await?;
+        }
+        *stored = Some(Stored { durable: ledger.durable, seen, objects });
+        Ok(())
+    }
+
+    /// The numbers of the group's checkpoints from before this state. It fails if there is a later one.
+    async fn older_checkpoints(&self, group: u32, ledger: &Ledger) -> Outcome<Vec<u64>> {
+        let mut numbers = self.bucket.charter.checkpoints(self.cx.engine.store(), group).await?;
         if numbers.last().is_some_and(|&newest| newest > ledger.durable) {
             return Err(Fault::elsewhere("the bucket has a newer checkpoint than this node's ledger"));
         }
-        for &older in numbers.iter().filter(|&&number| number < ledger.durable) {
-            store.delete_named(&charter.checkpoint_name(group, older)).await?;
-        }
-        *stored = Some(Stored { durable: ledger.durable, seen });
-        Ok(())
+        numbers.retain(|&number| number < ledger.durable);
+        Ok(numbers)
     }
 
-    /// One with the same number may be there, from another leader. It will do if it has the same segments.
-    async fn upload(&self, name: &str, checkpoint: Checkpoint) -> Outcome<()> {
-        let (store, work) = (self.cx.engine.store(), self.cx.engine.work(0, Class::Upkeep));
-        let (bytes, own) = work.run(async move { (bucket::encode(&checkpoint), segments(&checkpoint)) }).await;
-        if store.create_named(name, bytes).await? {
-            return Ok(());
+    /// Returns its objects. It does not take the place of a checkpoint from which a restore would get spans that it lacks.
+    async fn store_checkpoint(&self, group: u32, ledger: &Ledger, last: Option<&Stored>) -> Outcome<Objects> {
+        let (store, charter, checkpoint) = (self.cx.engine.store(), &self.bucket.charter, ledger.checkpoint());
+        let (name, work) = (charter.checkpoint_name(group, ledger.durable), self.cx.engine.work(0, Class::Upkeep));
+        let encode = work.run(async move { (bucket::encode(&checkpoint), objects_of(&checkpoint)) });
+        let ((bytes, own), listed) = futures::join!(encode, self.older_checkpoints(group, ledger));
+        if let Some(newest) = listed?.pop()
+            && let Some(id) = self.missing_since((group, newest), last, &own).await?
+        {
+            return Err(Fault::Final(Error::Damaged(format!(
+                "the bucket lacks segment {id:032x}, but has a checkpoint from before it, with the segments that it may have \
+                 replaced. That one is kept, and ledger group {group} stores no other. Put the segment back, or go back to that \
+                 checkpoint with `tidewrack restore`"
+            ))));
         }
-        let other = store.get_named(name).await?.ok_or_else(|| Fault::elsewhere("the checkpoint has been replaced"))?;
-        let other = work.run(async move { Ok::<_, StoreError>(segments(&bucket::decode("a checkpoint", &other)?)) });
-        if other.await? != own {
-            return Err(Fault::unavailable(format!("the bucket's {name} has other segments than the ledger")));
+        // One with the same number may be there, from another leader. It will do if it has the same segments.
+        if !store.create_named(&name, bytes).await? {
+            let other = self.read_objects(&name).await?;
+            if other.ok_or_else(|| Fault::elsewhere("the checkpoint has been replaced"))? != own {
+                return Err(Fault::unavailable(format!("the bucket's {name} has other segments than the ledger")));
+            }
         }
-        Ok(())
+        if store.each_endpoint().len() > 1 {
+            let new = last.map(|last| &*own - &last.objects);
+            progress::note(store, charter, (group, ledger.durable), new.as_ref().unwrap_or(&own)).await?;
+        }
+        Ok(own)
+    }
+
+    /// One of these objects that the bucket lacks, while an older checkpoint has one that could stand in for it.
+    async fn missing_since(
+        &self,
+        (group, number): (u32, u64),
+        last: Option<&Stored>,
+        own: &Objects,
+    ) -> Outcome<Option<u128>> {
+        let older = match last.filter(|last| last.durable == number) {
+            Some(last) => Some(last.objects.clone()),
+            None => bucket::sound(self.read_objects(&self.bucket.charter.checkpoint_name(group, number)).await)?,
+        };
+        Ok(successors::missing_from(self.cx.engine.store(), &older.unwrap_or_default(), own).await?)
+    }
+
+    async fn read_objects(&self, name: &str) -> Result<Option<Objects>, StoreError> {
+        let Some(bytes) = self.cx.engine.store().get_named(name).await? else { return Ok(None) };
+        let decode = async move { Ok(Some(objects_of(&bucket::decode("a checkpoint", &bytes)?))) };
+        self.cx.engine.work(0, Class::Upkeep).run(decode).await
     }
 }
 
-/// With the other objects that can't be made again.
-fn segments(checkpoint: &Checkpoint) -> Vec<u128> {
-    checkpoint.teams.iter().flat_map(|(view, _)| view.irreplaceable()).map(|(object, _)| object.id).collect()
+fn objects_of(checkpoint: &Checkpoint) -> Objects {
+    Arc::new(checkpoint.teams.iter().flat_map(|(view, _)| view.irreplaceable()).map(|(object, _)| object.id).collect())
 }

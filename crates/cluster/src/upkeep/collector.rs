@@ -1,7 +1,8 @@
 //! Has a group checkpointed to the bucket, and deletes the objects that the stored checkpoint no longer needs.
 //!
 //! An object is garbage when a committed state neither lists it nor has a job that could still commit it. That stays
-//! true in every later state, so a leader that is deposed or slow still deletes only garbage.
+//! true in every later state, so a leader that is deposed or slow still deletes only garbage. But it keeps what could
+//! [stand in](super::successors) for a missing object.
 //!
 //! A deletion of a trace stays pending until the garbage that may hold the trace has been deleted too. That includes what
 //! [`sweeps`] find, what a late upload has brought back, and the old versions that a bucket with versioning keeps.
@@ -126,7 +127,9 @@ impl Collector {
 
     async fn round(&mut self) -> Outcome<()> {
         let Some(ledger) = self.upkeep.ledger.groups.leading(self.group) else { return Ok(()) };
-        self.upkeep.checkpoint(self.group, &ledger).await?;
+        let may_delete = ledger.retired.back().is_some_and(|&(at, _)| at >= self.collected) || self.sweeps.is_running();
+        self.upkeep.checkpoint(self.group, &ledger, may_delete).await?;
+        self.deleter.note(&ledger);
         self.sweeps.plan(&ledger, self.collected + RETIRED_MS < ledger.clock);
 
         let (through, due) = (ledger.clock.saturating_sub(GRACE_MS), self.cleared.due(ledger.clock, |_, _| true));
@@ -142,10 +145,11 @@ impl Collector {
         let may_return = ledger.may_return.iter().filter(|(_, id)| ledger.is_garbage(*id) && !waiting.contains(id));
         let may_return = Vec::from_iter(may_return.map(|&(at, id)| (object_maker(id).0, at, id)));
         let is_time = self.deleted_again + DELETE_AGAIN_MS <= ledger.clock;
-        let again = may_return.iter().filter(|(team, ..)| is_time || due.contains_key(team)).map(|&(.., id)| id);
-        let objects = BTreeSet::from_iter(ripe.into_iter().map(|&(_, id)| id).chain(again));
+        let again =
+            may_return.iter().filter(|(team, ..)| is_time || due.contains_key(team)).map(|&(_, at, id)| (id, at));
+        let objects = BTreeMap::from_iter(again.chain(ripe.into_iter().map(|&(at, id)| (id, at))));
         let found = self.sweeps.take_found(&self.deleter);
-        self.deleter.delete(objects.into_iter().map(Garbage::Object).chain(found).collect()).await;
+        self.deleter.delete(objects.into_iter().map(|(id, at)| Garbage::Object(id, at)).chain(found).collect()).await;
         self.report_unerased();
         purged.retain(|_, own| *own > through);
         (self.collected, self.purged) = (through, purged);

@@ -22,10 +22,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::Upkeep;
+use super::{Upkeep, successors::Successors};
 use crate::{
     base::fault::Outcome,
-    ledger::{TeamId, object_maker},
+    ledger::{Ledger, TeamId, object_maker},
 };
 
 /// How long a batch may take. The store itself tries a failing request for half a minute.
@@ -37,7 +37,8 @@ const ABORTS_AT_ONCE: usize = 8;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Garbage {
-    Object(u128),
+    /// With a reading of the group's clock before which it had not been replaced.
+    Object(u128, u64),
     Upload(Unfinished),
     /// Those of an object that is deleted already.
     OldVersions(u128),
@@ -45,8 +46,12 @@ pub enum Garbage {
 
 impl Garbage {
     fn team(&self) -> TeamId {
-        let (Self::Object(id) | Self::OldVersions(id) | Self::Upload(Unfinished { object: id, .. })) = self;
+        let (Self::Object(id, _) | Self::OldVersions(id) | Self::Upload(Unfinished { object: id, .. })) = self;
         object_maker(*id).0
+    }
+
+    fn is_among(&self, objects: &BTreeSet<u128>) -> bool {
+        matches!(self, Self::Object(id, _) if objects.contains(id))
     }
 }
 
@@ -62,13 +67,19 @@ struct Shared {
     /// When and why the bucket last refused to erase a team's old versions.
     unerased: Mutex<BTreeMap<TeamId, (Instant, String)>>,
     turns: Semaphore,
+    successors: Successors,
 }
 
 impl Deleter {
     pub fn new(upkeep: Arc<Upkeep>) -> Self {
-        let (left, unerased) = Default::default();
-        let shared = Shared { upkeep, left, unerased, turns: Semaphore::new(TEAMS_AT_ONCE) };
+        let (left, unerased, successors) = Default::default();
+        let shared = Shared { upkeep, left, unerased, successors, turns: Semaphore::new(TEAMS_AT_ONCE) };
         Self { shared: Arc::new(shared), tasks: JoinSet::new() }
+    }
+
+    /// Takes in the state whose garbage is handed in next.
+    pub fn note(&self, ledger: &Ledger) {
+        self.shared.successors.note(ledger);
     }
 
     /// Whether some of the team's garbage that was handed in may still be in the bucket.
@@ -94,8 +105,10 @@ impl Deleter {
             }
         }
         garbage.retain(|it| self.shared.left.lock().get_mut(&it.team()).map(|own| own.insert(it.clone())).is_none());
-        if garbage.is_empty() || matches!(timeout(PATIENCE, self.shared.delete(&garbage)).await, Ok(Ok(()))) {
-            return;
+        if !garbage.is_empty()
+            && let Ok(Ok(kept)) = timeout(PATIENCE, self.shared.delete(&garbage)).await
+        {
+            garbage.retain(|piece| piece.is_among(&kept));
         }
         let mut left = self.shared.left.lock();
         for piece in garbage {
@@ -110,24 +123,27 @@ impl Deleter {
 }
 
 impl Shared {
-    async fn delete(&self, garbage: &[Garbage]) -> Outcome<()> {
+    /// Returns the objects that must stay for now.
+    async fn delete(&self, garbage: &[Garbage]) -> Outcome<BTreeSet<u128>> {
         let Upkeep { bucket, cx, .. } = &*self.upkeep;
         bucket.check().await?;
         let (store, mut objects, mut hidden, mut aborts) = (cx.engine.store(), Vec::new(), Vec::new(), Vec::new());
         for piece in garbage {
             match piece {
-                Garbage::Object(id) => objects.push(*id),
+                Garbage::Object(id, at) => objects.push((*id, *at)),
                 Garbage::OldVersions(id) => hidden.push(*id),
                 Garbage::Upload(upload) => aborts.push(store.abort(upload)),
             }
         }
+        let kept = self.successors.stand_ins(store, &objects).await?;
+        let mut objects = Vec::from_iter(objects.into_iter().map(|(id, _)| id).filter(|id| !kept.contains(id)));
         store.delete(&objects).await?;
         stream::iter(aborts).buffered(ABORTS_AT_ONCE).try_collect::<()>().await?;
-        cx.metrics.deleted_objects.inc_by((garbage.len() - hidden.len()) as u64);
+        cx.metrics.deleted_objects.inc_by((garbage.len() - hidden.len() - kept.len()) as u64);
         hidden.append(&mut objects);
         let refused = store.erase_old_versions(&hidden, |id| object_maker(id).0).await?;
         self.unerased.lock().extend(refused.into_iter().map(|(team, refusal)| (team, (Instant::now(), refusal))));
-        Ok(())
+        Ok(kept)
     }
 
     async fn catch_up(self: Arc<Self>, team: TeamId) {
@@ -136,17 +152,23 @@ impl Shared {
             let garbage = Vec::from_iter(self.left.lock()[&team].iter().cloned());
             let outcome = self.delete(&garbage).await;
             drop(turn);
-            if let Err(fault) = outcome {
-                tracing::warn!(team, %fault, "the bucket did not delete a team's garbage, and will be asked again");
+            match &outcome {
+                Ok(kept) => {
+                    let mut left = self.left.lock();
+                    let stays = |piece: &Garbage| garbage.binary_search(piece).is_err() || piece.is_among(kept);
+                    left.entry(team).or_default().retain(stays);
+                    if left[&team].is_empty() {
+                        left.remove(&team);
+                        return;
+                    }
+                }
+                Err(fault) => {
+                    tracing::warn!(team, %fault, "the bucket did not delete a team's garbage, and will be asked again");
+                }
+            }
+            if !outcome.is_ok_and(|kept| kept.is_empty()) {
                 self.upkeep.bucket.failed_collections.inc();
                 sleep(RETRY).await;
-                continue;
-            }
-            let mut left = self.left.lock();
-            left.entry(team).or_default().retain(|piece| garbage.binary_search(piece).is_err());
-            if left[&team].is_empty() {
-                left.remove(&team);
-                return;
             }
         }
     }

@@ -18,10 +18,11 @@ mod leader;
 mod old_cursors;
 mod planner;
 mod purge;
+mod successors;
 mod suspects;
 mod sweeper;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 pub use checkpoints::{Checkpointed, Needed};
 
@@ -29,6 +30,7 @@ use crate::{
     base::Context,
     bucket::Bucket,
     duplicates::Checkers,
+    ledger::epoch::Epoch,
     ledger_client::LedgerClient,
     members::Members,
     views::Views,
@@ -50,6 +52,8 @@ pub struct Upkeep {
     backups: backups::Backups,
     /// One for each group.
     checkpoints: Vec<tokio::sync::Mutex<Option<checkpoints::Stored>>>,
+    /// The groups whose checkpoints a fence has stopped, each with its epoch.
+    pub fences: tokio::sync::watch::Sender<BTreeSet<(u32, Epoch)>>,
 }
 
 impl Upkeep {
@@ -75,6 +79,7 @@ impl Upkeep {
             writing: writing.clone(),
             section: Arc::default(),
             backups: Default::default(),
+            fences: Default::default(),
             checkpoints: (0..ledger.group_count).map(|_| tokio::sync::Mutex::default()).collect(),
         }
     }

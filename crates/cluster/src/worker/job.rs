@@ -26,6 +26,7 @@ use crate::{
         Answer, Bounds, Command, Extent, Inputs, Job, Leftovers, Listing, Outputs, Query, Refusal, Sealed, TeamCommand,
         TeamId, View, archive::by_leaf, policy,
     },
+    members::Uploaded,
     read::warm_outputs,
     tails::stream,
 };
@@ -170,9 +171,15 @@ impl RunningJob {
                 Inputs::Join(merge) => self.join_parts(job, view, *merge).boxed().await,
             }
         };
+        let shown = async {
+            let outputs = work.await?;
+            let warm = warm_outputs(&worker.members, &worker.cx, current.catalog(), &outputs).map(Ok);
+            futures::try_join!(worker.members.show(Uploaded::by(&outputs)), warm)?;
+            Outcome::Ok(outputs)
+        };
         let outputs = tokio::select! {
             biased;
-            outputs = work => outputs?,
+            outputs = shown => outputs?,
             never = worker.spare_tail_if_stuck(self.team, &self.inputs) => match never {},
             never = self.hasten_if_crowded() => match never {},
             () = self.given_up(job) => {
@@ -182,7 +189,6 @@ impl RunningJob {
                 return Ok(());
             }
         };
-        warm_outputs(&worker.members, &worker.cx, current.catalog(), &outputs).await;
         // The work is worth keeping through a change of leader.
         let finish = TeamCommand::Finish { job, outputs: outputs.clone(), leftovers: self.leftovers.lock().clone() };
         while let Err(fault) = worker.ledger.propose(self.team, finish.clone()).await {

@@ -93,6 +93,8 @@ struct Weather {
     panic_on: Option<&'static str>,
     requests: BTreeMap<Addr, usize>,
     access: BTreeMap<Addr, Access>,
+    /// The objects of the replica that its name leads a machine to.
+    detours: BTreeMap<Addr, Arc<InMemory>>,
     /// Objects that it refuses to delete.
     locked: Vec<Path>,
     /// Objects that it fails to delete, as if by chance.
@@ -126,6 +128,7 @@ impl Bucket {
             held: 0,
             panic_on: None,
             access: BTreeMap::new(),
+            detours: BTreeMap::new(),
             requests: BTreeMap::new(),
             locked: Vec::new(),
             jammed: Vec::new(),
@@ -257,6 +260,11 @@ impl Bucket {
 
     pub fn set_access(&self, machine: &Addr, access: Access) {
         self.weather.lock().access.insert(machine.clone(), access);
+    }
+
+    /// Has this bucket's name lead a machine to another, or to itself again.
+    pub fn lead(&self, machine: &Addr, to: &Self) {
+        self.weather.lock().detours.insert(machine.clone(), to.objects.clone());
     }
 
     /// Refuses to delete these objects, as under a legal hold, until the next call.
@@ -396,7 +404,8 @@ impl Client {
             let (act, path) = (act.clone(), path.clone());
             self.bucket.echo(Box::new(move |objects| act.clone()(objects, path.clone()).map(drop).boxed()));
         }
-        let (bucket, act) = (self.bucket.clone(), act(self.bucket.objects.clone(), path.clone()));
+        let detour = self.process.as_ref().and_then(|it| self.bucket.weather.lock().detours.get(it.addr()).cloned());
+        let (bucket, act) = (self.bucket.clone(), act(detour.unwrap_or(self.bucket.objects.clone()), path.clone()));
         self.bucket.runtime.spawn(bucket.serve(verb, path.clone(), act)).await.map_err(|_| injected())?
     }
 }

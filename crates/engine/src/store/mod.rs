@@ -286,7 +286,8 @@ impl Store {
         self.endpoints.iter().map(|endpoint| Store { endpoints: Arc::new([endpoint.clone()]), ..self.clone() })
     }
 
-    pub(crate) fn endpoint_of(&self, id: u128) -> usize {
+    /// Where in [`Self::each_endpoint`] an object belongs.
+    pub fn endpoint_of(&self, id: u128) -> usize {
         ((xxh3_64(&id.to_le_bytes()) >> 8) % self.endpoints.len() as u64) as usize
     }
 

@@ -1,12 +1,13 @@
 //! Which objects a store has, and in which versions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{
-    StreamExt, TryStreamExt,
+    FutureExt, StreamExt, TryStreamExt,
     future::{ready, try_join_all},
+    stream,
 };
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Endpoint, Store, StoreError, retry::Timeout};
@@ -14,6 +15,7 @@ use crate::{PAGE, page::STORED_PAGE};
 
 /// The objects in a page of S3's listings.
 const LISTED_AT_ONCE: usize = 1_000;
+const HEADS_AT_ONCE: usize = 32;
 
 impl Store {
     /// A number that changes when the object is written again, though not when its bytes decay. There is none if it is missing.
@@ -38,19 +40,35 @@ impl Store {
         Ok(all.filter_map(|(at, object)| Some((self.id_at(at, object.location.clone())?, fact(object)))).collect())
     }
 
+    /// Those of the objects that don't exist.
+    pub async fn missing(&self, ids: Vec<u128>) -> Result<BTreeSet<u128>, StoreError> {
+        let looks = stream::iter(ids).map(|id| async move { Ok(self.head(id).await?.is_none().then_some(id)) });
+        looks.buffered(HEADS_AT_ONCE).try_filter_map(|id| ready(Ok(id))).try_collect().boxed().await
+    }
+
+    /// Whether a named object exists, whole or not.
+    pub async fn has_named(&self, name: &str) -> Result<bool, StoreError> {
+        let (endpoint, path) = self.locate_named(name);
+        Ok(endpoint.head(&path).await?.is_some())
+    }
+
     pub(super) async fn head(&self, id: u128) -> Result<Option<ObjectMeta>, StoreError> {
         let (index, path) = self.locate(id);
-        let look = || async {
-            match self.endpoints[index].objects.head(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => found.map(Some),
-            }
-        };
-        self.endpoints[index].backoff.persist(Timeout::moving(0), look).await
+        self.endpoints[index].head(&path).await
     }
 }
 
 impl Endpoint {
+    async fn head(&self, path: &Path) -> Result<Option<ObjectMeta>, StoreError> {
+        let look = || async {
+            match self.objects.head(path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        self.backoff.persist(Timeout::moving(0), look).await
+    }
+
     /// Each page of a listing needs the one before. So after the first, sixteen ranges of names are listed side by side.
     async fn list_data(&self) -> Result<Vec<ObjectMeta>, StoreError> {
         let mut listed: Vec<_> = self.list_in_full("data", None).take(LISTED_AT_ONCE).try_collect().await?;

@@ -128,6 +128,13 @@ impl<M: Machine> Groups<M> {
         self.order(remains, epoch, first, fallback).await.map_err(unavailable(remains.group))
     }
 
+    /// Whether this node leads a group, and none of `nodes` has a log of a later term, as an override leaves. All must answer.
+    pub async fn leads_unrivalled(&self, group: u32, nodes: &BTreeSet<Addr>) -> Result<bool, Unavailable> {
+        let Survey { me, reports } = self.survey_all(group, nodes).await.map_err(unavailable(group))?;
+        let term = |report: &Report| report.last.as_ref().map(|id| id.leader_id.clone());
+        Ok(reports.get(&me).is_some_and(|own| own.leading && reports.values().all(|other| term(other) <= term(own))))
+    }
+
     async fn order(
         &self,
         remains: &Remains<M>,

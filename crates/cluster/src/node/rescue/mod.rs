@@ -1,8 +1,9 @@
 //! Going on without a majority that is lost for good. It finds the nodes that run (`roll`), reads all that they and the
-//! bucket have (`look`), copies the doubtful spans to the bucket (`copy`), and only then changes anything.
+//! bucket have (`look`), shuts the lost leaders out (`fences`), copies the doubtful spans to the bucket (`copy`), and only then changes anything.
 //! What it tells the operator is in `report`.
 
 mod copy;
+mod fences;
 mod look;
 mod report;
 mod roll;
@@ -19,7 +20,10 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, raft::Left};
 use tokio::time::timeout;
 
-pub(super) use self::roll::Journaled;
+pub(super) use self::{
+    fences::{IsRescuing, lift_fences},
+    roll::Journaled,
+};
 use self::{
     look::{Plan, Source},
     roll::Roll,
@@ -31,7 +35,7 @@ use crate::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
     },
-    bucket::epochs,
+    bucket::epochs::{self, Mark},
     ledger::{
         Answer, ExtentSummary, Ledger, Query, Refusal, TeamCommand,
         epoch::{self, Epoch},
@@ -128,6 +132,7 @@ impl Call for AcceptLoss {
             self.seen.check(&epochs::last(parts.cx.engine.store()).await?)?;
         }
         let mut roll = Roll::of_known(&parts, &self.known).await?;
+        parts.members.require_same_bucket(&roll.answering).boxed().await?;
         // Two at once could each found a group anew, so all go to one node.
         let is_ours = |roll: &Roll| self.hops == 0 || *roll.first() == parts.cx.me;
         if is_ours(&roll) {
@@ -138,6 +143,8 @@ impl Call for AcceptLoss {
             let passed_on = Self { known: roll.answering.clone(), hops: self.hops - 1, ..self };
             return Ok((parts.cx.call(roll.first(), &passed_on).await?, Vec::new()));
         }
+        parts.refuse_mixed_list(&self.given_up).boxed().await?;
+        let checkpoints = parts.newest_checkpoints().await?;
         let mut plan = Plan::make(&parts, &mut roll, &self.given_up).await?;
         let unnamed = self.named.map(|named| &plan.silent - &named).unwrap_or_default();
         let report = if !self.confirmed {
@@ -146,7 +153,7 @@ impl Call for AcceptLoss {
             Err(Error::Invalid(report::more_are_silent(&plan, &unnamed)))
         } else if parts.cx.call(&self.asker.0, &StillAsked(self.asker.1)).await? {
             parts.rescuing.untold.lock().push(report::begun(&plan));
-            let lost = parts.carry_out(&mut plan, &mut roll, self.seen).await?;
+            let lost = parts.carry_out(&mut plan, &mut roll, self.seen, &checkpoints).await?;
             let short = parts.await_voters(&roll.answering).await;
             let mut earlier = std::mem::take(&mut *parts.rescuing.untold.lock());
             earlier.pop();
@@ -160,15 +167,25 @@ impl Call for AcceptLoss {
 }
 
 impl Parts {
-    /// Returns how many batches were given up.
-    async fn carry_out(&self, plan: &mut Plan, roll: &mut Roll<'_>, seen: Seen) -> Outcome<u32> {
-        let epoch = epochs::claim(self.cx.engine.store(), &self.cx.random).await?;
+    /// Returns how many batches were given up. The plan has seen the `checkpoints` with these numbers.
+    async fn carry_out(
+        &self,
+        plan: &mut Plan,
+        roll: &mut Roll<'_>,
+        seen: Seen,
+        checkpoints: &[Option<u64>],
+    ) -> Outcome<u32> {
+        let mark @ Mark { epoch, .. } = epochs::claim(self.cx.engine.store(), &self.cx.random).await?;
         // Again, since this node may have been paused while another went on without it.
         seen.check(&(epoch - 1))?;
+        self.fence(plan, epoch, &roll.answering, checkpoints).boxed().await?;
         let unreadable = self.copy_doubtful(plan, epoch, roll.answering.len()).await?;
         if roll.ask(plan.silent.clone()).await {
             return Err(Fault::unavailable("a node has come back meanwhile, so nothing was changed"));
         }
+        self.border.take_on(mark, &*self.disk).await;
+        // These calls bring the others the mark, and leave them the time to look for it.
+        self.members.require_same_bucket(&roll.answering).boxed().await?;
         if plan.from(Source::Majority).len() < plan.groups.len() || !matches!(plan.root.left, Left::Working) {
             let notice = Leaping(epoch);
             let told = join_all(Vec::from_iter(roll.answering.iter().map(|node| self.cx.call(node, &notice))));

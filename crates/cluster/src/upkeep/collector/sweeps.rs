@@ -72,6 +72,11 @@ impl Sweeps {
         self.refusal.is_none() && self.doubts.iter().all(|&(since, _)| since > clock)
     }
 
+    /// Whether one has begun whose garbage has not been taken.
+    pub fn is_running(&self) -> bool {
+        !self.running.is_empty()
+    }
+
     /// Begins a sweep if one is due. The bucket's checkpoint must need no garbage of this state.
     pub fn begin(&mut self, upkeep: &Arc<Upkeep>, ledger: Ledger, spared: BTreeSet<u128>) {
         let (upkeep, began) = (upkeep.clone(), Instant::now());
@@ -120,7 +125,7 @@ async fn sweep(cx: &Context, ledger: &Ledger, spared: &BTreeSet<u128>) -> Found 
         garbage.extend(listing.uploads.into_iter().filter(|it| ledger.is_garbage(it.object)).map(Garbage::Upload));
     });
     let note = |id| {
-        garbage.extend((ledger.is_garbage(id) && !spared.contains(&id)).then_some(Garbage::Object(id)));
+        garbage.extend((ledger.is_garbage(id) && !spared.contains(&id)).then_some(Garbage::Object(id, 0)));
         ready(Ok(()))
     };
     let objects = store.list().try_for_each(note).await;

@@ -1,5 +1,8 @@
 //! A plain copy of the bucket has all of its records, and still no node takes it for the one that the others have.
 
+mod histories;
+mod replicas;
+
 use super::*;
 
 impl World {
