@@ -222,9 +222,9 @@ mod tests {
     async fn a_bucket_of_a_later_release_is_neither_joined_nor_changed() {
         let (_, store, charter) = bucket();
         Deed::found(&store, charter.clone()).await.unwrap();
-        store.put_named(CHARTER, vec![FORMAT + 1].into()).await.unwrap();
+        store.put_named(CHARTER, vec![latest() + 1].into()).await.unwrap();
         assert!(matches!(charter.owns(&store).await, Err(StoreError::UnknownFormat(_))));
-        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains(&format!("format {}", FORMAT + 1)));
+        assert!(charter.confirm(&store).await.unwrap_err().to_string().contains(&format!("format {}", latest() + 1)));
     }
 
     #[tokio::test]
