@@ -9,7 +9,8 @@ use bytes::Bytes;
 use tidewrack_engine::{Permit, Reuse, Upload, Work};
 use tidewrack_index::{Output, Tail};
 use tidewrack_spans::{
-    SpanKey,
+    TraceId,
+    note::is_note,
     otlp::{self, Span},
 };
 
@@ -44,11 +45,11 @@ impl Draft {
         Self { content: otlp::encode(spans), starts: spans.iter().map(Span::time).collect(), entries }
     }
 
-    /// A record whose spans can't be told counts as starting `now`.
-    pub async fn of_records(records: &[Bytes], now: u64) -> Outcome<Self> {
+    /// An annotation, and a record whose spans can't be told, count as being from the time `latest`.
+    pub async fn of_records(records: &[Bytes], latest: u64) -> Outcome<Self> {
         let mut starts = Vec::new();
         for record in records {
-            starts.extend(keys_of(record).await.map_or(vec![now], |keys| keys.iter().map(|key| key.start).collect()));
+            starts.extend(traces_of(record, latest).await.into_iter().map(|(_, time)| time));
         }
         let content = postcard::to_stdvec(&Vec::from_iter(records.iter().map(|record| &record[..])));
         let entries = vec![Entry::Listed(Reason::Unreadable); records.len()];
@@ -67,8 +68,13 @@ impl Draft {
         fits
     }
 
+    /// The first and the last of its start times.
+    pub fn starts(&self) -> (u64, u64) {
+        (*self.starts.iter().min().unwrap_or(&0), *self.starts.iter().max().unwrap_or(&0))
+    }
+
     pub async fn upload(self, work: &Work, out: &mut Uploader, (loss, claim): (Epoch, Claim)) -> Outcome<FoundObject> {
-        let Self { content, starts, entries } = self;
+        let (starts, Self { content, entries, .. }) = (self.starts(), self);
         let (bytes, _memory) = (content.len() as u64, work.charge(2 * content.len() + Upload::MEMORY));
         let compress = async move {
             let mut compressor = zstd::bulk::Compressor::new(1)?;
@@ -76,7 +82,6 @@ impl Draft {
             compressor.compress(&content)
         };
         out.write(work.run(compress).await.map_err(Fault::elsewhere)?.into()).await?;
-        let (first, last) = (starts.iter().min(), starts.iter().max());
         Ok(FoundObject {
             object: out.finish().await?,
             bytes,
@@ -84,16 +89,21 @@ impl Draft {
             claim,
             stage: if entries.contains(&Entry::Due) { Stage::Due } else { Stage::Final },
             entries,
-            starts: (*first.unwrap_or(&0), *last.unwrap_or(&0)),
+            starts,
             purged_through: 0,
             damaged: false,
         })
     }
 }
 
-/// The keys of a log record's spans, if they can be decoded.
-pub async fn keys_of(record: &[u8]) -> Option<Vec<SpanKey>> {
-    Some(Tail::identities_of(record).await.ok()?.into_iter().map(|(key, ..)| key).collect())
+/// The trace of each of a log record's spans, if they can be decoded, and the time that a retention goes by. Where the record
+/// does not tell that, it is `latest`.
+pub async fn traces_of(record: &[u8], latest: u64) -> Vec<(Option<TraceId>, u64)> {
+    let Ok(spans) = Tail::identities_of(record).await else { return vec![(None, latest)] };
+    spans
+        .into_iter()
+        .map(|(key, end, _)| (Some(key.trace), if is_note(&key, end) { latest } else { key.start }))
+        .collect()
 }
 
 async fn content_of(found: &FoundObject, work: &Work) -> Outcome<(Bytes, Permit)> {

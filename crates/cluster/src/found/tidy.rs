@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewrack_engine::Work;
-use tidewrack_spans::SpanKey;
+use tidewrack_spans::TraceId;
 
 use super::object::{self, Draft};
 use crate::{
@@ -42,28 +42,29 @@ async fn write_again(
     out: &mut Uploader,
 ) -> Outcome<Option<FoundObject>> {
     let cutoff = view.kept_of(old);
-    let stays = |key: &SpanKey| key.start >= cutoff && !view.purging.contains_key(&key.trace);
+    // A record whose spans can't be told may have any trace.
+    let stays = |(trace, time): (Option<TraceId>, u64)| {
+        time >= cutoff && trace.map_or(view.purging.is_empty(), |trace| !view.purging.contains_key(&trace))
+    };
     let (draft, left, _memory) = if old.is_raw() {
         let ((records, memory), mut kept) = (object::records_of(old, work).await?, Vec::new());
+        let latest = old.starts.1.min((cx.wall_clock)().max(cutoff));
         for (record, entry) in records.into_iter().zip(&old.entries) {
-            // One whose spans can't be told may have any of them.
-            let keys = object::keys_of(&record).await;
-            let is_clean = keys.map_or(view.purging.is_empty(), |keys| keys.iter().all(stays));
+            let is_clean = object::traces_of(&record, latest).await.into_iter().all(stays);
             kept.extend((is_clean && *entry != Entry::Cleared).then_some(record));
         }
-        (Draft::of_records(&kept, (cx.wall_clock)()).await?, kept.len(), memory)
+        (Draft::of_records(&kept, latest).await?, kept.len(), memory)
     } else {
         let (spans, memory) = object::spans_of(old, work).await?;
         let all = spans.into_iter().zip(old.entries.iter().copied());
-        let (spans, entries): (Vec<_>, Vec<_>) = all
-            .filter(|(span, entry)| *entry != Entry::Cleared && stays(&SpanKey { start: span.time(), ..span.key }))
-            .unzip();
+        let (spans, entries): (Vec<_>, Vec<_>) =
+            all.filter(|(span, entry)| *entry != Entry::Cleared && stays((Some(span.key.trace), span.time()))).unzip();
         let left = spans.len();
         (work.run(async move { Draft::of_spans(&spans, entries) }).await, left, memory)
     };
     Ok(match left {
         0 => None,
-        _ if left == old.entries.len() => Some(FoundObject::clone(old)),
+        _ if left == old.entries.len() => Some(FoundObject { starts: draft.starts(), ..FoundObject::clone(old) }),
         _ => Some(draft.upload(work, out, (old.loss, old.claim)).await?),
     })
 }
