@@ -5,6 +5,7 @@
 
 mod expiry;
 mod keep;
+mod losers;
 mod notes;
 pub mod object;
 mod sift;
@@ -16,9 +17,8 @@ mod v4;
 
 pub use expiry::Terms;
 pub use keep::{Keep, keep};
+pub use losers::Losers;
 pub use notes::{Note, Notes, Request, read_notes, tag};
-#[cfg(test)]
-pub use sift::State;
-pub use sift::{Doubtful, Evidence, Sifted, doubtful, sift};
+pub use sift::{Doubtful, Evidence, Sifted, State, doubtful, sift};
 pub use tidy::tidy;
 pub use v4::move_strays;

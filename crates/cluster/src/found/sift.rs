@@ -126,6 +126,8 @@ pub(super) struct Candidate {
     pub place: (u64, u32),
     /// `None` if they can't be decoded.
     pub spans: Option<Vec<Print>>,
+    /// The hashes of the keys of its other spans, which are not to be kept.
+    pub unwanted: Vec<u128>,
     pub rank: Rank,
     pub claim: (Epoch, Claim),
     pub expiry: Expiry,
@@ -189,7 +191,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
         };
         let is_gone = !evidence.view.extents.contains_key(&place.0) && !evidence.view.may_issue(place.0);
         let expiry = retentions.expiry(state, noted.note, is_gone);
-        candidates.push(Candidate { place, spans: noted.spans, rank, claim, expiry });
+        candidates.push(Candidate { place, spans: noted.spans, unwanted: Vec::new(), rank, claim, expiry });
     }
     Sifted { longer: retentions.longer, ..choose(candidates) }
 }
@@ -220,8 +222,9 @@ pub(super) fn choose(candidates: Vec<Candidate>) -> Sifted {
             }
         }
     }
-    for &Candidate { place, claim, expiry, .. } in &candidates {
-        let except = exceptions.remove(&place).unwrap_or_default();
+    for &Candidate { place, claim, expiry, ref unwanted, .. } in &candidates {
+        let mut except = exceptions.remove(&place).unwrap_or_default();
+        except.extend(unwanted.iter().map(|&key| (key, None)));
         sifted.wanted.entry(place.0).or_default().push(Wanted { batch: place.1, claim, except, expiry });
     }
     Sifted { candidates, ..sifted }

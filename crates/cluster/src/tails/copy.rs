@@ -67,3 +67,17 @@ impl Replica {
         Ok(())
     }
 }
+
+/// Asks how many batches of an extent a holder has.
+#[derive(Serialize, Deserialize)]
+pub struct Holds(pub u128);
+
+impl Call for Holds {
+    const SERVICE: Service = Service::Holds;
+    type Server = Replica;
+    type Reply = u32;
+
+    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
+        Ok((replica.journal.len(self.0), Vec::new()))
+    }
+}

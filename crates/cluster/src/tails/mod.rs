@@ -21,7 +21,7 @@ use std::{
     time::Duration,
 };
 
-pub use copy::Records;
+pub use copy::{Holds, Records};
 use growth::Growth;
 pub use growth::{NAMES_PER_BYTE, Turn};
 use parking_lot::Mutex;

@@ -3,6 +3,7 @@
 mod job;
 mod outage;
 mod slots;
+mod winners;
 
 use std::{
     collections::BTreeMap,

@@ -25,7 +25,6 @@ use std::{collections::BTreeMap, sync::Arc};
 pub use connection::Connection;
 pub use packed::{Codec, Packed};
 use parking_lot::Mutex;
-pub use replica::Holds;
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
@@ -35,7 +34,7 @@ use crate::{
     ledger::TeamId,
     ledger_client::LedgerClient,
     members::Members,
-    tails::{Replica, Tails},
+    tails::{Holds, Replica, Tails},
     views::Views,
     worker::Worker,
 };

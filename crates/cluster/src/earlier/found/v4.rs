@@ -26,7 +26,14 @@ pub async fn move_strays(cx: &Context, view: &View, job: u64) -> Outcome<Outputs
     batches.sort_by_key(|(stray, _)| (stray.extent, stray.batch));
     let candidates = batches.into_iter().map(|(stray, spans)| {
         let (rank, claim) = standing(stray.turn);
-        Candidate { place: (stray.extent, stray.batch), spans, rank, claim, expiry: Default::default() }
+        Candidate {
+            place: (stray.extent, stray.batch),
+            spans,
+            unwanted: Vec::new(),
+            rank,
+            claim,
+            expiry: Default::default(),
+        }
     });
     let sifted = choose(candidates.collect());
     let (found, _) = keep(cx, (team, job), sifted, |extent| &all[&extent].holders, &Semaphore::new(1)).await?;

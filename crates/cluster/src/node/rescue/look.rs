@@ -17,7 +17,7 @@ use crate::{
     Error,
     base::fault::{Fault, Outcome},
     bucket::sound,
-    found::{self, Doubtful, Evidence, Sifted, Terms},
+    found::{self, Doubtful, Evidence, Losers, Sifted, State, Terms},
     ledger::{
         Answer, Checkpoint, Command, ExtentSummary, Holdings, Ledger, Query, TeamId, View,
         epoch::{self, Epoch},
@@ -42,6 +42,8 @@ pub struct Plan {
     pub missing_strays: u32,
     /// By team, the spans that such nodes hold, and whose commits, if they had any, are lost with the ends of the logs.
     pub doubtful: BTreeMap<TeamId, Sifted>,
+    /// For the teams that give up batches, the held copies that may have lost to those.
+    pub losers: BTreeMap<TeamId, Sifted>,
     /// The teams that get back a longer retention, of which only receipts are left.
     pub lengthened: BTreeSet<String>,
 }
@@ -94,8 +96,9 @@ impl Plan {
         let silent = roll.silent(groups.iter().flat_map(|group| &group.remains.voters).chain(&root.voters));
         roll.refuse_other_releases(&silent)?;
         let recalled = if silent.is_empty() { BTreeSet::new() } else { roll.needed_again() };
-        let (doubtful, lengthened) = Default::default();
-        let mut plan = Self { root, groups, silent, recalled, missing: 0, missing_strays: 0, doubtful, lengthened };
+        let (doubtful, losers, lengthened) = Default::default();
+        let mut plan =
+            Self { root, groups, silent, recalled, missing: 0, missing_strays: 0, doubtful, losers, lengthened };
         let damaged = &plan.from(Source::Damaged) - given_up;
         if !damaged.is_empty() {
             return Err(Fault::Final(Error::Invalid(report::damage(&damaged))));
@@ -106,14 +109,22 @@ impl Plan {
         let is_missing = unsaved.flat_map(|it| it.batches.iter().map(|&batch| batch >= left(it.team, it.extent)));
         plan.missing_strays = is_missing.map(u32::from).sum();
         plan.missing = plan.missing_strays;
+        let mut bereft = BTreeSet::new();
         for held in plan.groups.iter().flat_map(|group| &group.extents) {
-            plan.missing += held.batches.saturating_sub(left(held.team, held.extent));
+            let missing = held.batches.saturating_sub(left(held.team, held.extent));
+            plan.missing += missing;
+            bereft.extend((missing > 0).then_some(held.team));
         }
         for (stream, held) in journaled {
             let group = &mut plan.groups[parts.ledger.group_of(team_of(stream)) as usize];
             group.holdings.extents.insert((team_of(stream), stream as u64), held);
         }
         plan.sift(parts).boxed().await?;
+        let group_of = |team| &plan.groups[parts.ledger.group_of(team) as usize];
+        let sifts =
+            Vec::from_iter(bereft.into_iter().map(|team| group_of(team).losers(parts, team, plan.doubtful.get(&team))));
+        let losers = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
+        plan.losers = losers;
         Ok(plan)
     }
 
@@ -217,12 +228,7 @@ impl Group {
         let mut batches = Doubtful::new();
         for (extent, (held, holders)) in self.holdings.of(team).filter(|&(id, _)| !self.seals.contains(&(team, id))) {
             let states = found::doubtful(&view, &settled, extent, *held);
-            if !states.is_empty() {
-                let (stream, numbers) = (tails::stream(team, extent), states.keys().copied().collect());
-                let mut noted = found::read_notes(&parts.cx, stream, numbers, holders).await?;
-                let with_note = |(batch, state)| ((extent, batch), (state, noted.remove(&batch).unwrap_or_default()));
-                batches.extend(states.into_iter().map(with_note));
-            }
+            batches.extend(with_notes(parts, (team, extent), states, holders).await?);
         }
         let committed = settled.sequence.max(epoch::start(view.epoch()));
         let evidence = Evidence {
@@ -240,6 +246,21 @@ impl Group {
         };
         let work = parts.cx.engine.work(team, Class::Upkeep);
         Ok((team, work.run(async move { found::sift(batches, &evidence) }).await))
+    }
+
+    /// The same for its held copies that never stood, but for those that are `doubtful`.
+    async fn losers(&self, parts: &Parts, team: TeamId, doubtful: Option<&Sifted>) -> Outcome<(TeamId, Sifted)> {
+        let view = match self.source {
+            Source::Majority => View::clone(&parts.views.latest(team).await?.view),
+            _ => self.views.get(&team).cloned().unwrap_or_default(),
+        };
+        let (losers, mut batches) = (Losers::of(&view, doubtful), Doubtful::new());
+        for (id, (held, holders)) in self.holdings.of(team) {
+            let states = view.extents.get(&id).map(|extent| losers.batches(id, extent, *held));
+            batches.extend(with_notes(parts, (team, id), states.unwrap_or_default(), holders).await?);
+        }
+        let work = parts.cx.engine.work(team, Class::Upkeep);
+        Ok((team, work.run(async move { losers.sift(batches) }).await))
     }
 
     /// Has a team go on with a longer retention, and returns its name. The first tick would expire spans by the old one, so
@@ -268,7 +289,25 @@ impl Group {
 
     /// The same if it turns out to have its majority.
     pub fn leap_intact(&self, epoch: Epoch) -> Command {
-        let holdings = Holdings { extents: self.holdings.extents.clone(), ..Holdings::default() };
+        let holdings = match self.source {
+            Source::Majority => self.holdings.clone(),
+            _ => Holdings { extents: self.holdings.extents.clone(), ..Holdings::default() },
+        };
         Command::GoOn { epoch, checkpoint: None, holdings: Arc::new(holdings) }
     }
+}
+
+async fn with_notes(
+    parts: &Parts,
+    (team, extent): (TeamId, u64),
+    states: BTreeMap<u32, State>,
+    holders: &[Addr],
+) -> Outcome<Doubtful> {
+    if states.is_empty() {
+        return Ok(Doubtful::new());
+    }
+    let (stream, numbers) = (tails::stream(team, extent), states.keys().copied().collect());
+    let mut noted = found::read_notes(&parts.cx, stream, numbers, holders).await?;
+    let with_note = |(batch, state)| ((extent, batch), (state, noted.remove(&batch).unwrap_or_default()));
+    Ok(states.into_iter().map(with_note).collect())
 }

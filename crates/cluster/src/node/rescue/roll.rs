@@ -26,8 +26,7 @@ use crate::{
         root::{Roster, Standing},
     },
     members::is_other_release,
-    tails::{Replica, stream},
-    write::Holds,
+    tails::{Holds, Replica, stream},
 };
 
 /// Asks a node how many batches it holds of each extent.
