@@ -6,6 +6,9 @@
 //!
 //! Only broken syntax, or a list of resources, scopes or spans that is no such list, fails the request. Any other value
 //! that can't be read spoils the span, scope or resource around it, which is taken back out of the output when it ends.
+//!
+//! No span is ignored in silence. Those under an unknown member, such as the other signal's, are rejected. A request that has
+//! no spans, but an unknown list where they might be, fails.
 
 use super::{
     UNKNOWN_FIELDS,
@@ -24,6 +27,8 @@ const MAX_FRAMES: usize = 192;
 const STEP_BYTES: usize = 512 << 10;
 /// The length prefix of ResourceSpans and ScopeSpans is padded to this, so that their content is never moved.
 const PADDED_PREFIX: usize = 5;
+const MISPLACED: &str =
+    "it is under an unknown member, as when spans are sent to /v1/logs or log records to /v1/traces";
 
 /// Converts a request of traces, all of which must be readable.
 pub fn json_to_protobuf(json: &[u8]) -> Result<Vec<u8>, Invalid> {
@@ -55,6 +60,9 @@ pub struct JsonReader {
     losses: Losses,
     is_file: bool,
     has_other_signal: bool,
+    has_items: bool,
+    /// Whether the request or a group has an unknown list of objects.
+    has_unknown_list: bool,
 }
 
 /// Something that is left out as a whole if one of its values is unreadable.
@@ -80,6 +88,8 @@ enum Frame {
     Fields(Message),
     UnknownObject,
     UnknownArray,
+    /// A list of spans or log records where this signal has none.
+    Misplaced,
 }
 
 impl JsonReader {
@@ -90,7 +100,17 @@ impl JsonReader {
         let message = if signal == Signal::Logs { Message::LogsRequest } else { Message::Request };
         let frames = vec![Frame::Object { message, start: 0, seen: 0 }];
         let (units, losses) = Default::default();
-        Ok(JsonReader { buffer, frames, fresh: true, units, losses, is_file: false, has_other_signal: false })
+        Ok(JsonReader {
+            buffer,
+            frames,
+            fresh: true,
+            units,
+            losses,
+            is_file: false,
+            has_other_signal: false,
+            has_items: false,
+            has_unknown_list: false,
+        })
     }
 
     fn finish(&mut self) -> Result<(Vec<u8>, Losses), Invalid> {
@@ -109,8 +129,7 @@ impl JsonReader {
             if self.buffer.consumed() >= until {
                 return Ok(None);
             }
-            let closer =
-                if matches!(frame, Frame::Array(_) | Frame::Fields(_) | Frame::UnknownArray) { b']' } else { b'}' };
+            let closer = if matches!(frame, Frame::Object { .. } | Frame::UnknownObject) { b'}' } else { b']' };
             let fresh = std::mem::take(&mut self.fresh);
             if self.buffer.eat(closer) {
                 self.close(frame);
@@ -125,10 +144,17 @@ impl JsonReader {
                 Frame::Array(spec) => self.value(spec, true)?,
                 Frame::Fields(message) => self.unknown_field(message)?,
                 Frame::UnknownArray => self.skip()?,
+                Frame::Misplaced => {
+                    self.losses.reject((self.buffer.peek() == Some(b'{')).into(), Rejection::Unreadable, MISPLACED);
+                    self.skip()?
+                }
             }
         }
         match self.buffer.peek() {
             Some(_) => Err(self.buffer.error("text after the end of the document")),
+            None if self.has_unknown_list && !self.has_items && self.losses.rejected == 0 => {
+                Err(self.buffer.error(format!("it has no spans or log records, and {}", self.losses)))
+            }
             None => Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses)))),
         }
     }
@@ -191,10 +217,16 @@ impl JsonReader {
             if self.is_file && self.frames.len() == 1 && is_signal() {
                 self.has_other_signal = true;
             } else {
-                self.losses.ignore(self.buffer.slice(key));
+                self.losses.ignore(self.buffer.slice(key.clone()));
             }
         }
+        let names_items = spec.is_none() && matches!(self.buffer.slice(key), b"spans" | b"logRecords" | b"log_records");
         self.buffer.expect(b':')?;
+        let may_hold_items = spec.is_none() && !self.is_file && (names_items || message.is_some());
+        if may_hold_items && self.is_among_groups() && self.buffer.eat(b'[') {
+            self.has_unknown_list |= self.buffer.peek() == Some(b'{');
+            return self.open(if names_items { Frame::Misplaced } else { Frame::UnknownArray });
+        }
         match spec {
             Some(spec) if self.buffer.peek() != Some(b'n') => match spec.repeated {
                 true if self.buffer.eat(b'[') => self.open(Frame::Array(spec)),
@@ -209,6 +241,12 @@ impl JsonReader {
             },
             _ => self.skip(),
         }
+    }
+
+    /// Whether the innermost known object is the request or a group.
+    fn is_among_groups(&self) -> bool {
+        let known = |frame: &Frame| if let Frame::Object { message, .. } = frame { Some(*message) } else { None };
+        self.frames[1..].iter().rev().find_map(known).is_none_or(|message| message.is_group())
     }
 
     /// Reads the bytes of one field. A known one is refused, since it could be anything, such as spans that nothing counted.
@@ -289,6 +327,7 @@ impl JsonReader {
             return self.skip();
         }
         if message.is_group() || message.is_item() {
+            self.has_items |= message.is_item();
             self.units.push(Unit { from: self.buffer.written(), spans: message.is_item().into(), flaw: None });
         }
         self.header(spec);
