@@ -1,13 +1,15 @@
 //! The cluster's side of the request log: which team gets an entry, and saving it there.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, io, time::Duration};
 
+use bytes::Bytes;
 use tidewrack_engine::Work;
 use tidewrack_spans::otlp::Span;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Caller, Node, Result,
+    base::small_files,
     ledger::common::{GROUP, LogChange},
     members::AgreedTime,
     write::Writing,
@@ -15,13 +17,45 @@ use crate::{
 
 /// A group's clock moves in ticks, so a change may be this much younger than that says.
 const TICKS: Duration = Duration::from_secs(3);
+/// How long a stopping node waits for the agreed time.
+const LAST_READING: Duration = Duration::from_millis(500);
+/// A [small file](small_files) with the entries that were unsaved at a stop.
+const UNSAVED: &str = "unsaved-log";
 
 impl Node {
     /// The time that entries are dated by. There is none if the log has not been on, so that no clock is asked in vain.
     #[crate::boxed]
     pub async fn log_time(&self) -> Result<Option<AgreedTime>> {
-        let was_on = self.0.controls.fetched.read().iter().flat_map(|it| &it.controls.log).any(|it| it.team.is_some());
-        Ok(if was_on { Some(self.0.views.expiry.clocks.time().await?) } else { None })
+        Ok(if self.was_log_on() { Some(self.0.views.expiry.clocks.time().await?) } else { None })
+    }
+
+    /// Whether the log is on or has been, as far as this node has heard.
+    pub fn was_log_on(&self) -> bool {
+        self.0.controls.fetched.read().iter().flat_map(|it| &it.controls.log).any(|it| it.team.is_some())
+    }
+
+    /// Dates the entries of a stopping node, by its own clock if no other answers.
+    pub async fn last_log_time(&self) -> impl Fn(Instant) -> u64 + use<> {
+        let agreed = timeout(LAST_READING, self.log_time()).await.ok().and_then(Result::ok).flatten();
+        let (now, own) = (Instant::now(), (self.0.cx.wall_clock)());
+        move |at: Instant| agreed.map_or(own.saturating_sub((now - at).as_nanos() as u64), |time| time.at(at))
+    }
+
+    /// Keeps entries in the data folder for the next start, in place of any earlier ones.
+    #[crate::boxed]
+    pub async fn keep_unsaved_log(&self, entries: &[u8]) -> io::Result<()> {
+        small_files::write(&*self.0.disk, UNSAVED, entries).await
+    }
+
+    /// What was last kept so, or nothing.
+    #[crate::boxed]
+    pub async fn unsaved_log(&self) -> io::Result<Bytes> {
+        Ok(small_files::read(&*self.0.disk, UNSAVED).await?.unwrap_or_default())
+    }
+
+    /// The team that the log went to at a time before this node started.
+    pub fn former_log_team(&self, time: u64) -> Option<u32> {
+        self.0.controls.fetched.read().as_ref()?.controls.log.iter().rfind(|change| change.time <= time)?.team
     }
 
     /// The team that the log went to at some instant.

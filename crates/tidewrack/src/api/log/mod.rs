@@ -3,6 +3,7 @@
 //! Entries are made whether or not the log is on, since a node hears of that only afterwards. No request waits for them: once they
 //! are too many, they are only counted. See `journal/limits-and-log.md`.
 
+mod leftovers;
 mod spans;
 pub mod writer;
 
@@ -15,6 +16,7 @@ use axum::{
     response::Response,
 };
 use parking_lot::{Mutex, MutexGuard};
+use serde::{Deserialize, Serialize};
 use tidewrack_cluster::Caller;
 use tidewrack_spans::query;
 use tokio::{sync::Notify, time::Instant};
@@ -32,7 +34,7 @@ const ABANDONED: u16 = 499;
 #[derive(Clone, Default)]
 pub struct Notes(Arc<Mutex<Details>>);
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Details {
     /// The teams that it named or searched. Without any, the key's own is logged.
     pub teams: Vec<String>,
@@ -65,7 +67,7 @@ pub fn clipped(text: &str) -> String {
 }
 
 /// What entries are summed up by.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Kind {
     sender: Sender,
     method: String,
@@ -73,18 +75,21 @@ struct Kind {
     status: u16,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Sender {
     key_id: String,
     /// That of a team's own key.
     team: Option<u32>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 struct Entry {
     /// Unique in this run of the node. Its span's ids come from it, so one that is saved twice stands once.
     number: u64,
     kind: Kind,
+    #[serde(skip, default = "Instant::now")]
     began: Instant,
+    #[serde(skip, default = "Instant::now")]
     ended: Instant,
     /// How many it stands for.
     requests: u64,

@@ -125,7 +125,7 @@ impl Redactor {
         Regex::new(&format!("{key}|{}", regex::escape(admin_token))).map(Self)
     }
 
-    fn clean(&self, text: &str) -> String {
+    pub fn clean(&self, text: &str) -> String {
         self.0.replace_all(text, "[redacted]").into_owned()
     }
 }

@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     Dated, Entry,
+    leftovers::Leftovers,
     spans::{self, Redactor, Span},
 };
 use crate::api::{Api, admin::team_report};
@@ -29,6 +30,8 @@ pub struct Writer {
     /// Entries whose team is not known yet, and then those for each team. No more are taken until these are saved.
     taken: Vec<Entry>,
     due: Vec<(u32, Arc<Vec<Dated>>)>,
+    /// What earlier runs left, until it is saved.
+    leftovers: Vec<Leftovers>,
     /// The team and the hour that usage was last saved for.
     reported: Option<(u32, u64)>,
 }
@@ -37,11 +40,21 @@ impl Writer {
     pub(in crate::api) fn new(api: Api, admin_token: &str) -> io::Result<Self> {
         let (mut run, redactor) = ([0; 16], Redactor::new(admin_token).map_err(io::Error::other)?.into());
         getrandom::fill(&mut run)?;
-        Ok(Self { api, run, redactor, names: Arc::default(), taken: Vec::new(), due: Vec::new(), reported: None })
+        Ok(Self {
+            api,
+            run,
+            redactor,
+            names: Arc::default(),
+            taken: Vec::new(),
+            due: Vec::new(),
+            leftovers: Vec::new(),
+            reported: None,
+        })
     }
 
     /// Works until the server has stopped, and then saves what its last requests left.
     pub async fn beside<T>(mut self, server: impl Future<Output = T>) -> T {
+        self.leftovers = Leftovers::read(&self.api.node).await;
         let rounds = async {
             loop {
                 timeout(ROUND, self.api.log.filling.notified()).await.ok();
@@ -52,6 +65,7 @@ impl Writer {
                     }
                     self.api.log.filling.notify_one();
                 }
+                self.save_leftovers().await.ok();
                 self.save_usage().await.ok();
             }
         };
@@ -61,7 +75,45 @@ impl Writer {
         };
         let last = async { self.save_entries().await.and(self.save_entries().await) };
         timeout(RETRY, last).await.ok();
+        self.leave_unsaved().await;
         served
+    }
+
+    async fn leave_unsaved(self) {
+        let Self { api, run, redactor, mut taken, due, mut leftovers, .. } = self;
+        taken.extend(api.log.take());
+        if taken.is_empty() && due.is_empty() {
+            return;
+        }
+        let time = api.node.last_log_time().await;
+        let mut entries = Vec::from_iter(due.into_iter().flat_map(|(_, entries)| Arc::unwrap_or_clone(entries)));
+        for entry in taken {
+            let times = (time(entry.began), time(entry.ended));
+            entries.push((entry, times));
+        }
+        leftovers.push(Leftovers { run, entries });
+        Leftovers::write(&api.node, leftovers, &redactor).await;
+    }
+
+    /// Each goes where the log went at its time. Saving one again does no harm.
+    async fn save_leftovers(&mut self) -> Result<()> {
+        let (node, mut due) = (self.api.node.clone(), BTreeMap::<_, Vec<_>>::new());
+        if self.leftovers.is_empty() || !node.refresh_controls(true).await {
+            return Ok(());
+        }
+        for Leftovers { run, entries } in &self.leftovers {
+            for dated @ (_, (began, ended)) in entries {
+                if let Some(team) = node.former_log_team(*began).or(node.former_log_team(*ended)) {
+                    due.entry((team, *run)).or_default().push(dated.clone());
+                }
+            }
+        }
+        for ((team, run), entries) in due {
+            self.save_dated(team, run, Arc::new(entries)).await?;
+        }
+        self.leftovers.clear();
+        Leftovers::write(&node, Vec::new(), &self.redactor).await;
+        Ok(())
     }
 
     async fn save_entries(&mut self) -> Result<()> {
@@ -87,18 +139,22 @@ impl Writer {
         }
         self.taken.clear();
         while let Some((team, entries)) = self.due.last().cloned() {
-            let mut unnamed = Vec::from_iter(entries.iter().filter_map(|(entry, _)| entry.kind.sender.team));
-            unnamed.retain(|team| !self.names.contains_key(team));
-            if !unnamed.is_empty() {
-                // A group that is down must not hold up the other teams' entries. Its own still have their keys' ids.
-                let names = node.team_names(&unnamed).await.unwrap_or_default();
-                Arc::make_mut(&mut self.names).extend(names);
-            }
-            let (run, names, redactor) = (self.run, self.names.clone(), self.redactor.clone());
-            self.save(team, entries, move |entry| Span::of_entry(entry, &run, &names, &redactor)).await?;
+            self.save_dated(team, self.run, entries).await?;
             self.due.pop();
         }
         Ok(())
+    }
+
+    async fn save_dated(&mut self, team: u32, run: [u8; 16], entries: Arc<Vec<Dated>>) -> Result<()> {
+        let mut unnamed = Vec::from_iter(entries.iter().filter_map(|(entry, _)| entry.kind.sender.team));
+        unnamed.retain(|team| !self.names.contains_key(team));
+        if !unnamed.is_empty() {
+            // A group that is down must not hold up the other teams' entries. Its own still have their keys' ids.
+            let names = self.api.node.team_names(&unnamed).await.unwrap_or_default();
+            Arc::make_mut(&mut self.names).extend(names);
+        }
+        let (names, redactor) = (self.names.clone(), self.redactor.clone());
+        self.save(team, entries, move |entry| Span::of_entry(entry, &run, &names, &redactor)).await
     }
 
     async fn save_usage(&mut self) -> Result<()> {
