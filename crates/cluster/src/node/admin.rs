@@ -27,6 +27,8 @@ const RIVALRY: Duration = Duration::from_secs(3);
 const CATCHING_UP: Duration = Duration::from_millis(4_500);
 /// How long the status may take if spans have to be counted, and how long while the bucket is silent.
 pub(super) const COUNTING: (Duration, Duration) = (Duration::from_secs(4), Duration::from_millis(500));
+/// How long a change waits for a look at the bucket that is overdue.
+const LOOKING: Duration = Duration::from_millis(4_500);
 const COUNTED_AT_ONCE: usize = 64;
 const MAX_NAME: usize = 128;
 
@@ -79,6 +81,14 @@ impl Node {
         let delete = self.0.ledger.propose(caller.team, TeamCommand::Delete { key: caller.key, trace });
         let deleted = self.while_kept(work, async { Ok(work.within(delete).await?.map_err(full_as_backlog)?) }).await;
         deleted.map(drop).inspect_err(|error| self.0.views.keys.heed(caller, error))
+    }
+
+    /// Succeeds if no other cluster had taken this one's place before the call.
+    #[crate::boxed]
+    pub async fn check_not_superseded(&self) -> Result<()> {
+        self.0.has_formed()?;
+        let checked = timeout_at(Instant::now() + LOOKING, self.0.lease.may_answer()).await;
+        Ok(checked.map_err(|_| Fault::unavailable("this node has yet to see whether its bucket was restored"))??)
     }
 
     /// Makes a team and its first key.
@@ -185,6 +195,18 @@ impl Node {
         let count = SearchRequest::counting(Filter { end: Some(end), ..Filter::default() });
         let work = self.admit_read(&caller, true).await?;
         Ok((end, self.search(&caller, &work, count).await?.total.ok_or_else(Fault::garbled)?))
+    }
+
+    /// How many of a team's annotations were saved before a time.
+    #[crate::boxed]
+    pub async fn annotations_before(&self, team: &str, end: u64) -> Result<u64> {
+        let caller = Caller::operator(self.0.find_team(team).await?);
+        let work = self.admit_read(&caller, true).await?;
+        let (mut reader, mut count) = (self.read_annotations(&caller, &work, None, false).await?, 0);
+        while let Some((page, _memory)) = reader.next().await? {
+            count += page.iter().filter(|annotation| annotation.time < end).count() as u64;
+        }
+        Ok(count)
     }
 
     /// A team's keys.

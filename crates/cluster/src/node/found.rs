@@ -127,6 +127,23 @@ impl Node {
         Ok(Listed { next_cursor: page.cursor, ..listed })
     }
 
+    /// How many of them are from before a time. All entries of an object that can't be read count, if any is.
+    #[crate::boxed]
+    pub async fn listed_before(&self, team: &str, end: u64) -> Result<u64> {
+        let all = Selection::default();
+        let (mut page, mut count) = (self.page(team, &all).await?, 0);
+        while let Some(Picked { found, spans, .. }) = page.next().await? {
+            count += match spans {
+                Some(spans) => spans.iter().filter(|(_, span, _)| span.time() < end).count(),
+                None if found.starts.0 < end => found.left(),
+                None => 0,
+            };
+            // Nothing is kept, so one page can have them all.
+            page.taken = (0, 0);
+        }
+        Ok(count as u64)
+    }
+
     /// Saves a page of them. A span replaces a copy with the same end only if the selection names it by its trace and its id.
     /// Those of refused requests stay listed, unless it names them or their reason.
     #[crate::boxed]

@@ -109,7 +109,11 @@ async fn preview_retention(
     JsonBody(retention): JsonBody<Retention>,
 ) -> Result<Json<RetentionPreview>> {
     let (cutoff, spans) = node.preview_retention(&team, length(&retention)?).await?;
-    Ok(Json(RetentionPreview { spans, before_unix_nano: cutoff.to_string() }))
+    let (annotations, listed) = match cutoff {
+        0 => (0, 0),
+        _ => futures::try_join!(node.annotations_before(&team, cutoff), node.listed_before(&team, cutoff))?,
+    };
+    Ok(Json(RetentionPreview { spans, annotations, listed, before_unix_nano: cutoff.to_string() }))
 }
 
 fn length(retention: &Retention) -> Result<Option<Duration>> {

@@ -2,7 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::{Json, body::Body, extract::State, http::HeaderMap, response::Response};
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, Uri},
+    response::Response,
+};
 use bytes::Bytes;
 use http_body::Body as _;
 use serde::{Deserialize, Serialize};
@@ -142,8 +148,14 @@ fn memory_for(len: usize) -> usize {
 
 /// Saves all of the annotations or none. It needs a key of scope `annotate` or `full`.
 #[utoipa::path(post, path = "/v1/annotations", request_body = AnnotationList, responses((status = OK, body = Annotated)))]
-async fn annotate(State(api): State<Api>, headers: HeaderMap, body: Body) -> Result<(HeaderMap, Json<Annotated>)> {
+async fn annotate(
+    State(api): State<Api>,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<(HeaderMap, Json<Annotated>)> {
     let mut team = Team::authenticate(&api, &headers, keep::scope(&headers, Scope::Annotate)).await?;
+    team.enter_named(&uri).await?;
     keep::guard(&mut team.caller, &headers)?;
     let check_len = |len: u64| match len <= MAX_BYTES as u64 {
         true => Ok(len as usize),

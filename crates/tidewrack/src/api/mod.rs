@@ -28,11 +28,13 @@ mod matches;
 mod mcp;
 pub mod nodes;
 mod openapi;
+mod parameters;
 mod reply;
 mod search;
 mod server;
 mod starting;
 mod stats;
+mod superseded;
 mod teams;
 mod traces;
 pub mod transcript;
@@ -124,6 +126,7 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
 }
 
 fn router(api: Api) -> Router {
+    let settings = admin::routes().merge(across::routes()).merge(controls::routes());
     let (router, description) = OpenApiRouter::new()
         .merge(ingest::routes())
         .merge(search::routes())
@@ -133,15 +136,18 @@ fn router(api: Api) -> Router {
         .merge(transcript::routes())
         .merge(values::routes())
         .merge(matches::routes())
-        .merge(admin::routes())
+        .merge(settings.route_layer(middleware::from_fn_with_state(api.clone(), superseded::refuse_changes)))
         .merge(nodes::routes())
-        .merge(across::routes())
-        .merge(controls::routes())
         .merge(found::routes())
         .merge(backup::routes())
         .merge(health::routes())
         .split_for_parts();
+    let description = openapi::complete(description);
     router
+        .route_layer(middleware::from_fn_with_state(
+            parameters::Parameters::of(&description),
+            parameters::refuse_unknown,
+        ))
         .merge(mcp::routes())
         .merge(openapi::routes(description))
         .with_state(api)

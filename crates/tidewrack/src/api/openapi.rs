@@ -15,13 +15,13 @@ use super::{Api, ingest, teams::InTeam, types::ErrorReply};
 #[openapi(info(title = "Tidewrack"), components(schemas(ErrorReply)))]
 struct Base;
 
-pub fn routes(paths: OpenApi) -> Router<Api> {
-    let description = std::sync::Arc::new(complete(paths));
+pub fn routes(description: OpenApi) -> Router<Api> {
+    let description = std::sync::Arc::new(description);
     Router::new().route("/openapi.json", get(async move || Json(description)))
 }
 
 /// Adds what follows from a route's path: its kind of token and its form of errors.
-fn complete(paths: OpenApi) -> OpenApi {
+pub fn complete(paths: OpenApi) -> OpenApi {
     let mut api = Base::openapi().merge_from(paths);
     api.info.license = None;
     for name in ["api_key", "admin_token"] {
@@ -40,8 +40,7 @@ fn complete(paths: OpenApi) -> OpenApi {
         };
         for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
             operation.security = token.map(|name| vec![SecurityRequirement::new(name, [""; 0])]);
-            let id = operation.operation_id.as_deref().unwrap_or_default();
-            if token == Some("api_key") && !ingest::is_path(path) && !["delete_trace", "annotate"].contains(&id) {
+            if token == Some("api_key") {
                 operation.parameters.get_or_insert_default().extend(team.iter().cloned().map(Into::into));
             }
             // OpenAPI 3.1 requires a description, and validators and generators refuse a reply without one.

@@ -1,11 +1,11 @@
-//! Which teams a read is about. A team's own key needs to name none. A key across teams searches all that it covers, and must
+//! Which teams a request is about. A team's own key needs to name none. A key across teams searches all that it covers, and must
 //! name one for anything else.
 
 use std::sync::Arc;
 
 use axum::{
     extract::{FromRequestParts, Query},
-    http::request::Parts,
+    http::{Uri, request::Parts},
 };
 use serde::Deserialize;
 use tidewrack_cluster::{self as cluster, FieldCursor, Scope, SearchReply, SearchRequest};
@@ -23,7 +23,7 @@ use super::{
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct InTeam {
-    /// The team to read. A key across teams needs it for anything about one trace.
+    /// The team that is meant, which the key must cover. A key across teams needs it for anything about one trace.
     team: Option<String>,
 }
 
@@ -35,15 +35,19 @@ impl FromRequestParts<Api> for Teams {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Teams> {
         let mut team = Team::authenticate(api, &parts.headers, Scope::Read).await?;
-        let named = Query::try_from_uri(&parts.uri).map_err(|rejection| Error::invalid(rejection.body_text()))?;
-        if let Query(InTeam { team: Some(name) }) = named {
-            team.enter(&name).await?;
-        }
+        team.enter_named(&parts.uri).await?;
         Ok(Teams(team))
     }
 }
 
 impl Team {
+    /// [Enters](Self::enter) the team that a URL names, if any.
+    pub async fn enter_named(&mut self, uri: &Uri) -> Result<()> {
+        let Query(InTeam { team }) =
+            Query::try_from_uri(uri).map_err(|rejection| Error::invalid(rejection.body_text()))?;
+        if let Some(name) = team { self.enter(&name).await } else { Ok(()) }
+    }
+
     /// Narrows the request to a team, if its key covers that.
     pub async fn enter(&mut self, name: &str) -> Result<()> {
         self.notes.edit().teams = vec![clipped(name)];

@@ -3,7 +3,7 @@
 use axum::{
     Json,
     extract::State,
-    http::{HeaderMap, header},
+    http::{HeaderMap, Uri, header},
     response::Response,
 };
 use tidewrack_cluster::{Scope, TraceChunk, TraceReader};
@@ -116,10 +116,12 @@ async fn read_unsealed(team: Team, headers: HeaderMap) -> Result<Response> {
 )]
 async fn delete_trace(
     State(api): State<Api>,
+    uri: Uri,
     headers: HeaderMap,
     trace: Result<InPath<String>>,
 ) -> Result<Json<Deletion>> {
-    let team = Team::authenticate(&api, &headers, Scope::Full).await?;
+    let mut team = Team::authenticate(&api, &headers, Scope::Full).await?;
+    team.enter_named(&uri).await?;
     let trace = parse(&trace?.0)?;
     let work = team.admit_write().await?;
     let spans = team.node().count_trace(&team.caller, trace).await;

@@ -573,7 +573,13 @@ pub struct Retention {
 pub struct RetentionPreview {
     /// How many spans.
     pub spans: u64,
-    /// They start before this time.
+    /// How many annotations.
+    #[serde(default)]
+    pub annotations: u64,
+    /// How many entries of the lost and found.
+    #[serde(default)]
+    pub listed: u64,
+    /// The spans start before this time, and the annotations were saved before it.
     pub before_unix_nano: String,
 }
 

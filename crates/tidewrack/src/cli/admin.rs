@@ -295,11 +295,14 @@ async fn confirm_retention(client: &Client, team: &str, keep: &Retention) -> Res
     let preview: RetentionPreview = client.post(&["admin", "teams", team, "retention", "preview"], keep).await?;
     let before = SystemTime::UNIX_EPOCH + Duration::from_nanos(preview.before_unix_nano.parse()?);
     let (spans, before) = (count(preview.spans, "span"), humantime::format_rfc3339_seconds(before));
-    let removal = format!("removes {spans} of {} for good: all that start before {before}", line(team));
+    let others = [(preview.annotations, "annotation"), (preview.listed, "lost-and-found span")];
+    let others =
+        String::from_iter(others.into_iter().filter(|it| it.0 > 0).map(|(n, noun)| format!(" and {}", count(n, noun))));
+    let removal = format!("removes {spans}{others} of {} for good: all that start before {before}", line(team));
     if terminal::is_attended() {
         ensure!(terminal::agrees(&format!("This {removal}. Go on?"))?, "nothing was changed");
     } else {
-        ensure!(preview.spans == 0, "this {removal}; add --yes to do it");
+        ensure!(preview.spans == 0 && others.is_empty(), "this {removal}; add --yes to do it");
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::State,
-    http::{HeaderMap, HeaderValue, StatusCode, header},
+    http::{HeaderMap, HeaderValue, StatusCode, Uri, header},
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
@@ -47,10 +47,11 @@ use crate::api::{
 pub async fn export_traces(
     State(api): State<Api>,
     Extension(from): Extension<Arc<Connection>>,
+    uri: Uri,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    respond(&headers, "rejectedSpans", accept(Signal::Traces, &api, &from, &headers, body).await)
+    respond(&headers, "rejectedSpans", accept(Signal::Traces, &api, &from, &uri, &headers, body).await)
 }
 
 /// Saves log records (OTLP/HTTP), each as a span of no duration under the span that it names.
@@ -68,10 +69,11 @@ pub async fn export_traces(
 pub async fn export_logs(
     State(api): State<Api>,
     Extension(from): Extension<Arc<Connection>>,
+    uri: Uri,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    respond(&headers, "rejectedLogRecords", accept(Signal::Logs, &api, &from, &headers, body).await)
+    respond(&headers, "rejectedLogRecords", accept(Signal::Logs, &api, &from, &uri, &headers, body).await)
 }
 
 /// `None` if the content type is neither JSON nor protobuf.
@@ -119,10 +121,12 @@ async fn accept(
     signal: Signal,
     api: &Api,
     from: &Arc<Connection>,
+    uri: &Uri,
     headers: &HeaderMap,
     body: Body,
 ) -> Result<(ExportResponse, Option<u64>)> {
     let mut team = authenticate(api, from, headers).await?;
+    team.enter_named(uri).await?;
     keep::guard(&mut team.caller, headers)?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;
