@@ -95,10 +95,10 @@ def test_the_request_log_keeps_what_the_last_node_to_stop_could_not_save(rig):
     site = rig.quick_cluster()
     key, log = site.team("acme"), site.team("log")
     site.admin("PUT", "/log", {"team": "log"})
-    assert site.at(0).count(key) == 0
+    assert site.at(0).admin("GET", "/log")["team"] == "log" and site.at(0).count(key) == 0
     site.stop(1, 2)
     site.at(0).search(key, q=f"farewell {key}")
     site.stop(0)
     assert not holding(site.folder(0), key.encode())
     site.serve(0, 1, 2)
-    expect(wait(lambda: site.count(log, "farewell") == 1, 30), "the log lacks the last request")
+    expect(wait(lambda: site.count(log, "farewell @tidewrack.team:=acme") == 1, 30), "the log lacks the last request")

@@ -31,7 +31,7 @@ const LAYERS: [&str; 15] = [
 const EXEMPT: [&str; 3] = ["lib.rs", "tests.rs", "ledger/scale.rs"];
 
 /// The files that may read this node's clock. All others take the `AgreedTime` of `members/clocks.rs`.
-const OWN_CLOCK: [&str; 14] = [
+const OWN_CLOCK: [&str; 15] = [
     // They hand it on, or compare it with others.
     "api/config.rs",
     "node/mod.rs",
@@ -48,6 +48,8 @@ const OWN_CLOCK: [&str; 14] = [
     "write/gateway.rs",
     "found/keep.rs",
     "found/tidy.rs",
+    // It dates the last entries of the request log if no other clock answers at a stop.
+    "node/log.rs",
     // HTTP's `Date`.
     "api/bouncer.rs",
     "api/server/http2.rs",

@@ -28,7 +28,7 @@ use crate::{
         peer::{Call, Service},
     },
     members::Run,
-    tails::{Replica, team_of},
+    tails::team_of,
 };
 
 /// Asks a holder to put records on disk.
