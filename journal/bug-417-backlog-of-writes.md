@@ -4,7 +4,7 @@ It is what [bug 81](bug-81-seals-behind-merges.md) left, and it made [the freeze
 
 ## How it showed
 
-Six nodes of one core and 1 GiB got 135 MB/s, which took about 0.55 of each core. Two were frozen for 20 s. Half a minute after they were back, acknowledgments still took over 30 s, while the nodes used 0.7-0.9 cores.
+Six nodes of one core and 1 GiB got 135 MB/s, which took about 0.55 of each core. Two were frozen for 20 s. 25 s after they were back, every door still refused writes, while the nodes used 0.7-0.9 cores.
 
 ## Cause
 
@@ -32,7 +32,17 @@ Three smaller things added to it. A fresh seal got a 48th of what ingest got, so
 
 ## Result
 
-With the fix, that build's backlog was gone about 11 s after the nodes were back. Four of them used 0.92-0.98 cores until then.
+**The margin rests on one pair of runs, and on one more run of the fix.** The nodes are back at second 35. *Stolen* is the share of the machine's CPU time that its host took.
+
+| machine | MB/s | without the fix | with it |
+|---|---|---|---|
+| nine cores of a busy one; one build with a switch | 135 | each door still refused 50-100 writes a second at second 60 | no refusal after second 45; a p99 of 161 ms in seconds 50-60 |
+| an idle one | 145 | no run | no refusal after second 40; a p99 of 91 ms in seconds 60-70 |
+| 5% and 13% stolen | 135 | a p99 of 41 s in seconds 60-70 | **43 s** |
+| 13-21% stolen, three pairs; neither kept the rate before the freeze | 135 | 57, 57 and 55 s | **56, 56 and 57 s** |
+
+In five more runs on the idle machine the cluster did not start, probably because another benchmark had its ports. The freeze's test itself ran twice with the fix, and **failed both times**, at 43 and 46 s.
+The host took 10% or more, compilers shared its cores in the second run at least, and the nodes did not keep its 100 MB/s before the freeze. The fix gives nothing to nodes that have no CPU to spare.
 
 ## Cost
 
