@@ -1,6 +1,6 @@
 # Bug 413: A burst of costly searches was refused after the work
 
-A model tester found it. The fix below is written and measured, but not merged.
+A model tester found it.
 
 ## How it showed
 

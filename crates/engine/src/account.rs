@@ -119,6 +119,8 @@ struct Tally {
     waiting_since: Duration,
     /// Time queued that no longer counts toward the limit.
     forgiven: Duration,
+    /// What it had waited when a part of it was refused, if one was. Only its door goes by this, since a hedge may yet answer.
+    refused_after: Option<Duration>,
     /// The pool's threads that are in a slice of it, and their CPU time when that last earned time.
     slices: Vec<(ThreadClock, Duration)>,
     request: Arc<Request>,
@@ -194,6 +196,7 @@ impl Account {
             waiting,
             waiting_since,
             forgiven,
+            refused_after: None,
             slices,
             request: request.clone(),
         });
@@ -371,7 +374,18 @@ impl Account {
 
     pub fn queued_inside(&self) -> Duration {
         let tally = self.tally.lock();
-        tally.queued().saturating_sub(tally.outside)
+        tally.queued().max(tally.refused_after.unwrap_or_default()).saturating_sub(tally.outside)
+    }
+
+    pub fn note_refusal(&self, waited: Duration) {
+        let mut tally = self.tally.lock();
+        tally.refused_after = tally.refused_after.max(Some(tally.forgiven + waited.min(WAIT_LIMIT)));
+    }
+
+    /// Whether it has run out of time for waiting, or a part of it was refused.
+    pub fn is_refused(&self) -> bool {
+        let tally = self.tally.lock();
+        tally.refused_after.is_some() || tally.waited() >= WAIT_LIMIT
     }
 
     /// The time queued that counts toward the limit.

@@ -15,8 +15,8 @@ pub(crate) struct Departure {
     pub stay: Duration,
     /// How much of that it waited for its turns.
     pub queued: Duration,
-    /// Whether it was refused for its waits.
-    pub is_overdue: bool,
+    /// Whether it was refused after all, on any node.
+    pub is_refused: bool,
 }
 
 /// Sums in which earlier requests count for less and less. Times are in seconds.
@@ -28,7 +28,7 @@ pub(crate) struct Departures {
     stayed: f64,
     queued: f64,
     queued_squared: f64,
-    /// How many did not run out of time, and what they did not spend queued.
+    /// How many were not refused, and what they did not spend queued.
     finished: f64,
     served: f64,
     /// How many were inside with each.
@@ -50,12 +50,12 @@ impl Departures {
         }
     }
 
-    pub fn add(&mut self, Departure { inside, stay, queued, is_overdue }: Departure, now: Instant) {
+    pub fn add(&mut self, Departure { inside, stay, queued, is_refused }: Departure, now: Instant) {
         let passed = now - std::mem::replace(&mut self.last, now);
         let kept = 1.0 - passed.div_duration_f64(MEMORY.0).min(1.0 / MEMORY.1);
         self.period = self.period * kept + passed.as_secs_f64();
         self.count = self.count * kept + 1.0;
-        let (stay, queued, finished) = (stay.as_secs_f64(), queued.as_secs_f64(), f64::from(!is_overdue));
+        let (stay, queued, finished) = (stay.as_secs_f64(), queued.as_secs_f64(), f64::from(!is_refused));
         self.stayed = self.stayed * kept + stay;
         self.queued = self.queued * kept + queued;
         self.queued_squared = self.queued_squared * kept + queued * queued;

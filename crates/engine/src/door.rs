@@ -169,14 +169,14 @@ impl Control {
     }
 
     /// Learns from a request that has left.
-    fn left(&mut self, departure @ Departure { inside, queued, .. }: Departure, now: Instant) {
+    fn left(&mut self, departure @ Departure { inside, queued, is_refused, .. }: Departure, now: Instant) {
         self.departures.add(departure, now);
         if queued > self.shape.target {
             // If queueing is proportional to the number inside, this many would have met the target.
             let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
             self.places -= (self.places - fitting).max(0.0) / 6.0;
             self.last_crowded = now;
-        } else if inside as f64 >= self.places * 0.75 && self.departures.queued() < MEAN_WAIT / 2 {
+        } else if !is_refused && inside as f64 >= self.places * 0.75 && self.departures.queued() < MEAN_WAIT / 2 {
             // A miss shows only after several targets. However quickly others come and go, the places may not double before that.
             let pace = self.stay().div_duration_f64(2 * self.shape.target).min(1.0);
             self.places += 0.5 * pace * (1.0 - queued.div_duration_f64(self.shape.target));
@@ -397,11 +397,11 @@ pub(crate) struct Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        let (queued, is_overdue) = (self.account.queued_inside(), self.account.waited() >= WAIT_LIMIT);
+        let (queued, is_refused) = (self.account.queued_inside(), self.account.is_refused());
         let inside = self.inside.max(self.door.places.usage().used);
         self.door.adjust(|control, now| {
             control.waited = (control.waited * 15 + queued + (self.since - self.arrived)) / 16;
-            control.left(Departure { inside, stay: now - self.since, queued, is_overdue }, now);
+            control.left(Departure { inside, stay: now - self.since, queued, is_refused }, now);
         });
         if let Some(writes) = &self.door.writes {
             writes.searched(&self.account, self.since.elapsed(), self.door.requests());

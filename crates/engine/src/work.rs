@@ -13,7 +13,8 @@ use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Charge, Class, Engine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError, Trail, Upload,
+    Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError,
+    Trail, Upload,
     account::{Account, Phase},
     deadline::{TO_FINISH, WAIT_LIMIT},
     door::Place,
@@ -389,5 +390,22 @@ impl Work {
     /// Reports what a part of the request cost on another node, so that its waits there count here too.
     pub fn charge_remote(&self, part: Stats) {
         self.account.charge_remote(part);
+    }
+
+    /// Reports that another node has refused a part of the request for overload, when it had waited up to so long in all.
+    /// Its door would otherwise take it for a success that never queued.
+    pub fn refused_elsewhere(&self, waited: Duration) {
+        self.account.note_refusal(waited);
+    }
+
+    /// Counts this node's part of a search among its team's, until the result is dropped. A search that has hardly begun is
+    /// refused if those leave it too little time.
+    pub fn join_line(&self, errand: Errand) -> Result<InLine, Overloaded> {
+        self.engine.0.lines.join(&self.account, errand, self.engine.next_number()).ok_or_else(|| {
+            let door = if errand == Errand::Scan { &self.engine.0.scans } else { &self.engine.0.searches };
+            door.refused.fetch_add(1, Relaxed);
+            self.account.note_refusal(Duration::ZERO);
+            door.hint(&self.account, WAIT_LIMIT / 2)
+        })
     }
 }

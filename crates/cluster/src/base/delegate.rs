@@ -8,16 +8,17 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Past, Work};
+use tidewrack_engine::{Class, Past, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
     Context,
-    fault::Outcome,
+    fault::{Fault, Outcome},
     peer::{Call, Service},
 };
+use crate::Error;
 
 /// Deadlines are compared from so long before the last that both ends knew, and so often. That is time for news to
 /// pass from a searcher through a coordinator, and from one writer to another that waits for its turn.
@@ -65,15 +66,15 @@ impl Call for Extend {
 
 impl Context {
     /// Makes a call that has `node` work for a request, whose `past` it is told.
-    pub async fn delegate<T, F: Future<Output = T>>(
+    pub async fn delegate<T, F: Future<Output = Outcome<T>>>(
         &self,
         node: &Addr,
         (work, past): (&Work, Past),
         call: impl FnOnce(Delegation) -> F,
-    ) -> T {
+    ) -> Outcome<T> {
         let name = xxh3_64_with_seed(self.me.as_str().as_bytes(), work.request().into());
         let id = name << 32 | self.random.number() >> 32;
-        let (arrived, mut known) = (work.arrived(), work.deadline());
+        let (began, arrived, mut known) = (Instant::now(), work.arrived(), work.deadline());
         work.trail().calls(node);
         let compare = async {
             loop {
@@ -86,11 +87,16 @@ impl Context {
                 sleep(COMPARE_EVERY).await;
             }
         };
-        tokio::select! {
+        let outcome = tokio::select! {
             biased;
             outcome = call(Delegation { id, past }) => outcome,
             never = compare => never,
+        };
+        // A write's gateway tells its door only what is usual among the writers, since it can try another.
+        if let (Err(Fault::Final(Error::Overloaded(_))), Class::Search) = (&outcome, work.class()) {
+            work.refused_elsewhere(past.waited + began.elapsed());
         }
+        outcome
     }
 
     /// Works on a part for another node, until it is done or the request is late.

@@ -5,7 +5,7 @@ use std::{borrow::Cow, collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Path, Permit, Share, Stats, Work};
+use tidewrack_engine::{Errand, InLine, Path, Permit, Share, Stats, Work};
 use tidewrack_index::{self as index, Counts, Facets, Hit, Search, Segment, Snippet, Source, Values, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -97,6 +97,13 @@ impl Ask {
             Operation::Snippets(_) => places(&self.targets) <= SHORT_PAGE,
             Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
         }
+    }
+
+    /// The line that it joins. What only fetches for a search's hits joins none, and nor does a long page, which may be of a reply that is half sent.
+    fn errand(&self) -> Option<Errand> {
+        let (Operation::Search(search) | Operation::SearchEach(search)) = &self.question.operation else { return None };
+        let scan = (search.count || search.facets.is_some()).then_some(Errand::Scan);
+        scan.or(self.is_for_a_page().then_some(Errand::Page))
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
@@ -224,10 +231,11 @@ impl Reading {
     }
 
     async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Response> {
+        let in_line = ask.errand().map(|errand| work.join_line(errand)).transpose()?;
         // Boxed, since most calls go to other nodes and would only copy the room for these.
         match &ask.question.operation {
             Operation::FirstWave(wave) => Box::pin(self.answer_first_wave(wave, work)).await,
-            _ => Box::pin(self.answer_targets(ask, work)).await,
+            _ => Box::pin(self.answer_targets(ask, work)).await.inspect(|_| in_line.map_or((), InLine::done)),
         }
     }
 

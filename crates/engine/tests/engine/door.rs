@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::join_all};
-use tidewrack_engine::{Class, Engine, Limits, Overloaded, Stats};
+use tidewrack_engine::{Class, Engine, Errand, Limits, Overloaded, Past, Stats};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{engine, limits};
@@ -331,4 +331,33 @@ async fn nothing_is_hedged_while_searches_wait_at_the_door() {
     assert!(futures::poll!(&mut waiting).is_pending() && !inside[0].may_hedge());
     drop(waiting);
     assert!(inside[0].may_hedge());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_door_narrows_when_other_nodes_refuse_its_searches() {
+    let engine = engine(limits());
+    let search = async |_| {
+        let work = engine.admit(1, Class::Search).await.unwrap();
+        sleep(ms(1900)).await;
+        work.refused_elsewhere(ms(1900));
+    };
+    join_all((0..100).map(search)).await;
+    let places = crate::metric(&engine, "budget_limit{budget=\"search_places\"}");
+    assert!(places < 25.0, "{places} places");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_searcher_refuses_only_the_new_searches_of_the_team_and_kind_that_wait_too_long() {
+    let engine = engine(limits());
+    let part = |team| engine.work(team, Class::Search);
+    let late = Vec::from_iter((0..8).map(|_| part(1)));
+    let _in_line = Vec::from_iter(late.iter().map(|work| work.join_line(Errand::Scan).unwrap()));
+    let wait = |queued| late.iter().for_each(|work| work.charge_remote(Stats { queued, ..Stats::default() }));
+    wait(ms(700));
+    assert!(part(1).join_line(Errand::Scan).is_ok(), "all will end in time");
+    wait(ms(1000));
+    assert!(part(1).join_line(Errand::Scan).is_err());
+    assert!(part(1).join_line(Errand::Page).is_ok() && part(2).join_line(Errand::Scan).is_ok());
+    let half_done = part(1).inherit(Past { earned: ms(2000), ..Past::default() });
+    assert!(half_done.join_line(Errand::Scan).is_ok() && late[0].join_line(Errand::Scan).is_ok());
 }
