@@ -63,6 +63,7 @@ now waits for its record, so its revision is older when it arrives. `import` now
 | `deploy` | `deploy/check/run` | After `interop`, on its cores |
 | `timed` | The fault tests whose verdict depends on speed | Once all of the above but `faults` have ended, each on cores of its own, within half of a machine of 32 or more |
 | `limits`, `erasure` | The odd spans, and the rewrite of a large segment on a small node. Both take too long on a busy machine | Beside `timed`, on a quarter of 32 cores or more. Otherwise last |
+| `scripts` | [The scripts of open bugs](open-bugs-in-ci.md) | After all others, on every core |
 
 **At the release** a cold run takes 22 minutes on 32 Xeon cores: 7:09 to build, 6:24 for the steps that follow, and 8:41 for the timed tests. [Halving the compiler's front end](build-time.md) took over a minute off the build, and
 the timed tests grew by nearly as much. The first 13.5 minutes use three quarters of all the cores' time. What is left is the timed tests' half of the machine, which their limits need.

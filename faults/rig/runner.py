@@ -2,6 +2,7 @@
 
 Most tests wait more than they work, and share a quarter of the cores, or all if only they run. The timed ones, whose
 verdict depends on speed, get cores to themselves and the optimized binary, and are skipped on a machine with too few.
+When only those of `test_scripts.py` run, they share three quarters.
 """
 
 import argparse
@@ -34,6 +35,13 @@ class Job:
     seconds: int = 15
     cores: int = 0
     load_cores: int = 1
+    ports: int = PORTS
+
+    @property
+    def kind(self) -> str:
+        if self.test.startswith("test_scripts.py"):
+            return "scripts"
+        return "timed" if self.cores else "untimed"
 
 
 class Collector:
@@ -52,7 +60,7 @@ def collect(args: argparse.Namespace) -> list[Job]:
         code = pytest.main([str(FOLDER), "--co", "-k", args.k], [collector])
     if code:
         sys.exit(said.getvalue())
-    jobs = [job for job in collector.jobs if args.only in (None, "timed" if job.cores else "untimed")]
+    jobs = [job for job in collector.jobs if args.only in (None, job.kind)]
     return sorted(jobs, key=lambda job: -job.seconds * max(job.cores, 1))
 
 
@@ -103,13 +111,14 @@ class Schedule:
         self.args, self.waiting = args, collect(args)
         self.running: list[Running] = []
         self.cores = sorted(os.sched_getaffinity(0))
-        self.shared = self.cores if args.only == "untimed" else self.cores[: max(4, len(self.cores) // 4)]
+        quarters = {"untimed": 4, "scripts": 3}.get(args.only, 1)
+        self.shared = self.cores[: max(4, len(self.cores) * quarters // 4)]
         self.tally: Counter[str] = Counter()
         self.failed: list[str] = []
 
     def free_lane(self, job: Job) -> Lane | None:
-        args, ports = self.args, {each.lane.port for each in self.running}
-        port = next(port for port in range(args.port, 1 << 16, PORTS) if port not in ports)
+        args, ports = self.args, {each.lane.port + n for each in self.running for n in range(0, each.job.ports, PORTS)}
+        port = next(at for at in range(args.port, 1 << 16, PORTS) if ports.isdisjoint(range(at, at + job.ports, PORTS)))
         sharing = sum(not each.job.cores for each in self.running)
         if not job.cores:
             has_room = sharing < (args.jobs or 2 * len(self.shared))
@@ -163,11 +172,13 @@ def main() -> int:
     parser.add_argument("--format-2", type=path, help="a build of commit 751130b, for the tests that run one")
     parser.add_argument("-k", default="", help="only the tests that match, as for pytest")
     parser.add_argument(
-        "--only", choices=["timed", "untimed"], help="only the tests with cores of their own, or the rest"
+        "--only",
+        choices=["scripts", "timed", "untimed"],
+        help="only the scripts, the other tests with cores of their own, or the rest",
     )
     parser.add_argument("--beside", type=int, metavar="PID", help="timed tests keep off its cores while it lives")
     parser.add_argument("--jobs", type=int, help="how many tests share cores at a time (two for each core)")
-    parser.add_argument("--port", type=int, default=12000, help=f"each running test takes {PORTS} from here on")
+    parser.add_argument("--port", type=int, default=12000, help=f"each running test takes {PORTS} or more from here on")
     parser.add_argument("-v", "--verbose", action="store_true", help="show each test's output")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
