@@ -2,7 +2,7 @@
 record's id does imply this loss.
 
 A program logs one line 20 times in a millisecond, which is the precision of JavaScript's SDK. The SDK's batch ends
-after the tenth. /work/w/t-clients/js/r.py shows the same with the real SDK.
+after the tenth.
 
 Both requests get a plain 200, and 10 records are saved. CONTROL=1 has all in one batch.
 """

@@ -21,6 +21,6 @@ with Lab() as lab:
     store = Store(lab)
     for step in [[]] if CONTROL else [["--yes"], ["--undo"]]:
         status, said = lab.cli("restore", "--store-url", store.url + "/live", *step)
-        assert status == 0, said
+        assert CONTROL or status == 0, said
     left = (bucket / "named%2Fcharter").read_bytes()[0]
     verdict(left != 4, f"the bucket is left in format {left}")

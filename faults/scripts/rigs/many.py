@@ -1,4 +1,4 @@
-"""More nodes than rig.py's three, each on cores of its own, and the harness's `fleet` as their load."""
+"""Clusters of any size, whose nodes can have cores of their own."""
 
 import collections
 import json

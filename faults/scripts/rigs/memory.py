@@ -77,10 +77,6 @@ def teams(c, n, body=lambda i: request([span(i + 1, i + 1, {"text": "hello world
     return keys
 
 
-def across(c, name="incident"):
-    return c.admin("POST", "/keys", {"name": name, "teams": "*"})[1]["api_key"]
-
-
 def ids(size):
     """So many bytes of distinct short words, as a tool's listing of ids has."""
     b = bytearray(os.urandom(size).translate(bytes(b"abcdefghijklmnopqrstuvwxyz234567"[i % 32] for i in range(256))))
