@@ -28,8 +28,8 @@ def cases():
         if line and not line.startswith("#"):
             number, shows, seconds, cores, name = line.split()
             marks = [takes(int(seconds), int(cores), load_cores=2, ports=100)]
-            if shows != "never" and not os.environ.get("CONTROL"):
-                marks.append(bug(int(number), strict=shows == "always"))
+            if shows != "never":
+                marks.append(bug(int(number), strict=shows == "always" and not os.environ.get("CONTROL")))
             yield pytest.param(name, shows, marks=marks)
 
 

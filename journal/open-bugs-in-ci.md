@@ -15,6 +15,6 @@ They were formatted and their imports resolved by a program, so their names are 
 
 **Runs.** The 91 scripts that share cores ran twice on debug builds, 19 at a time on nine busy cores. That took 229 and 261 s, and about 1,450 s of CPU each.
 82 and 83 showed their bugs, and none failed the run. The rest were among 369, 371, 372, 374, 388, 395, 402, 410, 419 and 459. Each of those showed its bug in another run, most on the optimized build with less beside it.
-The three with cores of their own ran once, in 127 s, and all showed theirs.
+The three with cores of their own ran once, in 127 s, and all showed theirs. One of them, 413, has since been fixed.
 
 **Without a test.** Bugs 375 and 401 were each seen twice, and no tester could repeat them.

@@ -17,7 +17,7 @@ import struct
 import threading
 import time
 
-from rigs.base import LOAD, WORDS, E, brief, cores, now, prose, request, span, threads, untested
+from rigs.base import LOAD, WORDS, E, cores, now, prose, request, span, untested
 from rigs.many import Many, raw
 
 resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
@@ -401,63 +401,3 @@ def burst(ports, plan, patience=30, retry=True, warm=0):
     finally:
         os.sched_setaffinity(0, cores(LOAD))
         gc.enable()
-
-
-def watch(c, door, every=2):
-    """Prints each node's cores, door and refusals until the result is set."""
-    stop, t0 = threading.Event(), now()
-
-    def run():
-        print(
-            f"second | each node: cores (search, ingest, upkeep), {door} used/limit+waiting, steps queued, refused at the door, refused inside"
-        )
-        a, t = c.sample(), now()
-        while not stop.wait(every):
-            b, dt, t = c.sample(), now() - t, now()
-
-            def cell(x, y):
-                d = lambda w: sum(v - x.get(k, 0) for k, v in y.items() if w in k)
-                g = lambda w, n=door: y.get("budget_%s{budget=%s}" % (w, n), -1)
-                return "%.1f (%.1f %.1f %.1f) %3d/%3d+%-3d %4d %4d %3d" % (
-                    (y["cpu"] - x["cpu"]) / dt,
-                    *(d("pool_cpu_seconds_total{class=%s}" % k) / dt for k in ("search", "ingest", "upkeep")),
-                    g("used"),
-                    g("limit"),
-                    g("waiting"),
-                    g("waiting", "cpu_threads"),
-                    d("door_refusals"),
-                    d("overdue_refusals"),
-                )
-
-            print(
-                f"{now() - t0:4.0f} | " + " | ".join(cell(x, y) if x and y else "-" for x, y in zip(a, b)), flush=True
-            )
-            a = b
-
-    threading.Thread(target=run, daemon=True).start()
-    return stop
-
-
-def incident(c, teams=8):
-    """One team of 40,000 spans that sends most of the searches, and others of 3,000. Returns make(): a top 20 for any of 60 phrases of
-    common words, which few spans have; and how many of those the cluster answers in a second to 12 clients."""
-    keys = [c.team(f"team{i}") for i in range(teams)]
-    weights = [2 * teams] + [1] * (teams - 1)
-    for n in range(0, 40000, 1000):
-        body = request([span(i // 10 + 1, i + 1, {"text": prose(150)}) for i in range(n, n + 1000)])
-        threads(teams if n < 3000 else 1, lambda i: c.put(keys[i], body, 10))
-    c.flush()
-    c.compact()
-    qs = [
-        " OR ".join('"%s"' % " ".join(random.choices(WORDS[:16], k=7)) for _ in range(int(E("PHRASES", 60))))
-        for _ in range(200)
-    ]
-    made = [search(k, q=random.choice(qs), snippets=False) for k in random.choices(keys, weights, k=3000)]
-    make = lambda n=0: random.choice(made)
-    storm(c.ports, make, 12, 2)()
-    seen = storm(c.ports, make, 12, 4)()
-    print("alone:", brief(c.search(keys[0], q=qs[0])))
-    if list(seen) != [200]:
-        untested(f"12 clients got {seen}")
-    time.sleep(4)
-    return make, seen[200] / 4
