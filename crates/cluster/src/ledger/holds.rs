@@ -33,6 +33,10 @@ impl Cutoffs {
         Self { retain_from: at(u64::MAX), former }
     }
 
+    fn lowest(all: &[Self]) -> Self {
+        Self::combined(all.iter(), |saved| all.iter().map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(0))
+    }
+
     pub(super) fn raise(&mut self, to: u64) {
         self.retain_from = self.retain_from.max(to);
         self.former.retain(|&(_, from)| from > to);
@@ -66,8 +70,12 @@ impl Settings {
 
     /// Only what has expired by these may leave storage.
     pub fn kept(&self) -> Cutoffs {
-        let all = self.all_cutoffs();
-        Cutoffs::combined(all.iter(), |saved| all.iter().map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(0))
+        Cutoffs::lowest(&self.all_cutoffs())
+    }
+
+    /// The same if the date is beyond doubt.
+    pub fn held(&self) -> Cutoffs {
+        Cutoffs::lowest(&Vec::from_iter(self.holds.taken.iter().map(|(_, held)| held.clone()).chain([self.cutoffs()])))
     }
 
     /// Whether a segment may keep copies that only a former cutoff hides. Merged with later ones, they would show again.

@@ -21,6 +21,8 @@ pub struct Probation {
     advances: Vec<Advance>,
     /// The time that the cutoffs have gone by, while there are any of those.
     believed: u64,
+    /// The latest that was taken back meanwhile. The clocks that went back may be the wrong ones.
+    withdrawn: u64,
     /// How often cutoffs were taken back.
     pub corrections: u64,
 }
@@ -30,8 +32,16 @@ struct Advance {
     /// The time and the cutoffs as they would be without it.
     sure: u64,
     cutoffs: Cutoffs,
-    /// For how long the clocks must still bear it out.
+    /// For how long the clocks must still bear it out, in a run or across a stop.
     left: Duration,
+}
+
+impl Advance {
+    /// Counts a time for which the clocks have borne it out, and returns whether it is still in doubt.
+    fn outlasts(&mut self, time: Duration) -> bool {
+        self.left = self.left.saturating_sub(time);
+        !self.left.is_zero()
+    }
 }
 
 impl Probation {
@@ -46,7 +56,18 @@ impl Probation {
 
     /// An expired copy with this sequence number may come back, unless it starts before the time returned.
     pub fn floor(&self, saved: u64) -> u64 {
-        self.cutoffs().map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(u64::MAX)
+        self.floor_at(0, saved)
+    }
+
+    /// The same if this is the time, which leaves standing the advances that did not pass it.
+    fn floor_at(&self, time: u64, saved: u64) -> u64 {
+        let first = self.advances.iter().rposition(|it| it.sure <= time.saturating_add(SKEW)).unwrap_or(0);
+        self.cutoffs().skip(first).map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(u64::MAX)
+    }
+
+    /// A date that was taken back. The clocks may jump to it again.
+    pub fn withdrawn(&self) -> Option<u64> {
+        (self.withdrawn > self.believed).then_some(self.withdrawn)
     }
 
     /// By how much the date was ahead, if this is the time.
@@ -63,13 +84,15 @@ impl TeamCommand {
 }
 
 impl Account {
-    pub fn begin_probation(&mut self, time: u64, sure: u64) {
+    pub fn begin_probation(&mut self, time: u64, confirmed: u64) {
         self.change_settings(|settings| {
-            let sure = settings.retention.map_or(sure, |_| sure.min(settings.time_reached().unwrap_or(0)));
+            let reached = settings.retention.map_or(confirmed, |_| settings.time_reached().unwrap_or(0));
+            let (cutoffs, Probation { advances, believed, .. }) = (settings.cutoffs(), &mut settings.probation);
+            let sure = if advances.is_empty() { confirmed.min(reached) } else { *believed };
             if time > sure.saturating_add(SKEW) {
-                let advance = Advance { sure, cutoffs: settings.cutoffs(), left: slack(Duration::MAX) };
-                settings.probation.advances.push(advance);
-                settings.probation.believed = settings.probation.believed.max(time);
+                advances.retain_mut(|earlier| earlier.outlasts(Duration::from_nanos(confirmed.saturating_sub(sure))));
+                advances.push(Advance { sure, cutoffs, left: slack(Duration::MAX) });
+                *believed = time;
             }
         });
     }
@@ -83,16 +106,17 @@ impl Account {
             let later = |time: u64| time.saturating_add(elapsed.as_nanos() as u64);
             let (reached, Settings { probation, retention, retain_from, .. }) = (settings.time_reached(), settings);
             probation.believed = later(probation.believed).max(reached.unwrap_or(0));
+            probation.withdrawn = later(probation.withdrawn);
             let is_borne_out = tick.now.is_some_and(|now| probation.error_at(now.latest).is_none());
-            probation.advances.retain_mut(|Advance { sure, cutoffs, left }| {
+            probation.advances.retain_mut(|advance| {
+                let Advance { sure, cutoffs, left } = &mut *advance;
                 *sure = later(*sure);
                 cutoffs.raise(cutoff(*retention, *sure).min(*retain_from));
                 *left = retention.map_or(*left, |retention| slack(retention).min(*left));
-                *left = left.saturating_sub(if is_borne_out { elapsed } else { Duration::ZERO });
-                !left.is_zero()
+                advance.outlasts(if is_borne_out { elapsed } else { Duration::ZERO })
             });
             if probation.advances.is_empty() {
-                probation.believed = 0;
+                (probation.believed, probation.withdrawn) = (0, 0);
             }
         });
         if self.view.settings.probation.len() < before {
@@ -107,11 +131,12 @@ impl Account {
         }
         let time = probation.believed.saturating_sub(error);
         let (present, due) = (self.view.settings.cutoffs(), cutoff(*retention, time));
-        let right = |saved| present.at(saved).saturating_sub(error).max(due).max(probation.floor(saved));
+        let right = |saved| present.at(saved).saturating_sub(error).max(due).max(probation.floor_at(time, saved));
         let new = Cutoffs::combined(probation.cutoffs().chain([&present]), |saved| right(saved).min(present.at(saved)));
         self.change_settings(|settings| {
             (settings.retain_from, settings.former_cutoffs) = (new.retain_from, new.former);
             settings.former_cutoffs.retain(|&(_, from)| from > new.retain_from);
+            settings.probation.withdrawn = settings.probation.withdrawn.max(settings.probation.believed);
             settings.probation.believed = time;
             settings.probation.corrections += 1;
         });

@@ -26,7 +26,12 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
             let paced = upkeep.keep_pace(&views, now, &mut paces).await;
             let misled = views.iter().filter(|view| view.settings.probation.error_at(now.latest).is_some());
             let corrected = try_join_all(misled.map(|view| upkeep.views.take_back_wrong_date(view.team))).await;
-            paced.and(corrected).and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
+            let mut returns = Vec::new();
+            for view in &views {
+                returns.extend(view.settings.probation.withdrawn().map(|to| upkeep.views.expiry.follow_jump(view, to)));
+            }
+            let resumed = try_join_all(returns).await;
+            paced.and(corrected).and(resumed).and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
         };
         if let Err(fault) = outcome.await {
             tracing::debug!(group, %fault, "retention could not catch up");

@@ -116,6 +116,15 @@ impl Expiry {
         try_join_all(due.map(|view| self.expire(view.team, time))).await.map(drop)
     }
 
+    /// Lets a cutoff follow a jump of the clocks up to `limit`, as far as the bucket's confirms it. Only probation makes that safe.
+    pub async fn follow_jump(&self, view: &View, limit: u64) -> Outcome<()> {
+        if tidewrack_format::current() < 6 || view.settings.retention.is_none() {
+            return Ok(());
+        }
+        let now = self.members.now().await.ok_or_else(too_few_clocks)?;
+        self.catch_up_to(std::slice::from_ref(view), now.earliest.min(limit)).await
+    }
+
     /// Fails while most nodes' steady clocks make a start time from `oldest` on overdue, unless the bucket's clock is so far
     /// from those that they are wrong.
     async fn check_lag(&self, view: &View, oldest: u64, steady: u64) -> Outcome<()> {

@@ -31,9 +31,13 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
                 .former_cutoffs
                 .iter()
                 .any(|&(to, from)| segment.last_saved <= to && segment.first_time() < from);
+        // A probation lets go of a little more with every tick.
+        let floor = settings.probation.floor(segment.last_saved);
+        let waits =
+            floor < settings.cutoff_for(segment.last_saved) && floor <= segment.first_time().saturating_add(slack);
         (can_drop && (is_mostly_dead || dead.rows() > FEW_DEAD.0.max(segment.spans / FEW_DEAD.1)))
             || dead.rows() > MOST_DEAD
-            || (has_expired && segment.first_time() < kept.at(segment.last_saved))
+            || (has_expired && !waits && segment.first_time() < kept.at(segment.last_saved))
             || !listed.contains(&sealed.id())
     };
     let (stale, others): (Vec<&Sealed>, Vec<_>) = free.iter().partition(|sealed| stale(sealed));

@@ -1,5 +1,7 @@
 //! A date that every clock has wrong at a start hides spans, but only until it is put right.
 
+use object_store::ObjectStoreExt;
+
 use super::*;
 
 impl World {
@@ -8,6 +10,19 @@ impl World {
         self.bucket.advance_clock(DAY * 40);
         self.stop_for(seconds(1)).await;
         assert_eq!(self.retained().await, []);
+    }
+
+    /// Moves every clock from one day to another.
+    fn move_date(&self, from: u32, to: u32) {
+        self.machines().iter().for_each(|machine| set_clock(machine, to.into()));
+        self.bucket.advance_clock(DAY * to);
+        self.bucket.turn_clock_back(DAY * from);
+    }
+
+    async fn restart_on_day(&self, from: u32, to: u32) {
+        self.move_date(from, to);
+        self.stop_for(seconds(1)).await;
+        wait(10_000).await;
     }
 
     fn put_the_date_right(&self) {
@@ -84,5 +99,80 @@ fn what_expired_in_a_real_stop_is_erased_in_time_and_the_nodes_clocks_alone_do_n
         }
         wait(65_000).await;
         assert_eq!(world.team_statuses().await[0].segments, 0);
+    });
+}
+
+#[test]
+fn a_date_that_is_put_right_brings_back_nothing_that_a_shorter_retention_expired_after_a_real_stop() {
+    play(3, calm(), async |world| {
+        let recent = span(2).starting(span(2).key.start + (DAY * 3).as_nanos() as u64);
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1), recent]).await;
+        world.restart_on_day(0, 3).await;
+        world.retain_days(&world.any(), Some(1)).await;
+        world.retain_days(&world.any(), Some(30)).await;
+        world.restart_on_day(3, 43).await;
+        world.move_date(43, 3);
+        wait(10_000).await;
+        assert_eq!(world.retained().await, [recent]);
+    });
+}
+
+#[test]
+fn what_an_old_date_brought_back_is_hidden_again_once_it_is_right() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(7)).await;
+        world.offer(&[span(1)]).await;
+        world.restart_on_day(0, 30).await;
+        world.restart_on_day(30, 0).await;
+        world.move_date(0, 30);
+        wait(10_000).await;
+        assert_eq!(world.retained().await, []);
+    });
+}
+
+#[test]
+fn the_time_of_a_later_stop_counts_toward_erasing_what_expired_in_an_earlier_one() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(7)).await;
+        world.offer(&[span(1)]).await;
+        world.flush().await;
+        world.restart_on_day(0, 30).await;
+        world.stop_for(seconds(600)).await;
+        wait(10_000).await;
+        assert_eq!(world.team_statuses().await[0].segments, 1);
+        world.restart_on_day(30, 31).await;
+        assert_eq!(world.team_statuses().await[0].segments, 0);
+    });
+}
+
+#[test]
+fn a_segment_at_the_cutoff_of_before_a_stop_is_not_rewritten_over_and_over() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(7)).await;
+        let mut spans = Vec::from_iter((1..=100).map(|id| aged(id, 7)));
+        for (at, span) in (10..).zip(&mut spans) {
+            span.key.start += (world.sim.now() + seconds(2 * at)).as_nanos() as u64;
+        }
+        assert_eq!(world.offer(&spans).await, 0);
+        world.flush().await;
+        world.restart_on_day(0, 2).await;
+        wait(120_000).await;
+        assert!(world.total("merges") <= 1, "{}", world.total("merges"));
+    });
+}
+
+#[test]
+fn a_lost_segment_of_notes_that_expired_in_a_stop_blocks_nothing() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(7)).await;
+        world.annotate(1, 1).await;
+        world.flush().await;
+        for object in world.bucket.data().await {
+            world.bucket.objects().delete(&object.location).await.unwrap();
+        }
+        world.restart_on_day(0, 30).await;
+        world.annotate(1, 2).await;
+        world.flush().await;
     });
 }
