@@ -12,6 +12,6 @@ What only the nodes' clocks vouch for, as when they started ahead, expires [on p
 
 **A failed attempt.** At first the bucket's clock overruled nodes that had started over 15 minutes ahead of it. A scenario whose bucket is behind showed that this one wrong clock then kept spans.
 
-**Cost.** Those requests read the bucket's clock, at most every 30 s, and wait up to 1 s for it. Setting the same retention again no longer makes a cutoff catch up after all clocks started behind; a restart does.
+**Cost.** Those requests read the bucket's clock, at most every 30 s, and wait up to 1 s for it. Before format 6, setting the same retention again no longer makes a cutoff [catch up](bug-478-key-born-expired.md) after all clocks started behind; a restart does.
 
 **Tests.** `no_retention_that_is_set_while_most_clocks_are_ahead_…` in the simulation's `retention/dates.rs`. `writes_are_kept_again_once_the_only_clock_is_put_right` used this bug to get a cutoff ahead. It now puts the bucket's clock ahead too, and asserts the same.

@@ -9,7 +9,7 @@
 **Fix** (`members/clocks.rs`). Whatever stores a time or judges an end takes an `AgreedTime`, which only that module makes. A node asks up to five clocks, and goes on as soon as most agree.
 It counts on from that for 30 s, or for 5 s if they overrule its own clock, and asks again at once if that jumps.
 
-A write needs only two nodes of three, so the time must not need more. Between two clocks that disagree the bucket's decides, or else the last time that was told. With neither, the later is taken: a note may then stay too long, but is not lost.
+A write needs only two nodes of three, so the time must not need more. Between two clocks that disagree the bucket's decides, or else the last time that was [confirmed](bug-476-lone-node-keeps-a-stale-time.md). With neither, the later is taken: a note may then stay too long, but is not lost.
 
 **Cost.** Five small calls now and then, on nodes that need the time. While no majority agrees, such a request may wait up to 2 s. Notes that are dated wrongly already stay so.
 

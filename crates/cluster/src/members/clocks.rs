@@ -102,6 +102,12 @@ impl Reading {
     fn is_near(self, other: Self) -> bool {
         self.at(other.at).abs_diff(other.time) <= NEAR
     }
+
+    /// The one that is nearer to the referee, or else the later.
+    fn or(self, other: Self, referee: Option<Self>) -> Self {
+        let aim = referee.map_or(u64::MAX, |it| it.at(self.at));
+        std::cmp::min_by_key(self, other, |it| it.at(self.at).abs_diff(aim))
+    }
 }
 
 /// The time of day by most of the cluster's clocks, in Unix nanoseconds.
@@ -133,6 +139,20 @@ impl Told {
     }
 }
 
+/// What most members' clocks have reached, with their jumps and without, and what the bucket's has.
+struct Vouched {
+    wall: u64,
+    steady: u64,
+    bucket: Option<u64>,
+}
+
+impl Vouched {
+    /// Clocks that follow one time server go wrong together. So a jump of theirs counts only as far as the bucket confirms it.
+    fn reached(&self) -> u64 {
+        self.wall.min(self.steady.max(self.bucket.unwrap_or(0)))
+    }
+}
+
 /// Tells the time from the members' clocks and the bucket's.
 pub struct Clocks {
     cx: Arc<Context>,
@@ -141,12 +161,14 @@ pub struct Clocks {
     /// Whoever takes the next reading holds the lock.
     by_bucket: Arc<Mutex<Option<Told>>>,
     by_members: Mutex<Option<Told>>,
+    /// The last time that most members agreed on, or this node and the bucket.
+    confirmed: Arc<parking_lot::Mutex<Option<Reading>>>,
 }
 
 impl Clocks {
     pub fn new(bucket: &Arc<Bucket>, members: &Arc<Members>) -> Self {
         let (cx, bucket, members) = (members.cx.clone(), bucket.clone(), members.clone());
-        Self { cx, bucket, members, by_bucket: Arc::default(), by_members: Mutex::default() }
+        Self { cx, bucket, members, by_bucket: Arc::default(), by_members: Mutex::default(), confirmed: Arc::default() }
     }
 
     /// A time that the bucket's clock has reached. The reading outlasts its caller, so a retry finds it however slow that is.
@@ -157,9 +179,13 @@ impl Clocks {
             return Ok(told.others.now());
         }
         let (store, name) = (self.cx.engine.store().clone(), self.bucket.charter.name("clock"));
+        let confirmed = self.confirmed.clone();
         let read = async move {
             let others = Reading::new(store.read_clock(&name).await?);
             *last = Some(Told { others, own: Reading::new(own.now()) });
+            if own.now().abs_diff(others.time) <= STALE {
+                *confirmed.lock() = Some(own);
+            }
             Ok(others.time)
         };
         tokio::spawn(read).await.map_err(Fault::unavailable)?
@@ -177,7 +203,7 @@ impl Clocks {
             let others = match last.filter(holds) {
                 Some(told) => told.others,
                 None => {
-                    let others = self.likeliest(last.map(|told| told.others)).boxed().await?;
+                    let others = self.likeliest().boxed().await?;
                     last.insert(Told { others, own }).others
                 }
             };
@@ -187,18 +213,26 @@ impl Clocks {
         timeout(TELLING.0, tell).await.map_err(|_| too_few_clocks())?
     }
 
-    /// Without a majority, the bucket's clock chooses among the members', or else the `last` time that was told. If nothing
-    /// does, the later one is taken, by which nothing that is saved expires early, and no key late.
-    async fn likeliest(&self, last: Option<Reading>) -> Outcome<Reading> {
+    /// Without a majority, a third clock chooses between two: the bucket's, or else the time that was last confirmed. If there
+    /// is none, the later is taken, by which nothing that is saved expires early, and no key late.
+    async fn likeliest(&self) -> Outcome<Reading> {
         self.members.until_witnesses_are_known().await?;
         let (at, now) = (Instant::now(), self.members.now().await);
+        let confirmed = || *self.confirmed.lock();
         // If this node was paused, nothing tells when they were read.
-        let Some(Now { earliest, latest }) = now.filter(|_| at.elapsed() < 2 * PATIENCE) else {
-            return if let Some(last) = last { Ok(last) } else { self.bucket_clock().await.map(Reading::new) };
+        let Some(now) = now.filter(|_| at.elapsed() < 2 * PATIENCE) else {
+            let (bucket, own) = (self.bucket_clock_if_quick().await, Reading::own(&self.cx));
+            return Ok(match bucket {
+                Some(bucket) => own.or(bucket, confirmed()),
+                None => own.or(confirmed().unwrap_or(own), None),
+            });
         };
-        let referee = if latest - earliest > NEAR { self.bucket_clock_if_quick().await.or(last) } else { None };
-        let is_earlier = referee.is_some_and(|it| it.at(at).abs_diff(earliest) < it.at(at).abs_diff(latest));
-        Ok(Reading { time: if is_earlier { earliest } else { latest }, at })
+        let (earliest, latest) = (Reading { time: now.earliest, at }, Reading { time: now.latest, at });
+        if earliest.is_near(latest) {
+            *self.confirmed.lock() = Some(latest);
+            return Ok(latest);
+        }
+        Ok(earliest.or(latest, self.bucket_clock_if_quick().await.or_else(confirmed)))
     }
 
     /// What the members' clocks say, unless those are further apart than this. Any member is a witness.
@@ -211,22 +245,33 @@ impl Clocks {
         Ok(now)
     }
 
-    /// The time for a command that ends things at once and for good, if there is no doubt about it. Clocks that follow one time server
-    /// go wrong together. So a jump of theirs counts only as far as the bucket confirms it.
-    ///
-    /// It comes with as much of it as is sure: what they have reached without a jump, and the bucket's clock has too.
-    pub async fn vouched_time(&self) -> Outcome<(AgreedTime, u64)> {
+    /// The time for a command that ends things at once and for good, if there is no doubt about it.
+    async fn vouched_time(&self) -> Outcome<Vouched> {
         let wall = self.undisputed(STALE).map(|now| now.map(|now| Reading::new(now.earliest)));
         let steady = self.members.steady_now().map(|now| now.map(|now| Reading::new(now.earliest)));
         let (wall, steady, bucket) = futures::join!(wall, steady, self.bucket_clock_if_quick());
         let (wall, steady) = (wall?.now(), steady.ok_or_else(too_few_clocks)?.now());
-        let bucket = bucket.map_or(0, Reading::now);
-        Ok((AgreedTime(Reading::new(wall.min(steady.max(bucket)))), steady.min(bucket)))
+        Ok(Vouched { wall, steady, bucket: bucket.map(Reading::now) })
+    }
+
+    /// The time that a new key's life counts from, which is that of the clocks that will judge it, and the time by which old keys
+    /// may be forgotten.
+    pub async fn time_for_key(&self) -> Outcome<(AgreedTime, u64)> {
+        let time = self.vouched_time().await?;
+        if time.bucket.is_some() && time.wall - time.reached() > SKEW {
+            return Err(Fault::unavailable("the nodes' clocks have jumped ahead of the bucket's"));
+        }
+        Ok((AgreedTime(Reading::new(time.wall)), time.reached()))
     }
 
     /// The time for a new retention. One that is no shorter never counts from later than its team's cutoff has `reached`.
+    ///
+    /// It comes with as much of it as is sure: what the clocks have reached without a jump, and the bucket's has too.
     pub async fn time_for_retention(&self, reached: Option<u64>) -> Outcome<(AgreedTime, u64)> {
-        let Some(reached) = reached else { return self.vouched_time().await };
+        let Some(reached) = reached else {
+            let time = self.vouched_time().await?;
+            return Ok((AgreedTime(Reading::new(time.reached())), time.steady.min(time.bucket.unwrap_or(0))));
+        };
         Ok((AgreedTime(Reading::new(reached.min(self.undisputed(SKEW).await?.latest))), reached))
     }
 }

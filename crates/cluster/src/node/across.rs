@@ -42,8 +42,8 @@ impl Node {
         let listed = listed.map_err(|name| Error::NotFound(format!("no team has the name {name:?}")))?;
         let mut numbers = Vec::from_iter(listed.iter().map(|team| team.number));
         numbers.sort_unstable();
-        let now = parts.views.expiry.clocks.vouched_time().await?.0.now();
-        let expires = u64::try_from(u128::from(now) + life.as_nanos()).unwrap_or(u64::MAX);
+        let (born, now) = parts.views.expiry.clocks.time_for_key().await?;
+        let expires = u64::try_from(u128::from(born.now()) + life.as_nanos()).unwrap_or(u64::MAX);
         let key = Arc::new(AcrossKey { name: name.into(), teams: teams.map(|_| numbers), expires });
         let api_key = format!("{ACROSS}{}", parts.new_secret(0, &format!("across {name:?} {:?}", key.teams), request));
         let hash = hash(&api_key);

@@ -111,3 +111,61 @@ fn a_key_across_teams_is_listed_revoked_and_ended_whatever_one_clock_says() {
         });
     }
 }
+
+#[test]
+fn a_node_without_a_second_clock_saves_notes_without_the_bucket_and_keeps_to_no_wrong_date() {
+    play(1, Config { replicas: Some(1), ..calm() }, async |world| {
+        let (node, other) = (world.any(), world.add_machine());
+        other.roles.set(tidewrack_cluster::Roles { search: true, ..Default::default() });
+        world.start_all().await;
+        world.offer(&[span(1)]).await;
+        world.sim.crash(&other.addr);
+        world.bucket.hold(|_, path| path.ends_with("clock"));
+        wait(40_000).await;
+        world.annotate_via(|| node.clone(), 1, 1).await;
+        world.bucket.release();
+
+        set_clock(&node, 1);
+        world.bucket.advance_clock(DAY);
+        wait(40_000).await;
+        world.annotate_via(|| node.clone(), 1, 2).await;
+        let mut today = span(2);
+        today.key.start += DAY.as_nanos() as u64;
+        world.offer_via(|| node.clone(), &[today]).await;
+        set_clock(&other, 1);
+        world.boot(&other);
+        wait(10_000).await;
+        assert_eq!(world.set_retention(TEAM, &node, Some(seconds(3_600))).await, Some(Ok(())));
+        assert_eq!(world.noted(2).await, 1);
+    });
+}
+
+#[test]
+fn a_fast_clock_beside_a_dead_node_and_a_silent_bucket_ends_no_key() {
+    play_every_cast(calm(), async |world, [fast, down, right]| {
+        world.key_across(&down, DAY).await;
+        world.bucket.hold(|_, path| path.ends_with("clock"));
+        set_clock(&fast, 365);
+        world.sim.crash(&down.addr);
+        wait(40_000).await;
+        assert_eq!(right.ask(async |node| node.across_keys().await).await.unwrap().unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_key_and_a_retention_work_after_clocks_started_behind_without_the_bucket() {
+    play(3, calm(), async |world| {
+        world.offer(&[aged(1, 2), span(2)]).await;
+        world.bucket.hold(|_, path| path.ends_with("clock"));
+        world.machines().iter().for_each(|machine| set_clock(machine, -3));
+        world.stop_for(seconds(1)).await;
+        world.machines().iter().for_each(|machine| set_clock(machine, 0));
+        let (_, secret) = world.key_across(&world.any(), DAY).await;
+        assert_eq!(world.accepting(&secret).await, 3);
+        world.retain_days(&world.any(), Some(1)).await;
+        world.bucket.release();
+        wait(10_000).await;
+        world.retain_days(&world.any(), Some(1)).await;
+        assert_eq!(world.retained().await, [span(2)]);
+    });
+}
