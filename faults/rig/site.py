@@ -64,10 +64,10 @@ class Site(Api, Processes):
     def store_folder(self, store: int = 0) -> Path:
         return self.dir / f"store{store}"
 
-    def start_store(self, store: int = 0) -> None:
+    def start_store(self, store: int = 0, under: Sequence[str] = ()) -> None:
         port = self.store_port(store)
         argv = [self.binary, "store", "--dir", self.store_folder(store), "--listen", f"127.0.0.1:{port}"]
-        self.spawn(f"store{store}", self.lane.load_cores, [*argv, *self.store_flags])
+        self.spawn(f"store{store}", self.lane.load_cores, [*under, *argv, *self.store_flags])
         assert wait(lambda: call(port, "GET", "/_stats").ok, PATIENCE), "the store did not start"
 
     def set_faults(self, store: int = 0, **faults: object) -> None:
