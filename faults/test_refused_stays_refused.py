@@ -67,12 +67,75 @@ def test_an_import_of_all_leaves_out_what_got_a_412_or_a_401(rig):
     assert site.ask("POST", "/v1/traces", key, REFUSED, STALE).status == 412
     site.admin("DELETE", f"/teams/acme/keys/{leaked['id']}")
     assert site.post(leaked["api_key"], [version(4, "revoked")]).status == 401
+    lose_the_ledger(site)
+    expect(texts(site, key) == ["right"] * 2, f"{texts(site, key)} stand")
+    code = site.cli("lost-and-found", "import", "acme", node=0).returncode
+    expect((code, texts(site, key)) == (1, ["right"] * 2), f"it exited with {code}, and {texts(site, key)} stand")
+
+
+def lose_the_ledger(site):
     site.kill(0)
     shutil.rmtree(site.folder(0) / "ledger")
     site.outage(False)
     site.start(0)
     time.sleep(3)
     site.must("accept-loss", "--yes", node=0)
-    expect(texts(site, key) == ["right"] * 2, f"{texts(site, key)} stand")
-    code = site.cli("lost-and-found", "import", "acme", node=0).returncode
-    expect((code, texts(site, key)) == (1, ["right"] * 2), f"it exited with {code}, and {texts(site, key)} stand")
+
+
+@takes(20)
+def test_a_401_from_a_deleted_team_is_not_saved_if_the_deletion_is_lost(rig):
+    site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)
+    key = site.team("acme")
+    site.flush()
+    site.outage(True)
+
+    def first_refused(numbers):
+        return next(number for number in numbers if site.post(key, [version(number, f"n{number}")]).status == 401)
+
+    clients = [background(first_refused, range(first, 10**5, 16)) for first in range(1, 17)]
+    time.sleep(1)
+    site.admin("DELETE", "/teams/acme")
+    refused = [client.result() for client in clients]
+    lose_the_ledger(site)
+    saved = [number for number in refused if site.count(key, f"n{number}")]
+    expect(not saved, f"{saved} got a 401, and stand")
+
+
+@takes(40)
+def test_a_retried_write_that_keeps_does_not_count_as_refused(rig):
+    """The gateway dies between some commits and their receipts, so a retry finds nothing lacking."""
+    site = rig.site(flags=["--replicas", 1, "--ledger-groups", 1, "--seal-after", "10min"], latency="0", fail=0)
+    site.start(0, 1, 2, flags=VOTING)
+    site.start(3, flags=HOLDING)
+    site.start(4, flags=["--roles", "search"])
+    assert site.ready(*range(5))
+    key, node, keeping = site.team("acme"), site.at(3), {"Tidewrack-Revision": "keep-all"}
+    site.flush()
+    site.outage(True)
+
+    def send(ask, number):
+        return ask("POST", "/v1/traces", key, request([version(number, "acknowledged")]), keeping).ok
+
+    def client(numbers):
+        return next(number for number in numbers if not send(site.at(4).once, number))
+
+    clients = [background(client, range(first, 10**5, 16)) for first in range(1, 17)]
+    time.sleep(1)
+    site.pause(3)
+    time.sleep(0.2)
+    site.pause(0, 1, 2)
+    site.resume(3)
+    time.sleep(0.3)
+    site.pause(4)
+    site.resume(0, 1, 2)
+    time.sleep(0.5)
+    site.kill(4)
+    broken_off = [client.result() for client in clients]
+    time.sleep(1)
+    assert all(send(node.ask, number) for number in broken_off)
+    acknowledged = node.count(key)
+    site.kill(0, 1, 2)
+    site.outage(False)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=3)
+    expect(node.count(key) == acknowledged, f"{node.count(key)} of {acknowledged} spans stand")

@@ -6,7 +6,7 @@ import time
 import pytest
 
 from rig import expect, missed, takes, wait
-from rig.otlp import DAY, NOW, SECOND, span
+from rig.otlp import DAY, NOW, SECOND, request, span
 from test_lost_and_found import HOLDING, VOTING, listed, texts, version
 
 OLD = NOW - 2 * DAY
@@ -67,6 +67,55 @@ def test_a_lost_longer_retention_keeps_what_was_saved_under_it(rig):
     report = go_on_with_node_0(site, loses_its_ledger=True)
     expect(texts(site, key) == ["backfill"], f"{texts(site, key)} stand, and {listed(site, 'acme')} are listed")
     expect(site.status("acme")["retention_seconds"] == 30 * A_DAY and b"saved under: acme" in report, report)
+
+
+@takes(30)
+def test_what_a_lost_retention_expired_or_rejected_does_not_displace_what_was_sent_again(rig):
+    site, key = three_nodes(rig)
+    site.flush()
+    site.outage(True)
+
+    def send(text, end, numbers):
+        spans = [span(number, number, {"text": text}, start=OLD + number, end=NOW + end) for number in numbers]
+        assert site.ask("POST", "/v1/traces", key, request(spans), {"Tidewrack-Revision": "0"}).ok
+
+    send("expired", 2, [1, 2])
+    site.retain("acme", A_DAY)
+    send("rejected", 3, [1])
+    site.retain("acme", None)
+    send("acknowledged", 1, [1, 2])
+    go_on_with_node_0(site, loses_its_ledger=True)
+    expect(texts(site, key) == ["acknowledged"] * 2, f"{texts(site, key)} stand")
+
+
+@takes(30)
+def test_a_lost_longer_retention_is_not_taken_on_if_it_was_shortened_again(rig):
+    site, key = three_nodes(rig)
+    site.retain("acme", A_DAY)
+    site.flush()
+    site.outage(True)
+    site.retain("acme", None)
+    site.put(key, [version(1, "expired", OLD)])
+    site.retain("acme", A_DAY)
+    site.put(key, [version(2, "young", NOW)])
+    go_on_with_node_0(site, loses_its_ledger=True)
+    got = texts(site, key), site.status("acme")["retention_seconds"]
+    expect(got == (["young"], A_DAY), f"the spans and the retention are {got}")
+
+
+@takes(45)
+def test_a_lost_longer_retention_revives_no_flushed_span(rig):
+    site, key = three_nodes(rig)
+    site.retain("acme", A_DAY)
+    expires = time.time_ns() + 10 * SECOND
+    site.put(key, [version(1, "expired", expires - DAY), version(2, "flushed", NOW)])
+    site.flush()
+    site.outage(True)
+    time.sleep(max(0, expires - time.time_ns()) / SECOND + 11)  # A cutoff may be behind by 10 s.
+    site.retain("acme", None)
+    site.put(key, [version(3, "later", NOW)])
+    go_on_with_node_0(site, loses_its_ledger=True)
+    expect(texts(site, key) == ["flushed", "later"], f"{texts(site, key)} stand")
 
 
 @takes(45)

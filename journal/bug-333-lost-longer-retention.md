@@ -14,7 +14,7 @@ A longer retention is also checkpointed before it returns, if the bucket answers
 
 **Not taken.** Listing the spans. Ticks drop an object that is past the cutoff, so that needs a new format, and flushed spans would still expire.
 
-**Left.** With the bucket down and no write after the change, nothing that remains shows it. Nor does a write whose gateway, writer or asked holder runs 0.3.0. Spans that expired between the remaining state and the lost change come back, since its time is not known.
+**Left.** With the bucket down and no write after the change, nothing that remains shows it. Nor does a write whose gateway, writer or asked holder runs 0.3.0. Bugs 464, 466 and 467 came of this fix.
 
 **Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 4.5 s for a checkpoint.
 

@@ -240,7 +240,7 @@ async fn examine(reading: &Reading<'_>, asked: Restore, now: u64) -> Result<Exam
     for (view, _) in checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams) {
         leave_out(view, &found.damaged);
         if asked.without_retention {
-            Arc::make_mut(&mut view.settings).keep_as_long(None, 0, view.sequence);
+            Arc::make_mut(&mut view.settings).keep_as_long(None, 0, (view.sequence, 0));
         }
     }
     let report = format!("{}{}{}{losses}", summary(&checkpoints), expiring(&checkpoints, now), reading.not_read(&read));

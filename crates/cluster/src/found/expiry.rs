@@ -13,14 +13,28 @@ use super::{
 };
 use crate::{
     Reason,
-    ledger::{Settings, VOID, found::Claim},
+    ledger::{Settings, VOID, found::Claim, retention::cutoff_among},
 };
 
-/// The retention that a commit was judged by, and its cutoff then. A receipt has them.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+/// The retention that a commit was judged by, and its cutoffs then. A receipt has them.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Terms {
     pub retention: Option<Duration>,
     pub retain_from: u64,
+    /// As in the team's [`Settings`]. So the last receipt tells what has become of every earlier commit's spans.
+    pub former_cutoffs: Vec<(u64, u64)>,
+}
+
+impl Terms {
+    /// The highest cutoff that has judged a copy with this sequence number, and was lifted afterwards.
+    fn lifted_since(&self, saved: u64) -> u64 {
+        cutoff_among(&self.former_cutoffs, 0, saved)
+    }
+
+    /// Gives them to a team whose ledger ends at `sequence`, as far as they keep more. Returns whether they do.
+    pub fn lengthen(&self, settings: &mut Settings, sequence: u64) -> bool {
+        settings.keep_as_long(self.retention, self.retain_from, (sequence, self.lifted_since(sequence)))
+    }
 }
 
 /// What a batch's spans are judged by, beside the cutoffs from the loss on.
@@ -47,8 +61,7 @@ impl Expiry {
 
     /// Whether a copy with this can have expired only if one with the `other` has too.
     pub(super) fn outlasts(self, other: Self) -> bool {
-        let is_later = self.saved.zip(other.saved).is_some_and(|(own, other)| own >= other);
-        !self.is_lifted || self.before <= other.before || is_later
+        self.before <= other.before || self.saved.zip(other.saved).map_or(!self.is_lifted, |(own, other)| own >= other)
     }
 }
 
@@ -57,15 +70,16 @@ pub(super) struct Retentions {
     settings: Settings,
     /// The last terms, if they keep more than the ledger's.
     pub longer: Option<Terms>,
-    /// The last cutoff that is known.
-    present: u64,
+    /// Those of the last commit that the ledger lacks.
+    last: Option<Terms>,
     /// By request.
     receipts: HashMap<u64, Receipt>,
 }
 
 struct Receipt {
     saved: u64,
-    terms: Option<Terms>,
+    /// The cutoff that rejected its spans, if it says.
+    retain_from: u64,
     /// Whether the ledger lacks its commit: it ends before that, or is a deposed leader's and has another in its place.
     is_lost: bool,
 }
@@ -78,18 +92,19 @@ impl Retentions {
                 _ => None,
             })
             .collect();
-        let mut receipts = HashMap::new();
+        let (mut receipts, mut lost) = (HashMap::new(), Vec::new());
         for (_, noted) in batches.values() {
             if let Some(Note::Receipt { request, saved }) = noted.note {
                 let is_lost = saved > evidence.sequence || logged.get(&saved).is_some_and(|&other| other != request);
-                receipts.insert(request, Receipt { saved, terms: noted.terms, is_lost });
+                let terms = noted.terms.as_ref();
+                receipts.insert(request, Receipt { saved, retain_from: terms.map_or(0, |it| it.retain_from), is_lost });
+                lost.extend(terms.filter(|_| is_lost).map(|terms| (saved, terms)));
             }
         }
-        let lost = receipts.values().filter(|it| it.is_lost && it.terms.is_some());
-        let last = lost.max_by_key(|it| it.saved).and_then(|it| it.terms);
+        let last = lost.into_iter().max_by_key(|&(saved, _)| saved).map(|(_, terms)| terms.clone());
         let mut settings = Settings::clone(&evidence.view.settings);
-        let longer = last.filter(|it| settings.keep_as_long(it.retention, it.retain_from, evidence.sequence));
-        Self { present: last.map_or(settings.retain_from, |it| it.retain_from), settings, longer, receipts }
+        let longer = last.clone().filter(|it| it.lengthen(&mut settings, evidence.sequence));
+        Self { settings, longer, last, receipts }
     }
 
     /// An extent that `is_gone` from the log's end took its numbers with it, as when all of it has expired.
@@ -98,15 +113,40 @@ impl Retentions {
             Some(Note::Part { request, .. }) => (self.receipts.get(&request.id), request.seen.saturating_add(1)),
             _ => (None, u64::MAX),
         };
-        let since = |saved| self.settings.cutoff_for(saved);
+        let lifted = |saved| self.last.as_ref().map_or(0, |it| it.lifted_since(saved));
+        let since = |saved| self.settings.cutoff_for(saved).max(lifted(saved));
         let (before, saved) = match (receipt, state) {
-            (Some(&Receipt { saved, terms, is_lost }), _) => {
-                (terms.map_or(0, |it| it.retain_from).max(if is_lost { 0 } else { since(saved) }), Some(saved))
+            (Some(&Receipt { saved, retain_from, is_lost }), _) => {
+                (retain_from.max(if is_lost { lifted(saved) } else { since(saved) }), Some(saved))
             }
             (None, State::Logged(saved)) if saved != VOID => (since(saved), Some(saved)),
             _ => (since(earliest), is_gone.then_some(earliest)),
         };
         let before = if before > self.settings.retain_from { before } else { 0 };
-        Expiry { before, saved, is_lifted: before > self.present }
+        let present = self.last.as_ref().map_or(self.settings.retain_from, |it| it.retain_from);
+        Expiry { before, saved, is_lifted: before > present }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::found::{Request, notes::Noted};
+
+    #[test]
+    fn the_last_receipt_judges_earlier_ones_that_have_no_terms() {
+        let lifted = Terms { retention: None, retain_from: 0, former_cutoffs: vec![(1, 900), (2, 500)] };
+        let receipt = |saved, terms| {
+            let note = Some(Note::Receipt { request: saved, saved });
+            ((saved, 0), (State::Unlisted, Noted { note, spans: None, terms }))
+        };
+        let batches = [receipt(1, None), receipt(2, None), receipt(3, Some(lifted))].into();
+        let (revoked, view) = Default::default();
+        let evidence = Evidence { loss: 1, sequence: 0, settled: 0, has_most_logs: false, revoked, view };
+        let cutoff = |id| {
+            let part = Note::Part { request: Request { id, key: [0; 8], seen: 0, began: 0 }, at: 0, of: 1 };
+            Retentions::of(&batches, &evidence).expiry(State::Unlisted, Some(part), false).before
+        };
+        assert_eq!([1, 2, 3].map(cutoff), [900, 500, 0]);
     }
 }

@@ -51,7 +51,7 @@ pub struct Request {
 }
 
 impl Request {
-    /// Says that it names a revision. Release 0.3.0 stores `seen` and never reads it, so this needs no new format.
+    /// Says that its client names a revision. Release 0.3.0 stores `seen` and never reads it, so this needs no new format.
     pub const GUARDED: u64 = u64::MAX;
 }
 
@@ -70,8 +70,8 @@ impl Note {
 
 impl Terms {
     /// What follows a receipt's note, where 0.3.0 does not look. It starts with a zero, since format 4 has a time there.
-    pub fn encode(self) -> Vec<u8> {
-        postcard::to_extend(&self, vec![0]).expect("terms are plain numbers")
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![0]).expect("terms are plain numbers")
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {

@@ -112,6 +112,9 @@ pub struct Account {
     /// It only shortens answers, so snapshots leave it out.
     #[serde(skip)]
     pub(super) history: History,
+    /// The sequence number when the retention last changed, unless to its first one. It only asks for receipts.
+    #[serde(skip)]
+    pub(super) retention_changed: Option<u64>,
     /// What [`Self::dead_bytes`] has found since the segments last changed.
     #[serde(skip)]
     dead_bytes: OnceLock<u64>,

@@ -14,7 +14,7 @@ use super::{
 const EXTENTS_PER_WRITER: usize = 24;
 /// A request that is larger than the allowance may be so many times that, if it is the only one.
 const OVERDRAFT: u64 = 3;
-/// So many requests after a longer retention get receipts, from which `accept-loss` can learn of it.
+/// So many requests after a change of the retention get receipts, from which `accept-loss` can learn of it.
 const WITNESSES: u64 = 64;
 
 /// What a commit needs to know of the group.
@@ -154,8 +154,9 @@ impl Account {
 
     /// Only the reply asks for [`WITNESSES`], so the state is as in 0.3.0.
     fn saved(&self, mut applied: Applied) -> Done {
-        let lifted = self.view.settings.former_cutoffs.last();
-        applied.has_rival |= lifted.is_some_and(|&(at, _)| (at + 1..=at + WITNESSES).contains(&applied.saved));
+        let lifted = self.view.settings.former_cutoffs.last().map(|&(at, _)| at);
+        let changed = lifted.max(self.retention_changed);
+        applied.has_rival |= changed.is_some_and(|at| (at + 1..=at + WITNESSES).contains(&applied.saved));
         Done::Saved { advice: self.advice(), applied }
     }
 

@@ -47,7 +47,8 @@ pub fn slack(retention: Duration) -> Duration {
     Duration::from_secs((retention.as_secs() / 4).clamp(60, 86_400))
 }
 
-pub(super) fn cutoff_among(former: &[(u64, u64)], present: u64, saved: u64) -> u64 {
+/// See [`Settings::cutoff_for`].
+pub fn cutoff_among(former: &[(u64, u64)], present: u64, saved: u64) -> u64 {
     former.iter().find(|&&(through, _)| saved <= through).map_or(present, |&(_, from)| from)
 }
 
@@ -79,11 +80,16 @@ impl Settings {
     }
 
     /// Takes on a retention and a cutoff that a loss has taken from the ledger, as far as they keep more. Returns whether they do.
-    pub fn keep_as_long(&mut self, retention: Option<Duration>, retain_from: u64, sequence: u64) -> bool {
-        let before = (self.retention, self.retain_from);
-        self.retention = self.retention.zip(retention).map(|(own, other)| own.max(other));
-        self.move_cutoff(retain_from.min(self.retain_from), sequence);
-        before != (self.retention, self.retain_from)
+    /// For the copies up to `sequence`, the cutoff had `reached` a later time by then.
+    pub fn keep_as_long(&mut self, retention: Option<Duration>, from: u64, (sequence, reached): (u64, u64)) -> bool {
+        let retention = self.retention.zip(retention).map(|(own, other)| own.max(other));
+        let (before, is_longer) = (self.retain_from, retention != self.retention || from < self.retain_from);
+        if is_longer {
+            self.retention = retention;
+            self.move_cutoff(reached.max(before), sequence);
+            self.move_cutoff(from.min(before), sequence);
+        }
+        is_longer
     }
 
     fn move_cutoff(&mut self, to: u64, sequence: u64) {
@@ -99,6 +105,9 @@ impl Account {
     pub fn set_retention(&mut self, retention: Option<Duration>, now: Now, nonce: u64) -> Done {
         if !self.was_applied(nonce) {
             self.remember(nonce);
+            if self.view.settings.cutoff_for(0) > 0 && self.view.settings.retention != retention {
+                self.retention_changed = Some(self.view.sequence);
+            }
             self.change_settings(|settings| settings.retention = retention);
             let before = self.view.settings.retain_from;
             self.move_cutoff(before.max(cutoff(retention, now.earliest)).min(cutoff(retention, now.latest)));

@@ -124,6 +124,15 @@ impl Views {
         }
     }
 
+    /// A view from after this extent was opened.
+    pub async fn since_opening(&self, team: TeamId, extent: u64) -> Outcome<Current> {
+        let known = self.slot(team).last.lock().clone();
+        match known.filter(|current| !current.view.may_issue(extent)) {
+            Some(current) => Ok(current),
+            None => self.latest(team).await,
+        }
+    }
+
     /// The team's view, with every change that was acknowledged before this call.
     pub async fn latest(&self, team: TeamId) -> Outcome<Current> {
         let slot = self.slot(team);

@@ -223,7 +223,9 @@ impl Writing {
         }
         let (mut again, mut tries) = (false, Vec::new());
         loop {
-            let seen = if caller.seen.is_some() { found::Request::GUARDED } else { gate.advice.lock().sequence };
+            // A write that keeps the team's copies gets no 412, and a retry counts on what an earlier try has saved.
+            let is_guarded = caller.seen.is_some() && caller.keeps.is_none();
+            let seen = if is_guarded { found::Request::GUARDED } else { gate.advice.lock().sequence };
             let (id, began) = (self.cx.random.number(), self.millis());
             let (writing, request) = (self.clone(), found::Request { id, key: found::tag(&caller.key), seen, began });
             tries.push(id);
@@ -342,7 +344,7 @@ impl Attempt {
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
         let mut seen = self.caller.seen.unwrap_or(self.request.seen);
-        let applied @ Applied { saved, has_rival, retention, retain_from, .. } = loop {
+        let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             // This comes after `seen` was read, which may have been since a standstill.
             let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
@@ -356,8 +358,8 @@ impl Attempt {
                 counts_dropped: true,
             };
             let done = self.writing.ledger.propose(self.caller.team, commit).await;
-            if matches!(done, Err(Fault::Ledger(Refusal::NoKey))) {
-                // A loss may take the revocation. The client must hear of that whether or not this is logged.
+            if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {
+                // A loss may take the revocation or deletion. The client must hear of that whether or not this is logged.
                 timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
             }
             match done? {
@@ -395,14 +397,23 @@ impl Attempt {
         }
         (self.staged, self.is_in_line) = (false, false);
         // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
-        let receipt = (Note::Receipt { request: self.request.id, saved }, Some(Terms { retention, retain_from }));
-        if self.caller.seen.is_some() {
-            self.write_everywhere(receipt).await?;
-        } else if has_rival || *self.has_rival.get_mut() {
-            let last = self.written_at.get_mut().pop().ok_or_else(Fault::garbled)?;
-            self.write_outcome(&last, receipt).await?;
+        if self.caller.seen.is_some() || has_rival || *self.has_rival.get_mut() {
+            let last = self.written_at.get_mut().last().cloned().ok_or_else(Fault::garbled)?;
+            let terms = Box::pin(self.terms(applied, last.1)).await?;
+            let receipt = (Note::Receipt { request: self.request.id, saved }, Some(&terms));
+            match self.caller.seen {
+                Some(_) => self.write_everywhere(receipt).await?,
+                None => self.write_outcome(&last, receipt).await?,
+            }
         }
         Ok(applied)
+    }
+
+    /// Lifting a cutoff closes the team's extents, so none was lifted between the opening of this one and its commit.
+    async fn terms(&self, Applied { saved, retention, retain_from, .. }: Applied, extent: u64) -> Outcome<Terms> {
+        let current = self.writing.views.since_opening(self.caller.team, extent).await?;
+        let former = current.view.settings.former_cutoffs.iter().copied();
+        Ok(Terms { retention, retain_from, former_cutoffs: former.filter(|&(through, _)| through < saved).collect() })
     }
 
     /// A stage would expire by itself, but until then it holds memory and delays sealing. A place in line holds up others.
@@ -421,13 +432,17 @@ impl Attempt {
     }
 
     /// In each extent with a part, since the others may be lost, or sealed and let go before a loss.
-    async fn write_everywhere(&self, note: (Note, Option<Terms>)) -> Outcome<()> {
+    async fn write_everywhere(&self, note: (Note, Option<&Terms>)) -> Outcome<()> {
         let extents = BTreeSet::from_iter(self.written_at.lock().iter().cloned());
         try_join_all(extents.iter().map(|extent| self.write_outcome(extent, note))).await.map(drop)
     }
 
     /// Another extent would not do: a loss could take its holders, and leave those of the spans.
-    async fn write_outcome(&self, (writer, extent): &(Addr, u64), (note, terms): (Note, Option<Terms>)) -> Outcome<()> {
+    async fn write_outcome(
+        &self,
+        (writer, extent): &(Addr, u64),
+        (note, terms): (Note, Option<&Terms>),
+    ) -> Outcome<()> {
         let call = Receipt { stream: tails::stream(self.caller.team, *extent), note };
         let written = self
             .writing

@@ -137,7 +137,7 @@ impl Plan {
         self.doubtful = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
         for (&team, sifted) in &self.doubtful {
             let group = &mut self.groups[parts.ledger.group_of(team) as usize];
-            self.lengthened.extend(sifted.longer.and_then(|terms| group.lengthen(team, terms)));
+            self.lengthened.extend(sifted.longer.as_ref().and_then(|terms| group.lengthen(team, terms)));
         }
         self.doubtful.retain(|_, sifted| !sifted.wanted.is_empty());
         for &team in self.doubtful.keys() {
@@ -265,12 +265,12 @@ impl Group {
 
     /// Has a team go on with a longer retention, and returns its name. The first tick would expire spans by the old one, so
     /// the leap itself must bring it, in a checkpoint. If need be, that is made of the log's end.
-    fn lengthen(&mut self, team: TeamId, terms: Terms) -> Option<String> {
+    fn lengthen(&mut self, team: TeamId, terms: &Terms) -> Option<String> {
         if let (None, Left::Log { state, .. }) = (&self.checkpoint, &self.remains.left) {
             self.checkpoint = Some(Arc::new(state.checkpoint()));
         }
         let (view, _) = Arc::make_mut(self.checkpoint.as_mut()?).teams.iter_mut().find(|(it, _)| it.team == team)?;
-        Arc::make_mut(&mut view.settings).keep_as_long(terms.retention, terms.retain_from, view.sequence);
+        terms.lengthen(Arc::make_mut(&mut view.settings), view.sequence);
         Some(view.settings.name.clone())
     }
 
