@@ -1,10 +1,13 @@
 """The documented ways to get spans out of a cluster, or back into one."""
 
 import time
+from contextlib import closing
 
-from rig import expect, takes, wait
+from rig import bug, expect, takes, wait
 from rig.manual import paste
-from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, span
+from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, request, span
+from rig.proxies import StoreProxy
+from test_lost_and_found import texts, version
 
 
 @takes(40)
@@ -125,6 +128,71 @@ def test_the_rescue_moves_annotations_and_removals_and_undoes_nothing_newer(rig)
     expect(verdicts(new, key) == {1: "sealed", 2: "rescued", 4: "newest"}, f"{verdicts(new, key)} stand")
     got = [new.count(key, word) for word in ("sealed", "rescued", "newest")]
     expect(got == [1, 2, 1], f"{got} spans are sealed, rescued and newest")
+
+
+def restored_beside(rig):
+    """Node 1 has a backup of node 0 with one span. Returns both, the key, and the recipe."""
+    site = rig.single(flags=["--seal-after", "10min"])
+    key = site.team("acme")
+    site.put(key, [version(1, "sealed")])
+    site.must("backup", "--store-url", site.bucket, "--to", site.store_url("backup"), node=0)
+    site.must("restore", "--store-url", site.store_url("backup"), "--yes")
+    site.serve(1, seeds=[1], bucket=site.store_url("backup"))
+
+    def rescue():
+        assert paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
+
+    return site.at(0), site.at(1), key, rescue
+
+
+@takes(30)
+def test_a_repeated_rescue_replaces_what_it_had_moved_and_nothing_else(rig):
+    old, new, key, rescue = restored_beside(rig)
+    old.put(key, [version(2, "draft"), version(3, "draft")])
+    judge(old, key, dict.fromkeys((1, 2, 3, 4), "draft"))
+    rescue()
+    new.put(key, [version(3, "newest")])
+    judge(new, key, {3: "newest", 4: None})
+    for text in "better", "final":
+        old.put(key, [version(2, text), version(3, text)])
+        judge(old, key, {1: text, 2: None, 3: text, 4: text})
+        rescue()
+        got = texts(new, key), verdicts(new, key)
+        expect(got == (["sealed", text, "newest"], {1: text, 3: "newest"}), f"{got} stand")
+
+
+@bug(465)
+@takes(25)
+def test_the_rescue_keeps_a_newer_write_that_equals_the_restored_copy(rig):
+    old, new, key, rescue = restored_beside(rig)
+    old.put(key, [version(1, "mistake")])
+    new.flush()
+    time.sleep(2)
+    new.put(key, [version(1, "sealed")])
+    rescue()
+    expect(texts(new, key) == ["sealed"], f"{texts(new, key)} stands")
+
+
+def test_unsealed_spans_are_exported_from_a_release_without_annotations(rig):
+    site = rig.single(flags=["--seal-after", "10min"])
+    key = site.team("acme")
+    site.put(key, [version(1, "unsealed")])
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.port(0))))
+    proxy.rule = lambda _, target: (404, b"") if "annotations" in target else None
+    done = site.cli("export", "--unsealed", "--url", proxy.url(), "--key", key)
+    expect(done.returncode == 0 and b"unsealed" in done.stdout, done)
+
+
+def test_an_import_that_keeps_saves_the_last_of_its_own_copies(rig):
+    """They are too far apart for one request."""
+    site = rig.single(latency="0", fail=0)
+    key = site.team("acme")
+    site.put(key, [version(number, "own") for number in range(1, 12001, 100)])
+    for text in "first", "second":
+        (site.dir / text).write_bytes(request([version(number, text) for number in range(1, 12001)]))
+    site.must("import", site.dir / "first", site.dir / "second", "--keep", "all", "--key", key, node=0)
+    got = [site.count(key, text) for text in ("own", "first", "second")]
+    expect(got == [120, 0, 11880], f"{got} spans are the team's own, the first and the second")
 
 
 def test_importing_an_export_leaves_live_spans_their_unknown_fields(rig):

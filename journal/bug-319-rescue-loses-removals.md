@@ -8,6 +8,8 @@
 
 **Fix** (`read/notes/list.rs`). That list has removals, and `export --unsealed` always writes it.
 
+**A slip.** At first the export then exited with 1 against nodes of 0.2.0, which have no such list. It now says so and succeeds, unless `--annotations` is given.
+
 **Cost.** `GET /v1/annotations?unsealed=true` can have null values. The export's first JSON value may be followed by lines of annotations.
 
 **Test.** `test_the_rescue_moves_annotations_and_removals_…` in `faults/test_rescue.py`.

@@ -1,7 +1,7 @@
 //! `tidewrack export`: the traces that have a matching span, each whole, as a line of OTLP JSON. Or the matching spans as a table.
 
-mod batch;
-mod notes;
+pub(super) mod batch;
+pub(super) mod notes;
 mod parquet;
 mod table;
 
@@ -9,9 +9,10 @@ use std::{cell::Cell, num::NonZero};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, channel::mpsc, stream};
+use reqwest::StatusCode;
 
 use super::{
-    client::{AsTeam, Client},
+    client::{AsTeam, Client, status_of},
     download,
     pages::Pages,
     search::Filters,
@@ -62,7 +63,14 @@ pub async fn run(args: Args) -> Result<()> {
     let client = args.team.or_replaced().connect(false).await?;
     if args.unsealed {
         download::print_line(download::whole(&client, &["unsealed"]).await?)?;
-        return notes::print(notes::of_team(&client, true).await?).map(drop);
+        return match notes::of_team(&client, true).await {
+            // Release 0.2.0 has no annotations.
+            Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) && !args.annotations => {
+                note("The nodes have no list of annotations, so only spans were written.");
+                Ok(())
+            }
+            list => notes::print(list?).map(drop),
+        };
     }
     let (search, limit) = (Search { snippets: Some(false), ..args.filters.search() }, args.limit.unwrap_or(usize::MAX));
     if let Some(format) = args.table {

@@ -3,6 +3,7 @@
 mod document;
 mod file;
 mod json;
+mod later;
 mod notes;
 mod parse;
 mod sender;
@@ -61,6 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
     let sizes = args.files.iter().map(|path| size(path)).collect::<Result<Vec<_>>>()?;
     let client = args.team.connect(true).await?.keeping(args.keep);
     let mut notes = notes::NoteSender::new(&client);
+    let mut later = later::LaterCopies::new(&client, args.keep.is_some());
     let mut sender = Sender::new(client, args.concurrency.into());
     let progress = progress_bar(sizes.into_iter().sum())?;
     let (began, mut problems, mut bytes) = (Instant::now(), 0, 0);
@@ -86,11 +88,11 @@ pub async fn run(args: Args) -> Result<()> {
                     // Only the cluster can tell whether it has a record under a former id. It would number later copies anew.
                     match record.filter(|(record, _)| record.id(0) == span.key.span) {
                         Some((_, original)) => sender.push_record(span, original).await?,
-                        None => sender.push(span).await?,
+                        None => later.push_span(span, &mut sender).await?,
                     }
                 }
                 for annotation in group.annotations {
-                    notes.push(annotation).await?;
+                    later.push_note(annotation, &mut notes).await?;
                 }
                 progress.set_message(count(sender.saved(), "span"));
             }
@@ -102,6 +104,8 @@ pub async fn run(args: Args) -> Result<()> {
                 progress.suspend(|| note(&format!("{} is empty.", path.display())));
             }
         }
+        later.send_spans(&mut sender).await?;
+        later.send_notes(&mut notes).await?;
         sender.flush().await?;
         notes.flush().await
     };

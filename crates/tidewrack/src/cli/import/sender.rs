@@ -21,7 +21,7 @@ use crate::{
     cli::client::{Client, status_of},
 };
 
-const BATCH_BYTES: usize = 4 << 20;
+pub const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
 /// Several spans are halved once they have been overtaken so often. A whole batch outlasts other commands, which each win once.
 /// Its halves are up against a sender that keeps on, so they give up sooner.
@@ -130,13 +130,27 @@ impl Sender {
         self.wait_while(|sender| !sender.in_flight.is_empty()).await
     }
 
+    /// Sends spans at once, and keeps no copy of the team's. It fails with a 412 if one has changed since the last reply.
+    pub async fn replace(&mut self, spans: Vec<Span>) -> Result<()> {
+        if let count @ 1.. = spans.len() as u64 {
+            let client = self.client.overtaken_at_most(1).keeping(None);
+            self.tally(send(client, Signal::Traces, spans, count, false).await?);
+        }
+        Ok(())
+    }
+
+    fn tally(&mut self, (sent, refused): (u64, Refused)) {
+        self.saved += sent.saturating_sub(refused.rejected);
+        self.refused.add(refused.rejected, refused.cause.unwrap_or_default());
+    }
+
     async fn dispatch(&mut self, signal: Signal) -> Result<()> {
         let Batch { spans, keys, count, .. } = std::mem::take(&mut self.batches[signal as usize]);
         self.wait_while(|Sender { in_flight, concurrency, .. }| {
             in_flight.len() >= *concurrency || in_flight.iter().any(|(earlier, _)| !earlier.is_disjoint(&keys))
         })
         .await?;
-        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), signal, spans, count))));
+        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), signal, spans, count, true))));
         Ok(())
     }
 
@@ -144,20 +158,18 @@ impl Sender {
         while condition(self)
             && let Some((_, oldest)) = self.in_flight.pop_front()
         {
-            let (sent, refused) = oldest.await??;
-            self.saved += sent.saturating_sub(refused.rejected);
-            self.refused.add(refused.rejected, refused.cause.unwrap_or_default());
+            self.tally(oldest.await??);
         }
         Ok(())
     }
 }
 
 /// Spans that pass a limit together, or that other senders keep overtaking, are sent in halves, in order, until one that is refused is alone.
-async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
+async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64, insists: bool) -> Sent {
     let (mut parts, mut refused, mut most) = (vec![spans], Refused::default(), MOST_OVERTAKEN.0);
     while let Some(mut spans) = parts.pop() {
         // A single span keeps its place in line between tries, so only that is sure to get its turn.
-        let client = if spans.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
+        let client = if insists && spans.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
         most = MOST_OVERTAKEN.1;
         let error = match post(&client, signal, spans.clone()).await {
             Ok(ExportResponse { partial_success }) => {
@@ -167,6 +179,7 @@ async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> S
             Err(error) => error,
         };
         match &spans[..] {
+            _ if !insists && status_of(&error) == Some(StatusCode::PRECONDITION_FAILED) => return Err(error),
             _ if !status_of(&error).is_some_and(|status| FOR_HALVES.contains(&status)) => {
                 return Err(error);
             }
