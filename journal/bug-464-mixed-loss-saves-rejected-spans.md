@@ -8,6 +8,6 @@
 
 **Fix.** That of [bug 460](bug-460-lost-short-retention.md): the receipt with the longer retention also has the cutoff before it.
 
-**Left.** A change of the retention is unknown if only gateways of 0.3.0 wrote after it.
+**Left.** A change of the retention is unknown if the gateway, the writer or the asked holder of each later write runs 0.3.0. One random round of a mixed cluster did not get its longer retention back, and lost the spans that were saved under it.
 
 **Test.** `the_last_receipt_judges_…` in `found/expiry.rs`.
