@@ -6,8 +6,8 @@
 use std::collections::HashSet;
 
 /// How the listener starts a connection in the protocol that is known here, without TLS.
-pub const GREETING: &[u8] = b"tidewrk\x05\x00";
-/// The bytes of the handshake from the listener, and from the dialer.
+pub const GREETING: &[u8] = b"tidewrk\x06\x00";
+/// The bytes of the handshake from the listener, up to the length of its name, and from the dialer.
 const HANDSHAKE: [usize; 2] = [74, 65];
 /// `kind u16 | service u32 | call u64 | body length u32 | chunk length u32`, in little-endian.
 const HEADER: usize = 22;
@@ -21,6 +21,8 @@ pub type Calls = HashSet<[u8; 8]>;
 /// One direction of a connection.
 pub struct Sieve {
     header: Vec<u8>,
+    /// Whether the listener's name is still to come, after its length as a `u16`.
+    awaits_name: bool,
     /// The bytes that are left of the handshake or of a frame's chunk, and whether they are held.
     left: usize,
     is_held: bool,
@@ -32,7 +34,7 @@ pub struct Sieve {
 impl Sieve {
     pub fn new(from_dialer: bool) -> Sieve {
         let left = HANDSHAKE[usize::from(from_dialer)];
-        Sieve { header: Vec::new(), left, is_held: false, held: Vec::new(), frames: 0 }
+        Sieve { header: Vec::new(), awaits_name: !from_dialer, left, is_held: false, held: Vec::new(), frames: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,16 +51,20 @@ impl Sieve {
             if bytes.is_empty() {
                 return passing;
             }
+            let header = if self.awaits_name { size_of::<u16>() } else { HEADER };
             let next;
             (next, bytes) =
-                bytes.split_at(bytes.len().min(if self.left > 0 { self.left } else { HEADER - self.header.len() }));
+                bytes.split_at(bytes.len().min(if self.left > 0 { self.left } else { header - self.header.len() }));
             if self.left > 0 {
                 self.left -= next.len();
                 if self.is_held { &mut self.held } else { &mut passing }.extend(next);
                 continue;
             }
             self.header.extend(next);
-            if let Ok([k0, k1, service, _, _, _, call @ .., _, _, _, _, l0, l1, l2, l3]) =
+            if let (true, &[l0, l1]) = (self.awaits_name, &self.header[..]) {
+                (self.left, self.awaits_name) = (u16::from_le_bytes([l0, l1]).into(), false);
+                passing.append(&mut self.header);
+            } else if let Ok([k0, k1, service, _, _, _, call @ .., _, _, _, _, l0, l1, l2, l3]) =
                 <[u8; HEADER]>::try_from(&self.header[..])
             {
                 if [k0, k1] == CALL && service == TEAM_GROUPS {
