@@ -1,0 +1,83 @@
+# What the fixes since 0.3.0 cost
+
+Release 0.3.0 (`c1d3b2bc`) was timed against `cfaa5471`, 57 commits later. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
+[303](bug-303-sealing-into-a-replica.md), [312](bug-312-write-from-before-a-pause.md), [413](bug-413-refused-after-the-work.md) and [417](bug-417-backlog-of-writes.md). They were not timed apart, and later commits not at all.
+
+- At 135 MB/s, the writes' p99 25-35 s after a freeze fell from 34-40 s to 92-117 ms. At 100 MB/s both builds had recovered by then.
+- No cost showed in CPU, acknowledgments or bursts. One of a few percent would not: a build's CPU differed by 15-40% between its own runs, and rose with what the host took.
+- **Two of nine flushes took 5.0 and 5.5 s with the fixes, where the slowest of 0.3.0 took 3.0 s.** The medians were 1.9 and 2.0 s. The cause was not traced, and so few flushes can't rule out chance.
+
+## Method
+
+A virtual machine of 32 AMD EPYC cores and 128 GiB ran nothing else, but its host had other tenants. Each commit was built with `cargo build --release --locked -p tidewrack -p tidewrack-harness`.
+They ran in turn, 0.3.0 first, three times each, with no warm-up. No run is left out.
+
+Each run had three fresh clusters side by side, on separate cores. Each had its own `tidewrack store --latency-ms 30-100 --fail-rate 0.005`, nodes with `--disk-cache 100MB`, and this load:
+
+```sh
+tidewrack-harness fleet --urls URLS --out report.json --teams 60 --connections 1500 --rate RATE --seconds 90 --scan 0.1GB
+```
+
+| rate | nodes | cores of the store and load | data on | what happened |
+|---|---|---|---|---|
+| `100MB` | six, of one core and 1 GiB | 4 | tmpfs | nodes 1 and 4 got SIGSTOP at second 15, and SIGCONT at 35 |
+| `135MB` | the same | 6 | tmpfs | the same |
+| `45MB` | three, of two cores and 4 GiB | 4 | ext4 | `--burst-at 30,40,50,60`, of 600 searches each; flushes at seconds 70, 77 and 84 |
+
+The first is the workload of `test_the_backlog_of_a_freeze_ends_soon_after_it`. The test itself was not run. Fsyncs cost nothing on tmpfs, so only the third cluster paid for them.
+
+A cell has the three runs in their order. Writes count in the ten seconds in which they were acknowledged, and are timed from when they were due. In every run, every acknowledged span was accounted for.
+
+| | 0.3.0 | with the fixes |
+|---|---|---|
+| % of the machine's CPU time that its host took | 3.4; 0.3; 1.6 | 1.6; 0.8; 0.1 |
+
+The host took more from 0.3.0, which favours the fixes. The fairest pair is the second run of 0.3.0 and the third of the fixes.
+
+## A freeze at 100 MB/s
+
+| | seconds | 0.3.0 | with the fixes |
+|---|---|---|---|
+| MB/s | 0-10 | 100; 100; 100 | 100; 100; 100 |
+| p50, ms | 0-10 | 37; 25; 25 | 31; 25; 24 |
+| p99, ms | 0-10 | 184; 187; 250 | 157; 129; 145 |
+| cores used by all nodes | 5-15 | 3.12; 2.33; 2.51 | 2.75; 2.57; 2.35 |
+| p99, ms | 30-40 | 13,300; 6,700; 7,150 | 6,400; 6,350; 6,400 |
+| | 40-50 | 18,850; 900; 650 | 96; 81; 82 |
+| | 50-60 | 250; 88; 105 | 98; 96; 86 |
+| | **60-70** | **93; 85; 97** | **83; 84; 79** |
+| refusals | 0-90 | 1,922; 58; 80 | 0; 0; 0 |
+
+## A freeze at 135 MB/s
+
+| | seconds | 0.3.0 | with the fixes |
+|---|---|---|---|
+| MB/s | 0-10 | 135; 135; 135 | 135; 135; 135 |
+| p50, ms | 0-10 | 43; 31; 34 | 37; 32; 33 |
+| p99, ms | 0-10 | 550; 350; 550 | 400; 450; 500 |
+| cores used by all nodes | 5-15 | 3.88; 3.09; 3.21 | 3.37; 3.16; 2.93 |
+| p99, ms | 30-40 | 19,750; 14,650; 16,150 | 8,600; 7,400; 7,150 |
+| | 40-50 | 24,800; 20,850; 20,550 | 8,500; 7,300; 99 |
+| | 50-60 | 35,600; 32,050; 29,800 | 103; 100; 97 |
+| | **60-70** | **40,200; 34,400; 39,450** | **117; 94; 92** |
+| | 80-90 | 59,950; 113; 51,500 | 107; 116; 97 |
+| refusals | 0-90 | 19,251; 9,605; 18,347 | 266; 152; 45 |
+
+## Bursts and flushes beside 45 MB/s
+
+| | seconds | 0.3.0 | with the fixes |
+|---|---|---|---|
+| cores used by all nodes | 5-15 | 1.12; 0.80; 0.82 | 0.98; 0.86; 0.83 |
+| writes' p50, ms | 20-30 | 40; 34; 35 | 36; 34; 33 |
+| writes' p99, ms | 20-30 | 70; 58; 61 | 65; 60; 60 |
+| top 20's p99, ms | 30 | 179; 164; 158 | 172; 160; 158 |
+| | 40 | 203; 178; 179 | 182; 183; 178 |
+| | 50 | 216; 177; 187 | 189; 181; 181 |
+| | 60 | 203; 186; 183 | 204; 185; 185 |
+| | **all four** | **206; 177; 183** | **187; 183; 181** |
+| counts' p99, ms | all four | 211; 176; 192 | 187; 193; 196 |
+| a flush, s | 70 | 2.22; 2.10; 1.99 | 1.91; 2.10; **5.49** |
+| | 77 | 1.80; 1.57; 1.61 | 1.64; 1.71; 1.67 |
+| | 84 | 1.96; 3.04; 2.88 | 1.94; **5.03**; 1.91 |
+
+No search failed, and none that the small `--scan` checked was wrong. These bursts overload no node, so they don't show what the refusals of bug 413 cost under an overload.
