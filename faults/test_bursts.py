@@ -1,9 +1,10 @@
 """Searches that all nodes let in, and that one or two must work on, are refused before the work or not at all."""
 
+import random
 import time
 
-from rig import expect, now, side_by_side, sleep_until, takes
-from rig.otlp import prose, span
+from rig import expect, missed, now, side_by_side, sleep_until, takes
+from rig.otlp import WORDS, prose, request, span
 
 TABLE = {"limit": 0, "aggregate": {"by": ["@user"], "measures": ["traces", "p99(@n)"]}}
 
@@ -42,3 +43,46 @@ def test_a_burst_of_tables_that_fits_the_cpu_is_answered_by_obeying_the_hints(ri
     failed = side_by_side(count, lambda n: is_answered(n, began + 3 * n / count)).count(False)
     print(f"{count} tables took {now() - began:.0f} s")
     expect(not failed, f"{failed} of {count} tables were still refused after 30 s")
+
+
+def beside_a_crowd(site, key, clients, query, probe):
+    """The statuses that a probe gets while clients keep searching, and some of them are refused."""
+    began = now()
+
+    def client(number):
+        statuses = []
+        sleep_until(began + (5 * number / clients if number else 4))
+        while now() < began + 20:
+            reply = site.search(key, q=query()) if number else probe()
+            statuses.append(reply.status)
+            time.sleep(0.25 if not number else 0 if reply.ok else 1.5)
+        return statuses
+
+    probed, *crowd = side_by_side(clients + 1, client)
+    if all(status == 200 for statuses in crowd for status in statuses):
+        missed("the crowd did not overload the node")
+    return probed
+
+
+def with_prose(rig, spans):
+    site = rig.single(latency="0", fail=0)
+    key, texts = site.team("acme"), [prose(400) for _ in range(1000)]
+    for first in range(1, spans, 1000):
+        site.put(key, [span(i, i, {"text": f"{i} {text}", "user": f"u{i}"}) for i, text in enumerate(texts, first)])
+    site.flush()
+    site.compact()
+    return site, key
+
+
+@takes(25, cores=2)
+def test_a_crowd_of_searches_gets_no_write_refused_that_names_its_team(rig):
+    site, key = with_prose(rig, 6000)
+
+    def phrases():
+        return " OR ".join('"' + " ".join(random.choices(WORDS[:16], k=7)) + '"' for _ in range(60))
+
+    def write():
+        return site.once("POST", "/v1/traces?team=acme", key, request([span(1, random.getrandbits(60), {"n": 1})]))
+
+    statuses = beside_a_crowd(site, key, 300, phrases, write)
+    expect(set(statuses) == {200}, f"the writes got {statuses}")

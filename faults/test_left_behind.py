@@ -2,18 +2,23 @@
 
 import os
 import time
+from contextlib import closing
 
 import pytest
 
-from rig import expect, missed, takes, wait
+from rig import bug, expect, missed, takes, wait
 from rig.files import flip_bit, holding
-from rig.otlp import span
+from rig.otlp import request, span
+from rig.proxies import StoreProxy
 from test_lost_and_found import HOLDING, START, VOTING, listed, texts, version
 
 
-def apart(rig, holders):
+def new_site(rig, *flags):
+    return rig.site(flags=["--replicas", 3, "--ledger-groups", 1, *flags], latency="0", fail=0)
+
+
+def apart(site, holders):
     """Three voters that hold no spans, and a team."""
-    site = rig.site(flags=["--replicas", 3, "--ledger-groups", 1], latency="0", fail=0)
     site.start(0, 1, 2, flags=VOTING)
     site.start(*holders, flags=HOLDING)
     assert site.ready(0, 1, 2, *holders)
@@ -26,11 +31,29 @@ def holders_of(site, nodes, text):
     return [node for node in nodes if holding(site.folder(node) / "journal", text)]
 
 
+def refuse_seals(method, target):
+    """The objects of `accept-loss` pass. They are named after the last job of an epoch."""
+    return (403, b"") if method == "PUT" and "/data/" in target and "ffffffff" not in target else None
+
+
 @takes(40)
 @pytest.mark.parametrize("alone", [False, True])
 def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
+    site = new_site(rig)
+    with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
+        site.bucket, proxy.rule = proxy.url("/live"), refuse_seals
+        lose_the_winner(site, alone)
+
+
+@bug(443)
+@takes(40)
+def test_a_version_that_lost_to_a_lost_one_outlives_its_seal(rig):
+    lose_the_winner(new_site(rig), alone=False)
+
+
+def lose_the_winner(site, alone):
     nodes = range(3, 7)
-    site, key = apart(rig, nodes)
+    _, key = apart(site, nodes)
     site.outage(True)
     trace, other = os.urandom(16), os.urandom(16)
     finished, running = (
@@ -65,7 +88,7 @@ def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
 @takes(35)
 def test_annotations_that_are_kept_raw_expire(rig):
     nodes = range(3, 6)
-    site, key = apart(rig, nodes)
+    site, key = apart(new_site(rig), nodes)
     site.outage(True)
     traces = [os.urandom(16) for _ in range(10)]
     for trace in traces:
@@ -102,3 +125,34 @@ def test_the_request_log_keeps_what_the_last_node_to_stop_could_not_save(rig):
     assert not holding(site.folder(0), key.encode())
     site.serve(0, 1, 2)
     expect(wait(lambda: site.count(log, "farewell @tidewrack.team:=acme") == 1, 30), "the log lacks the last request")
+
+
+@takes(25)
+def test_a_stop_leaves_no_query_on_the_disk_once_the_log_is_off(rig):
+    site = rig.quick_cluster()
+    key, _ = site.team("acme"), site.team("log")
+    for team in "log", None:
+        site.admin("PUT", "/log", {"team": team})
+    assert site.at(0).admin("GET", "/log").get("team") is None and site.at(0).count(key) == 0
+    site.stop(1, 2)
+    site.at(0).search(key, q="farewell")
+    site.stop(0)
+    expect(not holding(site.folder(0), b"farewell"), "the data folder has the query")
+
+
+@takes(40)
+def test_a_resend_is_sealed_while_all_holders_of_another_extent_are_down(rig):
+    site, key = apart(new_site(rig, "--seal-after", "3s"), range(3, 6))
+    site.outage(True)
+    site.put(key, [version(1, "doomed")])
+    site.kill(3, 4, 5)
+    site.outage(False)
+    site.start(6, 7, 8, flags=HOLDING)
+    assert site.ready(6, 7, 8)
+    assert wait(lambda: site.ask("POST", "/v1/traces", key, request([version(2, "later")])).ok, 60)
+    site.put(key, [version(2, "later")])
+
+    def is_sealed():
+        return site.admin("GET", "/status")["teams"]["acme"]["segments"]
+
+    expect(wait(is_sealed, 30), "the later span is not in the bucket")

@@ -41,6 +41,11 @@ def test_json_that_has_its_spans_elsewhere_is_counted_or_refused(rig):
         ("traces", logs, {"rejectedSpans": "2"}),
         ("traces", {"resourceSpans": [{"scopeSpan": [{"spans": items}]}]}, {"rejectedSpans": "3"}),
         ("traces", {"resourceSpans": [], "newer": {"member": 1}}, {"rejectedSpans": "0"}),
+        ("traces", {"resourceSpans": [{"scopeSpans": items}]}, {"rejectedSpans": "3"}),
+        ("traces", {"resourceSpans": items}, {"rejectedSpans": "3"}),
+        ("traces", items[0], {"rejectedSpans": "1"}),
+        ("traces", {"data": {"Spans": [{"links": items, "SpanId": "01", "parent": items[0]}]}}, {"rejectedSpans": "1"}),
+        ("traces", {"resourceSpans": [{"scopeSpans": [{"spans": items}, {"span": items}]}]}, {"rejectedSpans": "3"}),
         ("traces", spans | logs, {"rejectedSpans": "2"}),
     ):
         reply = site.ask("POST", f"/v1/{path}", key, body)

@@ -5,12 +5,13 @@ A model tester found it. A span's running version was acknowledged after its fin
 **Cause.** A copy that loses at its commit is void, or has a mark that names only itself. Nothing says what it lost to, so the repair could not bring it back, and a seal dropped it.
 
 **Fix.** When a team gives up batches, `accept-loss` copies all its unsealed losers to the lost and found as unproven (`found/losers.rs`). Those whose winners remain lose again in the replay.
-A seal of an extent with losers fails, and is tried again, while no holder of another extent answers (`worker/winners.rs`). No record or command changed, so it works before the raise.
+No record or command changed, so it works before the raise.
 A mark that names the winner was considered and not tried: segments and the check for duplicates both take the copy that was saved last for the one that stands.
 
-**Cost.** Such a seal asks the holders of the team's other extents. While those are all down, its extent stays unsealed, with the holders that it has left, and the tries count as failed jobs.
-An exact resend of a version that was replaced since may be listed as a conflict.
+**Cost.** An exact resend of a version that was replaced since may be listed as a conflict.
 
-**What is left.** Only a team's 16 oldest extents wait. A loser that was sealed away before its winner was lost, or by a node of 0.3.0, is gone.
+**Failed attempt.** A seal of an extent with losers waited while no holder of another extent answered. One resend then kept unrelated spans out of the bucket, and a second fault lost them (bug 483). That was undone.
 
-**Test.** `test_a_version_that_lost_to_a_lost_one_stands` in `faults/test_left_behind.py`. Both of its cases fail on 0.3.0.
+**Still open.** A loser whose extent is sealed before `accept-loss` is gone, as in 0.3.0. With a healthy bucket and ledger, that is the usual case. A seal could copy its losers to the bucket; that was not tried.
+
+**Test.** `test_a_version_that_lost_to_a_lost_one_stands` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_outlives_its_seal` lets them through, and is marked as this open bug.

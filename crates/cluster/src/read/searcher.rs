@@ -102,8 +102,14 @@ impl Ask {
     /// The line that it joins. What only fetches for a search's hits joins none, and nor does a long page, which may be of a reply that is half sent.
     fn errand(&self) -> Option<Errand> {
         let (Operation::Search(search) | Operation::SearchEach(search)) = &self.question.operation else { return None };
-        let scan = (search.count || search.facets.is_some()).then_some(Errand::Scan);
-        scan.or(self.is_for_a_page().then_some(Errand::Page))
+        if !self.is_for_a_page() {
+            return (search.count || search.facets.is_some()).then_some(Errand::Scan);
+        }
+        if search.by_trace || search.query.may_read_all() {
+            return Some(Errand::Scan);
+        }
+        // A search within traces may have passed either door, so its waits are charged to neither line.
+        (!search.query.leaves().any(|leaf| matches!(leaf, Query::InTraces(_)))).then_some(Errand::Page)
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {

@@ -294,7 +294,6 @@ impl RunningJob {
 
     async fn seal(&self, job: u64, view: &View, id: u64) -> Outcome<Outputs> {
         let extent = view.extents.get(&id).ok_or(Refusal::Gone)?.clone();
-        self.worker.check_winners(view, id, &extent).boxed().await?;
         let (keep, marked_through) = self.keep(view, &[extent.bounds()], Some(id));
         if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));

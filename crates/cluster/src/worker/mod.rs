@@ -3,7 +3,6 @@
 mod job;
 mod outage;
 mod slots;
-mod winners;
 
 use std::{
     collections::BTreeMap,

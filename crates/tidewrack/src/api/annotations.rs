@@ -155,7 +155,7 @@ async fn annotate(
     body: Body,
 ) -> Result<(HeaderMap, Json<Annotated>)> {
     let mut team = Team::authenticate(&api, &headers, keep::scope(&headers, Scope::Annotate)).await?;
-    team.enter_named(&uri).await?;
+    team.enter_to_write(&uri).await?;
     keep::guard(&mut team.caller, &headers)?;
     let check_len = |len: u64| match len <= MAX_BYTES as u64 {
         true => Ok(len as usize),

@@ -35,17 +35,26 @@ impl FromRequestParts<Api> for Teams {
 
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Teams> {
         let mut team = Team::authenticate(api, &parts.headers, Scope::Read).await?;
-        team.enter_named(&parts.uri).await?;
+        if let Some(name) = named_in(&parts.uri)? {
+            team.enter(&name).await?;
+        }
         Ok(Teams(team))
     }
 }
 
+fn named_in(uri: &Uri) -> Result<Option<String>> {
+    let Query(InTeam { team }) = Query::try_from_uri(uri).map_err(|rejection| Error::invalid(rejection.body_text()))?;
+    Ok(team)
+}
+
 impl Team {
-    /// [Enters](Self::enter) the team that a URL names, if any.
-    pub async fn enter_named(&mut self, uri: &Uri) -> Result<()> {
-        let Query(InTeam { team }) =
-            Query::try_from_uri(uri).map_err(|rejection| Error::invalid(rejection.body_text()))?;
-        if let Some(name) = team { self.enter(&name).await } else { Ok(()) }
+    /// [Enters](Self::enter) the team that a write's URL names, if any. It passes the writes' door, so no search is in its way.
+    pub async fn enter_to_write(&mut self, uri: &Uri) -> Result<()> {
+        let Some(name) = named_in(uri)? else { return Ok(()) };
+        self.notes.edit().teams = vec![clipped(&name)];
+        let work = self.node().admit_write(&self.caller).await?;
+        self.caller = self.node().enter_within(&self.caller, &work, &name).await?;
+        Ok(())
     }
 
     /// Narrows the request to a team, if its key covers that.

@@ -121,7 +121,7 @@ async fn delete_trace(
     trace: Result<InPath<String>>,
 ) -> Result<Json<Deletion>> {
     let mut team = Team::authenticate(&api, &headers, Scope::Full).await?;
-    team.enter_named(&uri).await?;
+    team.enter_to_write(&uri).await?;
     let trace = parse(&trace?.0)?;
     let work = team.admit_write().await?;
     let spans = team.node().count_trace(&team.caller, trace).await;

@@ -7,8 +7,8 @@
 //! Only broken syntax, or a list of resources, scopes or spans that is no such list, fails the request. Any other value
 //! that can't be read spoils the span, scope or resource around it, which is taken back out of the output when it ends.
 //!
-//! No span is ignored in silence. Those under an unknown member, such as the other signal's, are rejected. A request that has
-//! no spans, but an unknown list where they might be, fails.
+//! No span is ignored in silence. Those under an unknown member, such as the other signal's, are rejected, and so is any
+//! other object among the groups that has a span's id. A request that has no spans, but an unknown list where they might be, fails.
 
 use super::{
     UNKNOWN_FIELDS,
@@ -29,6 +29,7 @@ const STEP_BYTES: usize = 512 << 10;
 const PADDED_PREFIX: usize = 5;
 const MISPLACED: &str =
     "it is under an unknown member, as when spans are sent to /v1/logs or log records to /v1/traces";
+const ASTRAY: &str = "it is not in a scope's list of spans or log records";
 
 /// Converts a request of traces, all of which must be readable.
 pub fn json_to_protobuf(json: &[u8]) -> Result<Vec<u8>, Invalid> {
@@ -63,6 +64,10 @@ pub struct JsonReader {
     has_items: bool,
     /// Whether the request or a group has an unknown list of objects.
     has_unknown_list: bool,
+    /// The objects that have a span's id, and are in no list of spans.
+    strays: u64,
+    /// The depth of the open frame within which further ids are those of the same span, or only refer to one.
+    counted_from: Option<usize>,
 }
 
 /// Something that is left out as a whole if one of its values is unreadable.
@@ -110,6 +115,8 @@ impl JsonReader {
             has_other_signal: false,
             has_items: false,
             has_unknown_list: false,
+            strays: 0,
+            counted_from: None,
         })
     }
 
@@ -155,7 +162,12 @@ impl JsonReader {
             None if self.has_unknown_list && !self.has_items && self.losses.rejected == 0 => {
                 Err(self.buffer.error(format!("it has no spans or log records, and {}", self.losses)))
             }
-            None => Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses)))),
+            None => {
+                if self.strays > 0 {
+                    self.losses.reject(self.strays, Rejection::Unreadable, ASTRAY);
+                }
+                Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses))))
+            }
         }
     }
 
@@ -171,6 +183,7 @@ impl JsonReader {
 
     fn close(&mut self, frame: Frame) {
         self.frames.pop();
+        self.counted_from.take_if(|depth| *depth > self.frames.len());
         let Frame::Object { message, start, .. } = frame else { return };
         let from = self.units.last().map_or(0, |unit| unit.from);
         if (message.is_group() || message.is_item()) && !self.close_unit() {
@@ -220,8 +233,16 @@ impl JsonReader {
                 self.losses.ignore(self.buffer.slice(key.clone()));
             }
         }
-        let names_items = spec.is_none() && matches!(self.buffer.slice(key), b"spans" | b"logRecords" | b"log_records");
+        let unknown: &[u8] = if spec.is_none() && !self.is_file { self.buffer.slice(key) } else { &[] };
+        let names_items = matches!(unknown, b"spans" | b"logRecords" | b"log_records");
+        let names_references = [&b"links"[..], b"exemplars"].iter().any(|it| unknown.eq_ignore_ascii_case(it));
+        if [&b"spanId"[..], b"span_id"].iter().any(|it| unknown.eq_ignore_ascii_case(it)) {
+            self.count_stray();
+        }
         self.buffer.expect(b':')?;
+        if names_references && self.buffer.peek() == Some(b'[') {
+            self.counted_from.get_or_insert(self.frames.len() + 1);
+        }
         let may_hold_items = spec.is_none() && !self.is_file && (names_items || message.is_some());
         if may_hold_items && self.is_among_groups() && self.buffer.eat(b'[') {
             self.has_unknown_list |= self.buffer.peek() == Some(b'{');
@@ -240,6 +261,15 @@ impl JsonReader {
                 }
             },
             _ => self.skip(),
+        }
+    }
+
+    /// Counts the innermost object, which has a span's id, unless it is part of a span or is counted already.
+    fn count_stray(&mut self) {
+        let is_misplaced = || self.frames.iter().any(|frame| matches!(frame, Frame::Misplaced));
+        if self.counted_from.is_none() && self.is_among_groups() && !is_misplaced() {
+            self.strays += 1;
+            self.counted_from = Some(self.frames.len());
         }
     }
 

@@ -126,7 +126,7 @@ async fn accept(
     body: Body,
 ) -> Result<(ExportResponse, Option<u64>)> {
     let mut team = authenticate(api, from, headers).await?;
-    team.enter_named(uri).await?;
+    team.enter_to_write(uri).await?;
     keep::guard(&mut team.caller, headers)?;
     let unsupported = |message: String| Error::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, message);
     let json = is_json(headers).ok_or_else(|| unsupported(format!("Content-Type must be {PROTOBUF} or {JSON}")))?;

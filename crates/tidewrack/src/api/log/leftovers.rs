@@ -24,13 +24,18 @@ impl Leftovers {
         .unwrap_or_default()
     }
 
+    /// The team that the log went to when a request began, or else when it ended.
+    pub fn team_for(node: &Node, (began, ended): (u64, u64)) -> Option<u32> {
+        node.former_log_team(began).or(node.former_log_team(ended))
+    }
+
     /// Replaces what the folder has.
     pub async fn write(node: &Node, mut all: Vec<Self>, redactor: &Redactor) {
-        // With the log off, as far as this node knows, no query's text goes to the disk.
-        let (keeps_queries, mut entries) = (node.was_log_on(), 0);
-        for (entry, _) in all.iter_mut().flat_map(|it| &mut it.entries) {
+        let mut entries = 0;
+        for (entry, times) in all.iter_mut().flat_map(|it| &mut it.entries) {
             let Details { teams, query, stats: _, tool, trace, action, path } = &mut entry.details;
-            query.take_if(|_| !keeps_queries);
+            // With the log off, as far as this node knows, no query's text goes to the disk.
+            query.take_if(|_| Self::team_for(node, *times).is_none());
             for text in teams.iter_mut().chain(query).chain(tool).chain(trace).chain(action).chain([path]) {
                 *text = redactor.clean(text);
             }

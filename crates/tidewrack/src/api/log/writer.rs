@@ -102,8 +102,8 @@ impl Writer {
             return Ok(());
         }
         for Leftovers { run, entries } in &self.leftovers {
-            for dated @ (_, (began, ended)) in entries {
-                if let Some(team) = node.former_log_team(*began).or(node.former_log_team(*ended)) {
+            for dated @ (_, times) in entries {
+                if let Some(team) = Leftovers::team_for(&node, *times) {
                     due.entry((team, *run)).or_default().push(dated.clone());
                 }
             }
