@@ -12,6 +12,8 @@ from rig.otlp import request, span
 from rig.proxies import StoreProxy
 from test_lost_and_found import HOLDING, START, VOTING, listed, texts, version
 
+FOUR_HOLDERS = range(3, 7)
+
 
 def new_site(rig, *flags):
     return rig.site(flags=["--replicas", 3, "--ledger-groups", 1, *flags], latency="0", fail=0)
@@ -41,19 +43,20 @@ def refuse_seals(method, target):
 def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
     site = new_site(rig)
     with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
-        site.bucket, proxy.rule = proxy.url("/live"), refuse_seals
-        lose_the_winner(site, alone)
+        site.bucket = proxy.url("/live")
+        _, key = apart(site, FOUR_HOLDERS)
+        proxy.rule = refuse_seals
+        lose_the_winner(site, key, alone)
 
 
 @bug(443)
 @takes(40)
 def test_a_version_that_lost_to_a_lost_one_outlives_its_seal(rig):
-    lose_the_winner(new_site(rig), alone=False)
+    lose_the_winner(*apart(new_site(rig), FOUR_HOLDERS), alone=False)
 
 
-def lose_the_winner(site, alone):
-    nodes = range(3, 7)
-    _, key = apart(site, nodes)
+def lose_the_winner(site, key, alone):
+    nodes = FOUR_HOLDERS
     site.outage(True)
     trace, other = os.urandom(16), os.urandom(16)
     finished, running = (
