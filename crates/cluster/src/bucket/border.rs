@@ -142,12 +142,18 @@ impl Inner {
         }
     }
 
-    /// A stranger only asks who the members are, and whether they have its bucket.
+    /// A stranger only asks who the members are, and whether they have its bucket. A newcomer that may be one is kept from the
+    /// ledger, without which it can do nothing for a client.
     fn may_call(&self, to: &Addr, service: u32) -> Result<(), NetError> {
-        match self.bucket.is_stranger() && ![Service::Beat, Service::Sees].iter().any(|it| it.is_numbered(service)) {
-            true => Err(NetError::Refused(format!("this node has a copy of the bucket, and so does not call {to}"))),
-            false => Ok(()),
-        }
+        let is_among = |services: [Service; 2]| services.iter().any(|it| it.is_numbered(service));
+        let cause = match self.bucket.is_admitted() {
+            Some(false) if !is_among([Service::Beat, Service::Sees]) => "has a copy of the bucket",
+            None if is_among([Service::RootGroup, Service::TeamGroups]) => {
+                "has not shown yet that it has the cluster's bucket"
+            }
+            _ => return Ok(()),
+        };
+        Err(NetError::Refused(format!("this node {cause}, and so does not call {to}")))
     }
 }
 

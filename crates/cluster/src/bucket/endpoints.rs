@@ -195,3 +195,11 @@ async fn claim_others(store: &Store, charter: &Charter, random: u64) -> Result<O
 fn mark_of(charter: &Charter) -> u64 {
     xxh3_64(&charter.proof) ^ charter.id
 }
+
+/// Writes a record at an endpoint other than the first, and says whether it is there. One that answers reads but takes no writes
+/// is passed over: it may be full, and only checkpoints and a working ledger can make room.
+pub(super) async fn offer(endpoint: &Store, name: &str, record: bytes::Bytes) -> Result<bool, StoreError> {
+    let Err(error) = endpoint.put_named(name, record.clone()).await else { return Ok(true) };
+    tracing::warn!(name, %error, "one of the store's URLs takes no writes, so another cluster's use of it may go unnoticed");
+    Ok(super::sound(endpoint.get_named(name).await)? == Some(record))
+}

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 
-use super::{Charter, Record, deed::Deed};
+use super::{Charter, Record, deed::Deed, endpoints::offer};
 use crate::{
     base::random::Random,
     bucket,
@@ -64,7 +64,7 @@ pub async fn claim(store: &Store, random: &Random) -> Result<Mark, StoreError> {
     for last in last(store).await?..Epoch::MAX {
         let mark = Mark { epoch: last + 1, number };
         if store.create_named(&format!("{FOLDER}{}", mark.epoch), bucket::encode(&number)).await? {
-            let note = async |endpoint: Store| endpoint.put_named(LAST, bucket::encode(&mark)).await;
+            let note = async |endpoint: Store| offer(&endpoint, LAST, bucket::encode(&mark)).await;
             return try_join_all(store.each_endpoint().skip(1).map(note)).await.map(|_| mark);
         }
     }

@@ -174,8 +174,9 @@ impl Bucket {
         self.is_stranger.store(is_stranger, Ordering::Relaxed);
     }
 
-    pub(super) fn is_stranger(&self) -> bool {
-        self.is_stranger.load(Ordering::Relaxed) && *self.shared.borrow() == Some(false)
+    /// `None` for a newcomer that has no verdict on its bucket yet.
+    pub(super) fn is_admitted(&self) -> Option<bool> {
+        if self.is_stranger.load(Ordering::Relaxed) { *self.shared.borrow() } else { Some(true) }
     }
 
     pub(super) fn mark(&self) -> Option<Mark> {

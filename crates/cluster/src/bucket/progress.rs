@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
 
-use super::{Charter, encode, get, sound};
+use super::{Charter, encode, endpoints::offer, get, sound};
 
 fn name(charter: &Charter, group: u32) -> String {
     charter.name(&format!("reached/{group}"))
@@ -23,7 +23,7 @@ pub async fn note(
 ) -> Result<(), StoreError> {
     let (name, used) = (name(charter, group), BTreeSet::from_iter(objects.iter().map(|&id| store.endpoint_of(id))));
     let others = Vec::from_iter(store.each_endpoint().enumerate().skip(1).filter(|(at, _)| used.contains(at)));
-    try_join_all(Vec::from_iter(others.iter().map(|(_, it)| it.put_named(&name, encode(&number))))).await.map(drop)
+    try_join_all(Vec::from_iter(others.iter().map(|(_, it)| offer(it, &name, encode(&number))))).await.map(drop)
 }
 
 /// The groups of which another endpoint knows a later checkpoint than the first has.

@@ -13,7 +13,7 @@ use tidewrack_mesh::Addr;
 use tokio::time::sleep;
 
 pub use super::guard::lease;
-use super::{Charter, Record, StartError, decode, encode, get};
+use super::{Charter, Record, StartError, decode, encode, endpoints::offer, get};
 
 /// How often a node looks.
 pub const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -72,11 +72,15 @@ async fn ask<T, E: From<StoreError>>(
     work: impl Future<Output = Result<T, E>>,
 ) -> Result<Result<T, Reply>, E> {
     let (call, present, question) = (charter.name(CALL), charter.name(PRESENT), encode(&question));
-    let put = async |endpoint: Store| {
+    let put = async |(at, endpoint): (usize, Store)| {
         endpoint.delete_named(&present).await?;
-        endpoint.put_named(&call, question.clone()).await
+        match at {
+            0 => endpoint.put_named(&call, question.clone()).await.map(|()| Some(endpoint)),
+            _ => Ok(offer(&endpoint, &call, question.clone()).await?.then_some(endpoint)),
+        }
     };
-    try_join_all(store.each_endpoint().map(put)).await?;
+    let taken = try_join_all(store.each_endpoint().enumerate().map(put)).await?;
+    let asked = Vec::from_iter(taken.into_iter().flatten());
     let stands_at = async |endpoint: Store| {
         if endpoint.get_named(&call).await?.as_ref() == Some(&question) {
             return Ok::<_, StoreError>(Ok(()));
@@ -84,7 +88,7 @@ async fn ask<T, E: From<StoreError>>(
         let nodes: Vec<Addr> = get(&endpoint, &present).await.ok().flatten().unwrap_or_default();
         Ok(Err(nodes.into_iter().next().map_or(Reply::Unclear, Reply::Node)))
     };
-    let stands = || try_join_all(store.each_endpoint().map(&stands_at)).map_ok(Result::<(), Reply>::from_iter);
+    let stands = || try_join_all(asked.iter().cloned().map(&stands_at)).map_ok(Result::<(), Reply>::from_iter);
     let listen = async {
         loop {
             sleep(LOOK_EVERY / 4).await;

@@ -54,6 +54,8 @@ pub async fn compare_buckets(members: Arc<Members>) {
     while members.to_compare_with().roster.version == 0 && began.elapsed() < ROSTER_PATIENCE {
         sleep(POLL).await;
     }
+    // A cluster that has lost its majority sends no roster, and `accept-loss` must work from an empty data folder.
+    members.note_application();
     let mut is_outweighed = false;
     loop {
         let unheard = members.compare_once(&mut is_outweighed).await;
@@ -71,6 +73,17 @@ impl Members {
         self.bucket.is_shared()
             || roster.members.get(&self.cx.me).is_some_and(|member| member.standing != Standing::Left)
             || self.ledger.root.voters(0).is_some_and(|voters| voters.contains(&self.cx.me))
+    }
+
+    /// For a node that has never been a member. Its clients may be quicker than the first roster.
+    pub fn start_as_newcomer(&self) {
+        self.bucket.note_stranger(!self.cx.config.seeds.contains(&self.cx.me) && !self.may_enter(&Roster::default()));
+    }
+
+    fn note_application(&self) {
+        // No roster may come in between.
+        let _placement = self.placement.lock();
+        self.bucket.note_stranger(self.applied_to.lock().is_some());
     }
 
     fn to_compare_with(&self) -> Arc<Placement> {

@@ -22,8 +22,10 @@ const ROUND: Duration = Duration::from_secs(1);
 /// Whose a folder was when its node started.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Origin {
-    /// This node's, or nobody's.
+    /// This node's.
     Own,
+    /// Nobody's.
+    New,
     /// Some node has served from it, and it does not say which.
     Unknown,
 }
@@ -42,7 +44,11 @@ pub async fn check(disk: &dyn Disk, me: &Addr) -> Result<Origin, StartError> {
         // Whatever else an operator keeps there need not be writable.
         disk.sync(&file.name).await.ok();
     }
-    Ok(if owner.is_none() && files.iter().any(|file| file.name == FORMED) { Origin::Unknown } else { Origin::Own })
+    Ok(match owner {
+        Some(_) => Origin::Own,
+        None if files.iter().any(|file| file.name == FORMED) => Origin::Unknown,
+        None => Origin::New,
+    })
 }
 
 /// Makes the folder this node's.

@@ -61,7 +61,7 @@ async fn recover(parts: &Parts, origin: Origin) {
     // The disk may be old or empty, so the node may lack batches that it once confirmed. Closing those extents
     // fixes what they hold; sealing them is the repair, or copying them while the store takes no seals.
     let mut doubtful = parts.held_extents().await;
-    if origin == Origin::Own {
+    if origin != Origin::Unknown {
         parts.persist(|| folder::claim(&*parts.disk, &parts.cx.me).map_err(Fault::elsewhere)).await;
     }
     for extents in doubtful.chunks(32) {

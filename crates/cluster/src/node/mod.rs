@@ -120,6 +120,9 @@ impl Node {
         parts.cx.serve::<Records>(&parts.replica);
         parts.cx.serve::<Notes>(&parts.replica);
         parts.cx.serve::<Keep>(&parts.replica);
+        if origin != folder::Origin::Own {
+            parts.members.start_as_newcomer();
+        }
         parts.members.start(join::join(parts.clone(), origin));
         parts.cx.tasks.keep_running(parts.bucket.clone().watch(parts.cx.me.clone()));
         parts.cx.tasks.keep_running(parts.border.clone().judge(parts.cx.engine.store().clone(), parts.disk.clone()));
