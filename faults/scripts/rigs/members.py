@@ -2,10 +2,12 @@
 store PORT + 99.
 """
 
+import os
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 import threading
 
 from rigs.base import LOAD, NODE, PORT, Cluster, E, call, now, prose, request, span, untested, wait
@@ -160,6 +162,17 @@ class Site(Cluster):
 
     def log(s, i):
         return open(f"{s.dir}/node{i}.log").read()
+
+
+def own_names():
+    """Runs this script again with a network and an /etc/hosts of its own. It needs root."""
+    if not E("OWN_NAMES"):
+        os.execvpe(
+            "unshare",
+            ["unshare", "-n", "-m", "--propagation", "private", sys.executable, *sys.argv],
+            {**os.environ, "OWN_NAMES": "1"},
+        )
+    subprocess.run("ip link set lo up", shell=True, check=True)
 
 
 class Gate:

@@ -3,8 +3,11 @@ TCP balancer.
 """
 
 import glob
+import http.client
+import http.server
 import os
 import subprocess
+import threading
 import time
 import urllib.parse
 
@@ -45,3 +48,84 @@ class Place(Site):
             [s.bin, *map(str, args)], env=s.env, capture_output=True, text=True, timeout=timeout, check=False
         )
         return r.returncode, (r.stdout + r.stderr).strip()
+
+
+class Proxy:
+    """HTTP in front of the store. `rule(method, path, body, forward)` returns (status, headers, body), as `forward()` does."""
+
+    def __init__(s, port, to):
+        s.to, s.rule = to, lambda method, path, body, forward: forward()
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+            def log_message(h, *_):
+                pass
+
+            def one(h):
+                method, path, headers, body = (
+                    h.command,
+                    h.path,
+                    dict(h.headers),
+                    h.rfile.read(int(h.headers.get("content-length", 0))),
+                )
+
+                def forward():
+                    c = http.client.HTTPConnection("127.0.0.1", s.to, timeout=30)
+                    try:
+                        c.request(method, path, body, headers)
+                        r = c.getresponse()
+                        return r.status, r.getheaders(), r.read()
+                    finally:
+                        c.close()
+
+                try:
+                    st, hs, data = s.rule(method, path, body, forward)
+                    h.send_response_only(st)
+                    for k, v in hs:
+                        h.send_header(k, v)
+                    if not any(k.lower() == "content-length" for k, _ in hs):
+                        h.send_header("content-length", len(data))
+                    h.end_headers()
+                    h.wfile.write(data)
+                except (OSError, http.client.HTTPException):
+                    h.close_connection = True
+
+            do_GET = do_PUT = do_POST = do_DELETE = do_HEAD = one
+
+        class Server(http.server.ThreadingHTTPServer):
+            request_queue_size = 512
+
+            def handle_error(*_):
+                pass
+
+        threading.Thread(target=Server(("127.0.0.1", port), Handler).serve_forever, daemon=True).start()
+
+
+class Dated(Place):
+    """`date(offset, names)` steps the date of processes, such as 'node0' and 'store', also while they run. It needs libfaketime."""
+
+    def date(s, offset, *names):
+        for name in names:
+            with open(f"{s.dir}/date", "w") as f:
+                f.write(offset + "\n")
+            os.rename(f"{s.dir}/date", f"{s.dir}/{name}.date")
+
+    def spawn(s, name, *args):
+        lib, env = (
+            glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed"),
+            s.env,
+        )
+        if not os.path.exists(f"{s.dir}/{name}.date"):
+            s.date("+0", name)
+        s.env = {
+            **env,
+            "LD_PRELOAD": lib[0],
+            "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
+            "FAKETIME_CACHE_DURATION": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        }
+        try:
+            return super().spawn(name, *args)
+        finally:
+            s.env = env
