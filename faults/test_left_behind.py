@@ -34,8 +34,9 @@ def holders_of(site, nodes, text):
 
 
 def refuse_seals(method, target):
-    """The objects of `accept-loss` pass. They are named after the last job of an epoch."""
-    return (403, b"") if method == "PUT" and "/data/" in target and "ffffffff" not in target else None
+    """Until `accept-loss`. An object's name is its team and then its job, whose high bits are 0 only before that."""
+    is_early = target.rpartition("/")[2][8:16] == "0" * 8
+    return (403, b"") if method == "PUT" and "/data/" in target and is_early else None
 
 
 @takes(40)
