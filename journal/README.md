@@ -142,6 +142,8 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [structure](structure.md) | A node is parts that are handed what they use, in layers |
 | [build-time](build-time.md) | Box the node's public futures; where a build's time goes |
 | [ci-time](ci-time.md) | Run the steps of CI side by side, and give those with real clocks their own cores |
+| [open-bugs-in-ci](open-bugs-in-ci.md) | Run a script for each open bug, and expect it to fail |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.3.0 cost |
 | [switches](switches.md) | What is off by default, and why |
 | [coverage](coverage.md) | What checks each promise |
 | [benchmark-methods](benchmark-methods.md) | How each benchmark counts |
@@ -394,3 +396,88 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [271](bug-271-relist-races-a-salvage.md) | A segment that was put back before a second `accept-loss` cost an acknowledged span |
 | [272](bug-272-bulk-resend-outranks-a-relisted-stray.md) | After a large resend of other spans, a second loss undid an acknowledged update |
 | [280](bug-280-conversion-holds-two-tails.md) | Converting a giant unsealed span of 0.1.0 passed the memory limit |
+| [301](bug-301-one-process-two-voters.md) | One process voted under two names |
+| [302](bug-302-emptied-folder.md) | A node whose folder was emptied went on confirming spans |
+| [303](bug-303-sealing-into-a-replica.md) | a running node sealed into a replica of the bucket |
+| [304](bug-304-deleting-a-lagging-replicas-only-copies.md) | nodes deleted the only copies that a lagging replica had |
+| [305](bug-305-staging-on-a-copy-joins.md) | nodes on a copy of the bucket joined the original cluster |
+| [306](bug-306-drill-replaces-history.md) | a drill of `accept-loss` on a copy replaced the original's history |
+| [307](bug-307-clone-with-a-live-url.md) | a clone whose list kept one live URL deleted the live cluster's segments |
+| [308](bug-308-uncompleted-copy.md) | `backup` vouched for a copy that was never completed |
+| [309](bug-309-backup-of-a-former-bucket.md) | `backup` of a former bucket claimed to have all that was saved |
+| [310](bug-310-half-replaced-backup.md) | A killed backup had replaced part of the earlier one |
+| [311](bug-311-backup-over-decay.md) | `backup` succeeded over decayed objects, and after a failed flush |
+| [312](bug-312-write-from-before-a-pause.md) | A write that had timed out on a paused node undid a later version |
+| [313](bug-313-chart-removes-undrained-pods.md) | Lowering the chart's `nodes` removed pods all at once, undrained |
+| [314](bug-314-retention-set-while-clocks-are-ahead.md) | A retention that was set while most clocks were ahead erased all spans |
+| [315](bug-315-wrong-date-at-a-start.md) | A wrong date for ten seconds at a start erased spans |
+| [316](bug-316-notes-dated-by-one-clock.md) | One wrong clock destroyed annotations, or kept them past the retention |
+| [317](bug-317-span-replaces-a-note.md) | A write-only key could destroy an annotation, and block later ones |
+| [318](bug-318-restoring-one-team.md) | the recipe for restoring one team undid its newer annotations and updates |
+| [319](bug-319-rescue-loses-removals.md) | the rescue of unsealed data lost removals of annotations |
+| [320](bug-320-keys-judged-by-one-clock.md) | A key across teams was judged by the clock of the node that was asked |
+| [321](bug-321-log-dated-by-one-clock.md) | The request log dropped all that a node with a slow clock served |
+| [322](bug-322-expired-note-lists-a-trace-twice.md) | Pages by trace listed a trace twice when its annotation expired |
+| [323](bug-323-marks-of-expired-notes.md) | Annotations that were saved again after they expired filled the ledger for good |
+| [324](bug-324-lost-segment-of-expired-notes.md) | A lost segment of annotations blocked its team after all of it had expired |
+| [325](bug-325-old-spans-taken-for-notes.md) | The upgrade hid spans of 0.2.0 that had the times of notes |
+| [326](bug-326-dropped-notes-counted-as-saved.md) | Annotations that a deletion dropped were counted as saved |
+| [327](bug-327-role-keys-after-a-slow-clock.md) | A role's keys expired unrenewed after a clock was behind |
+| [328](bug-328-refused-version-after-a-loss.md) | after `accept-loss`, a version that got a 412 had destroyed a flushed span |
+| [329](bug-329-deposed-leader-deletes.md) | a deposed leader deleted the segments that `accept-loss` had kept |
+| [333](bug-333-lost-longer-retention.md) | if a longer retention was lost, the spans that were saved under it were destroyed |
+| [335](bug-335-import-of-refused-spans.md) | the plain `lost-and-found import` saved refused spans |
+| [336](bug-336-loss-revives-expired-spans.md) | `accept-loss` brought expired spans back |
+| [341](bug-341-restore-trusts-a-marked-segment.md) | `restore` passed a segment that the cluster knew to be corrupt |
+| [384](bug-384-another-teams-name.md) | a change with another team's `?team=` was made in the key's own |
+| [413](bug-413-refused-after-the-work.md) | A burst of costly searches was refused after the work |
+| [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
+| [429](bug-429-json-at-the-other-route.md) | OTLP JSON at the other signal's route was dropped uncounted |
+| [432](bug-432-unknown-parameters.md) | unknown URL parameters widened deletions and searches |
+| [437](bug-437-log-at-a-stop-of-all.md) | a clean stop of all nodes dropped the request log's last seconds |
+| [438](bug-438-raw-annotations.md) | annotations that `accept-loss` kept raw never expired |
+| [441](bug-441-restore-passes-a-corrupt-checkpoint.md) | `restore` went on from an older checkpoint without a word |
+| [442](bug-442-superseded-nodes-acknowledge.md) | superseded nodes acknowledged revocations and other changes |
+| [443](bug-443-loser-of-a-lost-version.md) | `accept-loss` dropped a held version that had lost to a lost one |
+| [444](bug-444-restore-applies-an-old-retention.md) | A restore erased spans that a longer retention was keeping |
+| [445](bug-445-late-deletion-in-a-backup.md) | A run from an older source deleted a newer run's objects |
+| [446](bug-446-leftovers-of-a-later-epoch.md) | A restored backup kept deleted text in a killed run's objects |
+| [447](bug-447-flush-passes-a-short-segment.md) | `flush` passed a segment that was cut short |
+| [448](bug-448-retention-without-asking.md) | `team retention` erased listed spans and annotations without asking |
+| [449](bug-449-backup-forgets-damage.md) | A backup forgot damage that it had seen |
+| [454](bug-454-overlapping-runs-both-finish.md) | Two backups that overlapped both succeeded, and left no segment |
+| [455](bug-455-run-overlooks-an-earlier-release.md) | After a killed backup, the next overlooked a run of 0.3.0 |
+| [456](bug-456-failed-run-has-counted.md) | A backup failed at its last step, and had replaced the earlier one |
+| [457](bug-457-drained-pod-rejoins.md) | The chart's job passed a pod that had rejoined |
+| [458](bug-458-killed-run-after-the-raise.md) | A backup that is killed after the raise closes the earlier one to 0.3.0 |
+| [460](bug-460-lost-short-retention.md) | a lost short retention destroyed spans that were acknowledged after it |
+| [461](bug-461-second-rescue.md) | a second rescue dropped updates and removals |
+| [462](bug-462-import-keeps-its-first-copy.md) | `import --keep` saved the first of two copies |
+| [463](bug-463-retried-keep-write.md) | a loss listed a retried `--keep` write as refused |
+| [464](bug-464-mixed-loss-saves-rejected-spans.md) | in a mixed cluster, `accept-loss` saved rejected spans over acknowledged ones |
+| [465](bug-465-rescue-undoes-an-equal-write.md) | the rescue undoes a newer write that equals the restored copy (open) |
+| [466](bug-466-retention-shortened-again.md) | `accept-loss` took on a retention that had been shortened again |
+| [467](bug-467-lost-retention-revives-flushed-spans.md) | taking on a lost longer retention revived flushed spans |
+| [468](bug-468-401-of-a-deleted-team.md) | a loss saved requests that had got a 401 from a deleted team |
+| [469](bug-469-cut-off-gateway.md) | A gateway that was cut off lets an abandoned write undo a later version |
+| [470](bug-470-pause-with-frozen-clocks.md) | A pause in which the clocks stand still is not noticed |
+| [471](bug-471-pipelined-writes.md) | Pipelined writes outlast the doubt after a pause |
+| [472](bug-472-two-handshakes-for-a-seed.md) | A distant seed under another name hid a wrong bucket |
+| [473](bug-473-earlier-dialer-is-misled.md) | A node of 0.3.0 still takes an upgraded one for two |
+| [474](bug-474-corrected-date-revives-spans.md) | Putting a date right revived what a shorter retention had expired |
+| [475](bug-475-old-date-revives-spans.md) | A start with an old date revived expired spans for good |
+| [476](bug-476-lone-node-keeps-a-stale-time.md) | A node without a second clock kept to a wrong time, and refused annotations without the bucket |
+| [477](bug-477-first-retention-under-a-wrong-date.md) | A first retention under a wrong date at a start erases spans (open) |
+| [478](bug-478-key-born-expired.md) | A key across teams was born expired, and a first retention did nothing |
+| [479](bug-479-short-runs-keep-expired-spans.md) | Short runs kept expired spans in the bucket for months |
+| [480](bug-480-segment-rewritten-after-a-stop.md) | After a stop, a segment was rewritten every 10 s |
+| [481](bug-481-lost-segment-on-probation.md) | A lost segment of annotations that expired in a stop blocked its team |
+| [482](bug-482-fast-clock-ends-keys.md) | One fast clock ended valid keys through a node whose clock was right |
+| [483](bug-483-seal-waited-for-a-dead-extent.md) | one resend kept later spans unsealed, and they were lost |
+| [484](bug-484-write-at-the-searches-door.md) | a write that named its team was refused at the searches' door |
+| [485](bug-485-patterns-in-the-pages-line.md) | a backlog of regex searches got cheap top-20s refused |
+| [486](bug-486-json-spans-at-the-wrong-depth.md) | JSON spans at the wrong depth were dropped uncounted |
+| [487](bug-487-queries-on-disk-with-the-log-off.md) | a stop wrote queries to the data folder with the request log off |
+| [488](bug-488-newcomer-before-its-verdict.md) | a newcomer on a copy served the original cluster until it had a verdict |
+| [489](bug-489-seal-that-a-replica-lacks.md) | holders drop a seal that the replica lacks (open) |
+| [490](bug-490-full-second-url.md) | a full second URL stopped checkpoints, erasure and `accept-loss` |

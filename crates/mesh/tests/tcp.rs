@@ -216,6 +216,20 @@ async fn a_node_takes_no_call_under_another_name_even_from_itself() {
 }
 
 #[tokio::test]
+async fn a_call_to_another_name_takes_no_two_handshakes_in_a_row() {
+    let (a, b, alias) = (node().await, node().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (at, to) = (address_of(&alias), b.local().clone());
+    // No handshake begins until both connections are there.
+    tokio::spawn(async move {
+        for (mut caller, _) in [alias.accept().await.unwrap(), alias.accept().await.unwrap()] {
+            let mut callee = TcpStream::connect(to.as_str()).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await });
+        }
+    });
+    assert_eq!(a.call_anyone(&at, ECHO, Lane::Call, noise(1, 9)).await, Ok(noise(1, 9)));
+}
+
+#[tokio::test]
 async fn mismatched_settings_are_named() {
     for (ours, theirs, cause) in [
         (("one", false), ("two", false), "different cluster secret"),

@@ -171,7 +171,7 @@ pub trait Network: Send + Sync {
         self.call(to, service, lane, body).map(|reply| reply.map(Offer::from)).boxed()
     }
 
-    /// Calls whichever node an address leads to. Its answer must not count as that of any member.
+    /// Calls whichever node an address leads to, perhaps twice. Its answer must not count as that of any member.
     fn call_anyone(
         &self,
         at: &Addr,

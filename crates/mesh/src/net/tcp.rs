@@ -7,7 +7,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, ready, select};
 use parking_lot::RwLock;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::Notify;
@@ -184,10 +184,15 @@ impl Network for TcpNetwork {
     ) -> BoxFuture<'static, Result<Bytes, NetError>> {
         let (by_name, shared, at) = (self.call(at, service, lane, body.clone()), self.shared.clone(), at.clone());
         async move {
-            match by_name.await {
+            // Both start at once, or an address of another name would take two handshakes in a row.
+            let of_anyone = timeout(HANDSHAKE, probe(&at, Callee::Anyone, &shared.credentials, service, body));
+            let (answer, of_anyone) = match select(by_name, of_anyone.boxed()).await {
+                Either::Left(both) => both,
+                Either::Right((answer, by_name)) => (by_name.await, ready(answer).boxed()),
+            };
+            match answer {
                 Err(_) if shared.other_node_at(&at).is_some() => {
-                    let call = timeout(HANDSHAKE, probe(&at, Callee::Anyone, &shared.credentials, service, body));
-                    call.await.unwrap_or_else(|late| Err(NetError::unreachable(&at, late)))
+                    of_anyone.await.unwrap_or_else(|late| Err(NetError::unreachable(&at, late)))
                 }
                 answer => answer,
             }

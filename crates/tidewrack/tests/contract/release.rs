@@ -225,7 +225,7 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
         let node = Command::new("timeout").arg("90").args(&argv).envs(&env).output().unwrap();
         let said = String::from_utf8(node.stderr).unwrap();
         assert_eq!(node.status.code(), Some(1), "{said}");
-        said.contains("protocol 1, not 5; stop every node").then_some(())
+        said.contains("protocol 1, not 6; stop every node").then_some(())
     });
 }
 
