@@ -481,3 +481,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [488](bug-488-newcomer-before-its-verdict.md) | a newcomer on a copy served the original cluster until it had a verdict |
 | [489](bug-489-seal-that-a-replica-lacks.md) | holders drop a seal that the replica lacks (open) |
 | [490](bug-490-full-second-url.md) | a full second URL stopped checkpoints, erasure and `accept-loss` |
+| [491](bug-491-restore-needs-an-option-after-a-damaged-upload.md) | A restore needs `--without-damaged` though nothing is lost |
+| [492](bug-492-group-left-with-four-voters.md) | A group had no leader after a loss that it should have borne |

@@ -1,0 +1,11 @@
+# Bug 491: A restore needs `--without-damaged` though nothing is lost
+
+**Found by** seed 2485, one of 500 new seeds of the simulation at commit `67f5e32d`. It was not tried on real processes.
+
+**How it shows.** The store damages uploads, and the bucket is copied just as a checkpoint has arrived damaged. `restore` refuses it, though the checkpoint before has all that was flushed.
+
+**Cause.** It is the cost of the fix of [bug 441](bug-441-restore-passes-a-corrupt-checkpoint.md), which stays since that bug lost flushed spans. Nothing in the bucket says whether a flush has relied on a checkpoint.
+
+**Open.** The objects' dates were weighed as evidence, but a plain copy of a bucket changes them. A leader could record the number that it has relied on.
+
+**Test.** None is expected to fail, since a seed takes another course after any change.
