@@ -80,6 +80,8 @@ struct Weather {
     outages: u32,
     /// The chance that an upload has a bit flipped. While there is any, checksums are not checked.
     corruption: f64,
+    /// Whether an upload has ever arrived damaged.
+    has_damaged: bool,
     /// Added to every listing.
     listing: Duration,
     /// The time between the reads that it takes, and when it takes the next.
@@ -120,6 +122,7 @@ impl Bucket {
             trouble: 0.0,
             outages: 0,
             corruption: 0.0,
+            has_damaged: false,
             listing: Duration::ZERO,
             throttle: None,
             reads: [0; 2],
@@ -149,7 +152,12 @@ impl Bucket {
         let sent = Arc::new(Mutex::new(self.sent.lock().clone()));
         let copy = Self { objects: Arc::new(self.objects.fork()), sent, ..Self::new(self.weather.lock().rng.fork()) };
         copy.weather.lock().is_exposed = self.may_be_damaged();
+        copy.weather.lock().has_damaged = self.has_damaged_an_upload();
         copy
+    }
+
+    pub fn has_damaged_an_upload(&self) -> bool {
+        self.weather.lock().has_damaged
     }
 
     /// The store as one process sees it, or as the test does.
@@ -243,10 +251,11 @@ impl Bucket {
 
     /// An upload as it arrives, and whether its checksum is checked.
     fn carry(&self, payload: PutPayload) -> (PutPayload, bool) {
-        let Weather { rng, corruption, .. } = &mut *self.weather.lock();
+        let Weather { rng, corruption, has_damaged, .. } = &mut *self.weather.lock();
         if *corruption == 0.0 || payload.content_length() == 0 || !rng.chance(*corruption) {
             return (payload, *corruption == 0.0);
         }
+        *has_damaged = true;
         let mut bytes = bytes::Bytes::from(payload).to_vec();
         let at = rng.index(bytes.len());
         bytes[at] ^= 1 << rng.index(8);

@@ -214,7 +214,17 @@ async fn wait_until_tidy(world: &World) {
 /// Restores a copy of the bucket, and checks what it holds.
 pub async fn examine_restored(world: &World, flushed: Moment, bucket: Bucket) {
     tracing::info!("restoring from the bucket");
-    examine_remains(world, flushed, &world.restore("restored", bucket, false).await).await;
+    let without_damaged = bucket.has_damaged_an_upload() && lacks_only_last_checkpoints(&bucket).await;
+    examine_remains(world, flushed, &world.restore("restored", bucket, without_damaged).await).await;
+}
+
+/// A restore can't tell a checkpoint that arrived damaged from one that a flush relied on, so it must be told to pass it over.
+async fn lacks_only_last_checkpoints(bucket: &Bucket) -> bool {
+    let look = tidewrack_cluster::restore(&bucket.store(None), crate::world::SECRET, [0; 32], Default::default()).await;
+    look.map_err(|refusal| refusal.to_string()).is_err_and(|refusal| {
+        let names_more = ["missing or corrupt", "no whole checkpoint"].iter().any(|loss| refusal.contains(loss));
+        refusal.contains("The newest checkpoint of ledger group") && !names_more
+    })
 }
 
 /// Whatever it has been through, a cluster whose nodes are all ready can spare its minority again.
