@@ -41,7 +41,7 @@ def refuse_seals(method, target):
 
 @takes(40)
 @pytest.mark.parametrize("alone", [False, True])
-def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
+def test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed(rig, alone):
     site = new_site(rig)
     with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
         site.bucket = proxy.url("/live")
@@ -52,8 +52,9 @@ def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
 
 @bug(443)
 @takes(40)
-def test_a_version_that_lost_to_a_lost_one_outlives_its_seal(rig):
-    lose_the_winner(*apart(new_site(rig), FOUR_HOLDERS), alone=False)
+@pytest.mark.parametrize("alone", [False, True])
+def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
+    lose_the_winner(*apart(new_site(rig), FOUR_HOLDERS), alone)
 
 
 def lose_the_winner(site, key, alone):

@@ -14,4 +14,4 @@ A mark that names the winner was considered and not tried: segments and the chec
 
 **Still open.** A loser whose extent is sealed before `accept-loss` is gone, as in 0.3.0. With a healthy bucket and ledger, that is the usual case. A seal could copy its losers to the bucket; that was not tried.
 
-**Test.** `test_a_version_that_lost_to_a_lost_one_stands` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_outlives_its_seal` lets them through, and is marked as this open bug.
+**Test.** `test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_stands` lets them through, and is marked as this open bug.

@@ -9,4 +9,4 @@
 **Open.** The objects' dates were weighed as evidence, but a plain copy of a bucket changes them. A leader could record the number that it has relied on.
 
 **Test.** None is expected to fail. Seed 33 then met it in CI. The random runs required a restore to pass over a corrupt checkpoint in silence, which is bug 441 and against the manual.
-They now give the option if the store has damaged an upload and the refusal names no other loss, and make the same checks of the restored spans.
+They now require a refusal that names just the checkpoints which the store has damaged, give the option, and make the same checks of the restored spans.

@@ -80,8 +80,8 @@ struct Weather {
     outages: u32,
     /// The chance that an upload has a bit flipped. While there is any, checksums are not checked.
     corruption: f64,
-    /// Whether an upload has ever arrived damaged.
-    has_damaged: bool,
+    /// The uploads that it has damaged, as they arrived.
+    damaged: Vec<bytes::Bytes>,
     /// Added to every listing.
     listing: Duration,
     /// The time between the reads that it takes, and when it takes the next.
@@ -122,7 +122,7 @@ impl Bucket {
             trouble: 0.0,
             outages: 0,
             corruption: 0.0,
-            has_damaged: false,
+            damaged: Vec::new(),
             listing: Duration::ZERO,
             throttle: None,
             reads: [0; 2],
@@ -152,12 +152,22 @@ impl Bucket {
         let sent = Arc::new(Mutex::new(self.sent.lock().clone()));
         let copy = Self { objects: Arc::new(self.objects.fork()), sent, ..Self::new(self.weather.lock().rng.fork()) };
         copy.weather.lock().is_exposed = self.may_be_damaged();
-        copy.weather.lock().has_damaged = self.has_damaged_an_upload();
+        copy.weather.lock().damaged = self.weather.lock().damaged.clone();
         copy
     }
 
-    pub fn has_damaged_an_upload(&self) -> bool {
-        self.weather.lock().has_damaged
+    /// The groups whose newest checkpoint is an upload that it has damaged.
+    pub async fn groups_with_damaged_uploads(&self, groups: u32) -> Vec<u32> {
+        let listed: Vec<_> = futures::TryStreamExt::try_collect(self.objects.list(None)).await.unwrap();
+        let mut found = Vec::new();
+        for group in 0..groups {
+            let folder = format!("/checkpoints/{group}/");
+            let paths = listed.iter().map(|object| &object.location).filter(|path| path.as_ref().contains(&folder));
+            let Some(newest) = paths.max() else { continue };
+            let stored = self.objects.get_opts(newest, Default::default()).await.unwrap().bytes().await.unwrap();
+            found.extend(self.weather.lock().damaged.contains(&stored).then_some(group));
+        }
+        found
     }
 
     /// The store as one process sees it, or as the test does.
@@ -251,14 +261,14 @@ impl Bucket {
 
     /// An upload as it arrives, and whether its checksum is checked.
     fn carry(&self, payload: PutPayload) -> (PutPayload, bool) {
-        let Weather { rng, corruption, has_damaged, .. } = &mut *self.weather.lock();
+        let Weather { rng, corruption, damaged, .. } = &mut *self.weather.lock();
         if *corruption == 0.0 || payload.content_length() == 0 || !rng.chance(*corruption) {
             return (payload, *corruption == 0.0);
         }
-        *has_damaged = true;
         let mut bytes = bytes::Bytes::from(payload).to_vec();
         let at = rng.index(bytes.len());
         bytes[at] ^= 1 << rng.index(8);
+        damaged.push(bytes.clone().into());
         (bytes.into(), false)
     }
 

@@ -214,17 +214,22 @@ async fn wait_until_tidy(world: &World) {
 /// Restores a copy of the bucket, and checks what it holds.
 pub async fn examine_restored(world: &World, flushed: Moment, bucket: Bucket) {
     tracing::info!("restoring from the bucket");
-    let without_damaged = bucket.has_damaged_an_upload() && lacks_only_last_checkpoints(&bucket).await;
+    let without_damaged = is_refused_for_damaged_uploads(&bucket, world.config.ledger_groups).await;
     examine_remains(world, flushed, &world.restore("restored", bucket, without_damaged).await).await;
 }
 
 /// A restore can't tell a checkpoint that arrived damaged from one that a flush relied on, so it must be told to pass it over.
-async fn lacks_only_last_checkpoints(bucket: &Bucket) -> bool {
+async fn is_refused_for_damaged_uploads(bucket: &Bucket, groups: u32) -> bool {
+    let damaged = bucket.groups_with_damaged_uploads(groups).await;
+    if damaged.is_empty() {
+        return false;
+    }
     let look = tidewrack_cluster::restore(&bucket.store(None), crate::world::SECRET, [0; 32], Default::default()).await;
-    look.map_err(|refusal| refusal.to_string()).is_err_and(|refusal| {
-        let names_more = ["missing or corrupt", "no whole checkpoint"].iter().any(|loss| refusal.contains(loss));
-        refusal.contains("The newest checkpoint of ledger group") && !names_more
-    })
+    let refusal = look.unwrap_err().to_string();
+    let is_named = |group: &u32| refusal.contains(&format!("checkpoint of ledger group {group} is corrupt"));
+    assert!((0..groups).filter(is_named).eq(damaged), "{refusal}");
+    assert!(!refusal.contains("missing or corrupt") && !refusal.contains("no whole checkpoint"), "{refusal}");
+    true
 }
 
 /// Whatever it has been through, a cluster whose nodes are all ready can spare its minority again.
