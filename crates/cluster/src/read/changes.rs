@@ -10,12 +10,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Notify, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::Reading;
 use crate::{
-    Caller, Result,
+    Caller, Error, Result,
     base::{
         fault::{Fault, Outcome},
         peer::{Call, Service},
@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_millis(50);
 const PAUSE: Duration = Duration::from_millis(500);
 /// Calls in progress share a bounded room, which other calls need too. Past so many, the callers have to keep asking.
 const MOST_HELD: usize = 4_096;
+/// A search that waits asks the ledger so often, and for no more than one part in so many of the time.
+const POLL: (Duration, u32) = (Duration::from_millis(200), 20);
 
 /// The sequence numbers of the teams that somebody waits for, by group.
 #[derive(Default)]
@@ -65,6 +67,21 @@ impl Reading {
             sleep(PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Returns once any of a snapshot's teams has saved something since, or one that it would have had. One query to each group
+    /// costs less than a call that is held for each team.
+    async fn changed_across(&self, caller: &Caller, snapshot: &str) -> Result<()> {
+        let (sequences, is_whole) = self.sequences_in(snapshot)?;
+        let known = |team| sequences.get(&team).copied().unwrap_or(if is_whole { 0 } else { u64::MAX });
+        loop {
+            let began = Instant::now();
+            match self.views.covered(caller, None).await.map_err(Error::from) {
+                Ok(covered) if covered.teams.iter().any(|team| team.sequence > known(team.number)) => return Ok(()),
+                Err(refusal @ Error::Unauthorized(_)) => return Err(refusal),
+                _ => sleep(POLL.0.max(POLL.1 * began.elapsed().min(POLL.0))).await,
+            }
+        }
     }
 
     /// Fails unless this node's copy of the group keeps up.

@@ -1,10 +1,9 @@
 //! The `snapshot` of a search across teams, which lists each team's. Like [one team's](crate::read::token), it outlasts upgrades,
 //! so its form must not change.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -12,13 +11,10 @@ use super::{
     tokens::{ByTeam, read, write},
 };
 use crate::{
-    Caller, Covered, Error, Result, SearchRequest,
+    Covered, Error, Result, SearchRequest,
     ledger::TeamId,
     read::{Reading, token::checksum},
 };
-
-/// A search that waits asks the ledger so often, and for no more than one part in so many of the time.
-const POLL: (Duration, u32) = (Duration::from_millis(200), 20);
 
 #[derive(Serialize, Deserialize)]
 struct Token {
@@ -74,19 +70,9 @@ impl Reading {
         Ok(parts.enumerate().filter(|(_, part)| part.at.is_some() == at.is_some()).collect())
     }
 
-    /// Returns once any of a snapshot's teams has saved something since, or one that it would have had. One query to each group
-    /// costs less than a call that is held for each team.
-    pub(in crate::read) async fn changed_across(&self, caller: &Caller, snapshot: &str) -> Result<()> {
+    /// Those that a snapshot lists, and whether it would have had any other team of its key.
+    pub(in crate::read) fn sequences_in(&self, snapshot: &str) -> Result<(BTreeMap<TeamId, u64>, bool)> {
         let Token { is_whole, sequences, .. } = self.token("after", snapshot)?;
-        let sequences = sequences.into_map();
-        let known = |team| sequences.get(&team).copied().unwrap_or(if is_whole { 0 } else { u64::MAX });
-        loop {
-            let began = Instant::now();
-            match self.views.covered(caller, None).await.map_err(Error::from) {
-                Ok(covered) if covered.teams.iter().any(|team| team.sequence > known(team.number)) => return Ok(()),
-                Err(refusal @ Error::Unauthorized(_)) => return Err(refusal),
-                _ => sleep(POLL.0.max(POLL.1 * began.elapsed().min(POLL.0))).await,
-            }
-        }
+        Ok((sequences.into_map(), is_whole))
     }
 }
