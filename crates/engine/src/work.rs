@@ -189,9 +189,9 @@ impl Work {
         }
     }
 
-    /// Why a request ends whose waits have made it too long. If the store is slow, it may well be in time on another try.
+    /// Why a request ends whose waits have made it too long. If it has read a slow store, it may well be in time on another try.
     pub fn unless_store_is_slow(&self, cause: Late) -> Late {
-        if self.engine.0.reader.flights.are_slow() { Late::Stalled } else { cause }
+        if self.engine.0.reader.flights.are_slow() && self.total().read_rounds > 0 { Late::Stalled } else { cause }
     }
 
     /// Ends once the request has been stopped for the memory that it holds. [`Self::within`] heeds that by itself.

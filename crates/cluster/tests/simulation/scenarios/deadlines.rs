@@ -107,6 +107,27 @@ fn a_scan_that_only_a_slow_store_makes_too_long_may_be_tried_again() {
     });
 }
 
+/// It is too little over its limit to be refused on its estimate.
+#[test]
+fn a_node_that_reads_nothing_itself_does_not_refuse_a_scan_of_a_slow_store_for_good() {
+    let segments = 400;
+    play_with_many_segments(segments, async |world| {
+        let gateway = world.add_machine();
+        gateway.roles.set(Default::default());
+        world.start_all().await;
+        let _taken = world.take_step_memory(256 << 10).await;
+        world.bucket.set_weather(380..400, 0.0);
+        let slow_down = async {
+            wait(10_000).await;
+            world.bucket.set_weather(510..530, 0.0);
+        };
+        let (total, took) = tokio::join!(world.count_via(&gateway), slow_down).0;
+        assert!(matches!(total, Err(Error::Unavailable(_))) && took > seconds(55), "{total:?} after {took:?}");
+        world.bucket.set_weather(5..10, 0.0);
+        assert_eq!(world.count_via(&gateway).await.0, Ok(segments));
+    });
+}
+
 #[test]
 fn a_large_team_gets_no_more_time_for_searchers_that_do_not_answer() {
     play_with_many_segments(SEGMENTS, async |world| {
