@@ -140,15 +140,20 @@ pub(crate) fn value_of(json: &Json) -> Option<Value<'_>> {
 }
 
 impl Annotation {
+    /// That of its note.
+    pub fn key(&self) -> SpanKey {
+        let (keys, trace) = (Keys::of(&self.name), self.trace);
+        SpanKey { start: keys.first_start + position(&trace), trace, span: keys.mixed(self.span.unwrap_or_default()) }
+    }
+
     /// Its note. Those of one name share their entry of `origins`.
     pub fn to_note(&self, origins: &mut HashMap<String, Arc<Origin>>) -> Result<Span, Invalid> {
-        let Annotation { trace, span, name, value, comment, key_id, time } = self;
-        let (keys, text) = (Keys::of(name), |text| Value::Text { text, at: 0 });
+        let Annotation { span, name, value, comment, key_id, time, .. } = self;
+        let text = |text| Value::Text { text, at: 0 };
         let attributes =
             [(VALUE, value_of(value)), (COMMENT, comment.as_deref().map(text)), (KEY_ID, Some(text(key_id)))];
-        let start = keys.first_start + position(trace);
         let draft = Draft {
-            key: SpanKey { start, trace: *trace, span: keys.mixed(span.unwrap_or_default()) },
+            key: self.key(),
             end: END,
             parent: SpanId(time.to_be_bytes()),
             name: &value.to_string(),

@@ -36,6 +36,8 @@ pub struct Covered {
     pub(crate) teams: Vec<NamedTeam>,
     /// Whether the request chose them.
     pub(crate) is_narrowed: bool,
+    /// Whether the key is for all teams, later ones too.
+    pub(crate) is_for_all: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

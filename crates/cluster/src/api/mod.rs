@@ -6,6 +6,7 @@ mod config;
 mod found;
 mod limits;
 mod nodes;
+mod notes;
 mod seen;
 
 use std::{
@@ -20,6 +21,7 @@ pub use config::{Config, Host, Roles};
 pub use found::{Handled, Listed, ListedSpan, Reason, Selection};
 pub use limits::{Limit, TeamLimits};
 pub use nodes::Nodes;
+pub use notes::NoteRequest;
 pub use seen::Seen;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};

@@ -205,7 +205,7 @@ impl Node {
     pub async fn annotations_before(&self, team: &str, end: u64) -> Result<u64> {
         let caller = Caller::operator(self.0.find_team(team).await?);
         let work = self.admit_read(&caller, true).await?;
-        let (mut reader, mut count) = (self.read_annotations(&caller, &work, None, false).await?, 0);
+        let (mut reader, mut count) = (self.read_annotations(&caller, &work, Default::default()).await?, 0);
         while let Some((page, _memory)) = reader.next().await? {
             count += page.iter().filter(|annotation| annotation.time < end).count() as u64;
         }

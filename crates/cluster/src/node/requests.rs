@@ -14,7 +14,8 @@ use tokio::time::timeout;
 
 use super::{Node, admin::COUNTING};
 use crate::{
-    Caller, Error, FieldCursor, Keep, NoteReader, Packed, Scope, SearchReply, SearchRequest, TraceChunk, TraceReader,
+    Caller, Error, FieldCursor, Keep, NoteReader, NoteRequest, Packed, Scope, SearchReply, SearchRequest, TraceChunk,
+    TraceReader,
     base::fault::Fault,
     duplicates,
     ledger::{Refusal, TeamCommand},
@@ -224,18 +225,17 @@ impl Node {
         self.ingest(caller, work, notes).await.map(|overtaken| dropped + overtaken)
     }
 
-    /// Starts reading the annotations of some traces, which are sorted, or else all. See also [`Node::read_unsealed`].
+    /// Starts reading annotations. See also [`Node::read_unsealed`].
     #[crate::boxed]
     pub async fn read_annotations(
         &self,
         caller: &Caller,
         work: &Work,
-        traces: Option<Arc<[TraceId]>>,
-        only_unsealed: bool,
+        request: NoteRequest,
     ) -> Result<NoteReader, Error> {
-        let caller = &Caller { rescuing: caller.rescuing || only_unsealed, ..*caller };
+        let caller = &Caller { rescuing: caller.rescuing || request.only_unsealed, ..*caller };
         self.may_answer(caller, work).await?;
-        self.0.reading.read_annotations(caller, work, traces, only_unsealed).await
+        self.0.reading.read_annotations(caller, work, request).await
     }
 
     /// A page of the fields of the team's spans, in order, and where the next one starts. All are of one snapshot.
@@ -275,11 +275,17 @@ impl Node {
         self.0.reading.read_trace(caller, work, trace, span).await
     }
 
-    /// Starts reading several traces together. Their spans come in one order of time.
+    /// Starts reading several traces together, in the newest snapshot or `at` an earlier one. Their spans come in one order of time.
     #[crate::boxed]
-    pub async fn read_traces(&self, caller: &Caller, work: &Work, traces: Traces) -> Result<TraceReader, Error> {
+    pub async fn read_traces(
+        &self,
+        caller: &Caller,
+        work: &Work,
+        traces: Traces,
+        at: Option<&str>,
+    ) -> Result<TraceReader, Error> {
         self.may_answer(caller, work).await?;
-        self.0.reading.read_traces(caller, work, traces).await
+        self.0.reading.read_traces(caller, work, traces, at).await
     }
 
     /// Makes a change, and acknowledges it only if the cluster still has its bucket afterwards.

@@ -1,7 +1,7 @@
 //! Which fields a team's spans have: all of them in pages, and those that a search names.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, Weak},
 };
 
@@ -16,7 +16,14 @@ use tidewrack_spans::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Reading, coordinator::plain_search, plan::Plan, searcher::Operation, snapshot::Snapshot, spill::Block};
+use super::{
+    Reading,
+    coordinator::plain_search,
+    plan::Plan,
+    searcher::Operation,
+    snapshot::Snapshot,
+    spill::{Block, Scratch},
+};
 use crate::{
     Caller, Result, SearchRequest,
     base::fault::{Fault, Outcome},
@@ -28,17 +35,50 @@ const FIELDS_AT_ONCE: usize = 16;
 const WITNESSES: usize = 20_000;
 
 /// Where a page of a team's fields starts.
-#[derive(Clone, Default)]
-pub struct FieldCursor {
-    first: String,
-    /// The later pages of a request, last first, in its snapshot's temporary file.
-    gathered: Option<(Arc<Snapshot>, Vec<Block>)>,
+pub struct FieldCursor(pub(super) Next);
+
+pub(super) enum Next {
+    From(String),
+    Gathered(FieldPages),
 }
 
 impl FieldCursor {
     /// The start of a request for the fields that don't sort before `first`.
     pub fn at(first: String) -> Self {
-        Self { first, gathered: None }
+        Self(Next::From(first))
+    }
+}
+
+impl Default for FieldCursor {
+    fn default() -> Self {
+        Self::at(String::new())
+    }
+}
+
+/// The pages of a request, in a temporary file. All are read before the first is sent, since a client may take long over them.
+pub(super) struct FieldPages {
+    scratch: Scratch,
+    pages: VecDeque<Block>,
+}
+
+impl FieldPages {
+    pub fn new(reading: &Reading) -> Self {
+        Self { scratch: reading.scratch(), pages: VecDeque::new() }
+    }
+
+    pub fn push(&mut self, names: &[String]) -> Outcome<()> {
+        self.pages.push_back(self.scratch.write(&postcard::to_stdvec(names).expect("names are plain data"))?);
+        Ok(())
+    }
+
+    pub fn pop(&mut self) -> Outcome<Option<Vec<String>>> {
+        let read = |page| postcard::from_bytes(&self.scratch.read(page)?).map_err(Fault::elsewhere);
+        self.pages.pop_front().map(read).transpose()
+    }
+
+    pub fn take_first(mut self) -> Outcome<(Vec<String>, Option<FieldCursor>)> {
+        let first = self.pop()?.unwrap_or_default();
+        Ok((first, (!self.pages.is_empty()).then_some(FieldCursor(Next::Gathered(self)))))
     }
 }
 
@@ -74,18 +114,24 @@ impl Reading {
         work: &Work,
         cursor: FieldCursor,
     ) -> Result<(Vec<String>, Option<FieldCursor>)> {
-        let (reading, caller, inner) = (self.clone(), *caller, work.clone());
-        let page = async move {
-            let (snapshot, mut pages) = match cursor.gathered {
-                Some(gathered) => gathered,
-                None => Snapshot::read(&reading, &caller, &inner, None, |it| it.gather_fields(&cursor.first)).await?,
-            };
-            let page = snapshot.scratch.read(pages.pop().ok_or_else(Fault::garbled)?)?;
-            let next =
-                (!pages.is_empty()).then(|| FieldCursor { first: String::new(), gathered: Some((snapshot, pages)) });
-            Outcome::Ok((postcard::from_bytes(&page).map_err(Fault::elsewhere)?, next))
+        let pages = match cursor.0 {
+            Next::Gathered(pages) => pages,
+            Next::From(first) => self.gather_fields(caller, work, first).await?,
         };
-        Ok(work.within(work.run(page)).await??)
+        Ok(work.within(work.run(async move { pages.take_first() })).await??)
+    }
+
+    /// The fields of one snapshot that don't sort before `first`.
+    pub(super) async fn gather_fields(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        first: String,
+    ) -> Outcome<FieldPages> {
+        let (reading, caller, inner) = (self.clone(), *caller, work.clone());
+        let gather =
+            async move { Snapshot::read(&reading, &caller, &inner, None, |it| it.gather_fields(&first)).await };
+        work.within(work.run(gather)).await?
     }
 }
 
@@ -98,9 +144,8 @@ impl SearchRequest {
 }
 
 impl Snapshot {
-    /// All pages are read before the first is sent. A client may take long over them, and the snapshot would not last.
-    async fn gather_fields(self: Arc<Self>, first: &str) -> Outcome<(Arc<Self>, Vec<Block>)> {
-        let (mut pages, mut next) = (Vec::new(), Some(first.to_owned()));
+    async fn gather_fields(self: Arc<Self>, first: &str) -> Outcome<FieldPages> {
+        let (mut pages, mut next) = (FieldPages::new(&self.reading), Some(first.to_owned()));
         while let Some(first) = &next {
             let page = async |snapshot: Arc<Self>| {
                 let all = plain_search(Query::And(Vec::new()), snapshot.retained(&Filter::default()), Order::Newest, 1);
@@ -109,12 +154,10 @@ impl Snapshot {
                 Ok(snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page())
             };
             let (names, cut) = self.step(page).await?;
-            let names = Vec::from_iter(names.into_iter().map(|(name, _)| name));
-            pages.push(self.scratch.write(&postcard::to_stdvec(&names).expect("names are plain data"))?);
+            pages.push(&Vec::from_iter(names.into_iter().map(|(name, _)| name)))?;
             next = cut.inspect(|_| self.work.delivered());
         }
-        pages.reverse();
-        Ok((self, pages))
+        Ok(pages)
     }
 
     /// The fields that the request names and that no span of the snapshot has.

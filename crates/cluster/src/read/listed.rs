@@ -32,9 +32,25 @@ pub struct Gaps(Vec<Gap>);
 impl Gaps {
     /// With that before a page that follows a hit, and has this cutoff.
     pub fn before_page(mut self, after: Option<SpanKey>, cutoff: u64) -> Self {
-        let overtaken = after.filter(|after| after.start < cutoff);
-        self.0.extend(overtaken.map(|after| Gap { after: (after.start, after.trace), end: cutoff }));
+        match (after.filter(|after| after.start < cutoff), self.0.last_mut()) {
+            // Across teams, the hit may be another team's.
+            (Some(after), Some(last)) if after.start < last.end => last.end = last.end.max(cutoff),
+            (Some(after), _) => self.0.push(Gap { after: (after.start, after.trace), end: cutoff }),
+            (None, _) => {}
+        }
         self
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Makes one of the last two, between which no trace was listed.
+    pub fn join_last(&mut self) {
+        if let [.., earlier, last] = &mut self.0[..] {
+            earlier.end = last.end;
+            self.0.pop();
+        }
     }
 
     fn around(&self, key: &SpanKey) -> Option<&Gap> {

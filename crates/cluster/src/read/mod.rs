@@ -11,6 +11,7 @@ mod coordinator;
 mod cursor;
 mod directories;
 mod early_snippets;
+mod failures;
 mod fields;
 mod first_wave;
 #[path = "../earlier/read/former.rs"]
@@ -35,6 +36,7 @@ mod snapshot;
 mod spill;
 mod standing;
 mod started;
+mod stream;
 mod tails_page;
 mod target;
 mod token;

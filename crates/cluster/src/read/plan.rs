@@ -17,6 +17,7 @@ use super::{
     best::Best,
     directories::{Directories, Sifting},
     early_snippets::EarlySnippets,
+    failures::{Failed, Failures},
     gathered::{Room, hits_memory},
     searcher::{Operation, Question, Response, SHORT_PAGE, is_plain},
     snapshot::Snapshot,
@@ -50,6 +51,8 @@ enum Event<'a> {
         hits: Hits,
         unanswered: Vec<u32>,
     },
+    /// A call has failed. The other sources are those that it failed for, but that have no match by their directories.
+    Failed(Box<Failed>, Vec<u32>),
     Listed(u32, &'a [bool]),
     Narrowed(u32, Vec<bool>),
     /// A keeper has answered, or has been given up.
@@ -200,8 +203,8 @@ impl<'a> Plan<'a> {
         async move {
             // One of the last view may have been sealed since, and is not to be rebuilt.
             let hits =
-                if self.early.is_some() { Vec::new() } else { self.snapshot.page_of_tails(search, &tails).await? };
-            Ok(Event::Searched(tails, hits))
+                if self.early.is_some() { Ok(Vec::new()) } else { self.snapshot.page_of_tails(search, &tails).await };
+            self.searched(tails, hits).await
         }
         .boxed()
     }
@@ -209,12 +212,25 @@ impl<'a> Plan<'a> {
     fn ask(&self, question: Arc<Question>, sources: Vec<u32>) -> Coming<'_> {
         async move {
             let hits = match self.early {
-                Some(last) => self.started.wave(last, &question, &sources).await?,
-                None => self.snapshot.scatter_question(&question, &sources).await?.hits,
+                Some(last) => Ok(self.started.wave(last, &question, &sources).await?),
+                None => self.snapshot.scatter_question(&question, &sources).await.map(|response| response.hits),
             };
-            Ok(Event::Searched(sources, hits))
+            self.searched(sources, hits).await
         }
         .boxed()
+    }
+
+    async fn searched(&self, sources: Vec<u32>, hits: Outcome<Hits>) -> Outcome<Event<'_>> {
+        let failed = match hits {
+            Ok(hits) => return Ok(Event::Searched(sources, hits)),
+            Err(fault) => Box::new(Failed::new(self.snapshot, sources, fault)?),
+        };
+        let mut ruled_out = Vec::new();
+        if let Some(directories) = &self.directories {
+            let candidates = directories.candidates(&failed.named).boxed().await?;
+            ruled_out.extend(failed.named.iter().filter(|segment| !candidates.contains(segment)));
+        }
+        Ok(Event::Failed(failed, ruled_out))
     }
 
     async fn find_page(&self) -> Outcome<Hits> {
@@ -226,6 +242,7 @@ impl<'a> Plan<'a> {
         let mut head_start = pin!(self.started.head_start(search));
         // The calls to keepers that are awaited, and the directories that are left alone meanwhile.
         let (mut keepers, mut kept) = (0, BTreeSet::new());
+        let mut failures = Failures::default();
         while let Some(step) = waves.step() {
             // The hits of the last view may be gone from the confirmed one, so nothing that outlasts it may rest on them.
             let (until, page) = if self.early.is_some() { (None, &[][..]) } else { (best.until(), best.kept()) };
@@ -283,6 +300,14 @@ impl<'a> Plan<'a> {
                         let page = best.kept().iter().map(|(_, hit)| rank(search.order, hit.key.start));
                         waves.landed(&sources, page.collect());
                     }
+                    Event::Failed(failed, ruled_out) => {
+                        waves.rule_out(&ruled_out);
+                        let again = failures.add(*failed, &mut waves, self.snapshot.work.arrived().elapsed())?;
+                        events.extend(again.first().copied().map(|first| match self.snapshot.extent(first) {
+                            Some(_) => self.ask_tails(search.clone(), again),
+                            None => self.ask(self.snapshot.question(Operation::Search(search.clone())), again),
+                        }));
+                    }
                     Event::Listed(directory, passes) => waves.listed(directory, passes),
                     Event::Narrowed(directory, passes) => waves.narrowed(directory, &passes),
                     Event::Sifted(response, call) => {
@@ -306,6 +331,7 @@ impl<'a> Plan<'a> {
                 event = events.next().now_or_never().flatten();
             }
         }
+        failures.check(&waves)?;
         Ok(snippets.finish(best.into_hits()).await)
     }
 

@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tidewrack_engine::{Stage, Stats, Wait, Work};
+use tidewrack_engine::{LONGEST_READ, Late, Stage, Stats, Wait, Work};
 use tidewrack_index::{Filter, Hit, Mark, Search, Segment};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{SpanKey, TraceId};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     MARKS, Reading,
@@ -27,6 +27,10 @@ use crate::{
 /// Planning again stops after this long, unless the team's layout keeps changing.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 const REPLANS: usize = 8;
+/// A read that has lost so much time by starting again might have kept to its limit otherwise.
+const SETBACK: Duration = Duration::from_secs(2);
+/// It gives up so long before that limit, at which the node that took the request would call it too long for good.
+const LAST_WORD: Duration = Duration::from_millis(500);
 /// A search's place at the door covers this many marks.
 const FEW_MARKS: usize = 4_096;
 
@@ -38,6 +42,8 @@ pub struct Snapshot {
     pub reading: Arc<Reading>,
     pub work: Work,
     pub sequence: u64,
+    /// Whether its client has chosen that number, so that it must keep it.
+    pub is_named: bool,
     pub current: Current,
     /// Whether its view comes from a read barrier that began after the request did. If not, no answer may rest on it.
     pub is_confirmed: bool,
@@ -56,6 +62,8 @@ pub struct Snapshot {
     extents: Vec<(u64, Arc<Extent>, Bounds)>,
     /// The objects of the segments that are no part of it.
     left_out: Arc<BTreeSet<u128>>,
+    /// If it is of unsealed spans, the last sequence number in the segments of that time.
+    others_through: Option<u64>,
     /// The segments that were searched.
     pub read: Mutex<BTreeSet<u32>>,
     /// The tails for which another holder is asked before their late writer.
@@ -66,6 +74,13 @@ pub struct Snapshot {
     pub scratch: Scratch,
     /// The same spans in a later view, once a [step](Self::step) has found that they have moved.
     newer: Mutex<Option<Arc<Snapshot>>>,
+}
+
+impl Reading {
+    /// A new temporary file.
+    pub(super) fn scratch(&self) -> Scratch {
+        Scratch::new(&self.cx.config.scratch, &self.spilled, &self.cx.space)
+    }
 }
 
 impl Snapshot {
@@ -98,7 +113,7 @@ impl Snapshot {
         sequence: Option<u64>,
     ) -> Outcome<Self> {
         let (view, placement) = (&current.view, reading.members.placement());
-        let sequence = sequence.unwrap_or(view.sequence);
+        let (is_named, sequence) = (sequence.is_some(), sequence.unwrap_or(view.sequence));
         if !(view.settings.horizon..=view.sequence).contains(&sequence) {
             return Err(Error::CursorExpired.into());
         }
@@ -109,6 +124,7 @@ impl Snapshot {
             reading: reading.clone(),
             work: work.clone(),
             sequence,
+            is_named,
             is_confirmed: true,
             numbers_batches: false,
             started: Mutex::default(),
@@ -116,10 +132,11 @@ impl Snapshot {
             extents: view.extents.bounded().map(|(&id, extent, bounds)| (id, extent.clone(), bounds)).collect(),
             caller: *caller,
             left_out: Arc::default(),
+            others_through: None,
             read: Mutex::default(),
             passed_on: Mutex::default(),
             remote: Arc::default(),
-            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
+            scratch: reading.scratch(),
             has_read_notes: Arc::default(),
             later_cutoff: 0,
             newer: Mutex::default(),
@@ -136,7 +153,9 @@ impl Snapshot {
         let extents = Vec::from_iter(current.view.extents.iter().map(|(&id, it)| (id, it.clone(), it.bounds())));
         let first = extents.iter().filter(|(id, ..)| !view.extents.contains_key(id)).map(|(.., it)| it.saved.0).min();
         let earlier = view.segments.values().filter(|it| first.is_none_or(|first| it.segment.last_saved < first));
-        Ok(Self { left_out: Arc::new(earlier.map(|sealed| sealed.id()).collect()), extents, current, ..self })
+        let left_out = Arc::new(earlier.map(|sealed| sealed.id()).collect());
+        let others_through = view.segments.values().map(|sealed| sealed.segment.last_saved).max();
+        Ok(Self { left_out, others_through, extents, current, ..self })
     }
 
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
@@ -156,9 +175,13 @@ impl Snapshot {
         may_move_on: bool,
         read: impl Fn(Arc<Self>) -> F,
     ) -> Outcome<T> {
-        let mut snapshot = Arc::new(self);
+        let (mut snapshot, began) = (Arc::new(self), Instant::now());
         for replans in 0.. {
-            match read(snapshot.clone()).await {
+            let outcome = match replans > 0 && began.elapsed() >= SETBACK {
+                true => Box::pin(after_setback(&snapshot.work, read(snapshot.clone()))).await,
+                false => read(snapshot.clone()).await,
+            };
+            match outcome {
                 Err(fault) if may_move_on => snapshot = Arc::new(snapshot.start_again(fault, replans).await?),
                 Err(fault) => snapshot = Arc::new(snapshot.replan(fault, replans).await?),
                 done => return done,
@@ -198,6 +221,18 @@ impl Snapshot {
         is_stored.then(|| self.by_cutoffs(before.settings.cutoffs()))
     }
 
+    /// With as many of the spans that have expired since an earlier view as are still stored, if it can tell which of those stood.
+    pub fn reaching_back_to(self, earlier: &Self) -> Self {
+        let before = &earlier.current.view;
+        if can_judge_expired(&self.current.view, before) { self.by_cutoffs(before.settings.cutoffs()) } else { self }
+    }
+
+    /// Whether it was to be of [unsealed](Self::unsealed) spans, and now has segments that may hold others.
+    pub fn may_have_others(&self) -> bool {
+        let mut read = self.current.view.segments.values().filter(|sealed| !self.left_out.contains(&sealed.id()));
+        self.others_through.is_some_and(|last| read.any(|sealed| sealed.segment.first_saved <= last))
+    }
+
     /// With the spans that have expired since these cutoffs. They must all be stored still.
     pub fn by_cutoffs(&self, Cutoffs { retain_from, former }: Cutoffs) -> Self {
         // Other requests share the catalog, which must come from the real view.
@@ -216,7 +251,7 @@ impl Snapshot {
             read: Mutex::default(),
             passed_on: Mutex::default(),
             remote: self.remote.clone(),
-            scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
+            scratch: reading.scratch(),
             newer: Mutex::default(),
             current,
             ..*self
@@ -224,10 +259,15 @@ impl Snapshot {
     }
 
     /// Whether no span has been deleted, has expired or has come back since an earlier view.
-    pub fn has_all_of(&self, earlier: &Self) -> bool {
+    fn has_all_of(&self, earlier: &Self) -> bool {
+        self.has_all_from(earlier, 0)
+    }
+
+    /// The same, but spans that start before this time may have expired.
+    pub fn has_all_from(&self, earlier: &Self, start: u64) -> bool {
         let first = if *earlier.has_read_notes.lock() { 0 } else { *earlier.starts(&Filter::default()).start() };
         let changes = |it: &Self| (it.current.view.deletions, it.current.view.settings.probation.corrections);
-        changes(self) == changes(earlier) && self.cutoff() <= earlier.cutoff().max(first)
+        changes(self) == changes(earlier) && self.cutoff() <= earlier.cutoff().max(first).max(start)
     }
 
     /// Like [`Self::replan`], for a read that has given out nothing yet. An old sequence number without what was deleted
@@ -252,13 +292,15 @@ impl Snapshot {
             sleep(Duration::from_millis(100)).await;
         }
         // With the same turn it asks the same searchers, who [recall](super::recall) what they have found.
-        let Self { turn, numbers_batches, .. } = *self;
+        let Self { turn, is_named, numbers_batches, others_through, .. } = *self;
         Ok(Self {
             remote: self.remote.clone(),
             left_out: self.left_out.clone(),
             has_read_notes: self.has_read_notes.clone(),
             turn,
+            is_named,
             numbers_batches,
+            others_through,
             ..newer
         })
     }
@@ -419,12 +461,31 @@ impl Snapshot {
     }
 }
 
-/// Whether the spans that have expired since an earlier view are still stored as they were, and had no marks to lose.
+/// Runs a read that has started again. If it then takes too long, that says nothing about another try.
+async fn after_setback<T>(work: &Work, read: impl Future<Output = Outcome<T>>) -> Outcome<T> {
+    let mut read = std::pin::pin!(read);
+    // A read in several parts has a new limit for each.
+    while let Some(end) = Some(work.arrived() + LONGEST_READ - LAST_WORD).filter(|&end| end > Instant::now()) {
+        match timeout_at(end, &mut read).await {
+            Ok(Err(fault)) if fault == Late::TooLong(LONGEST_READ).into() => break,
+            Ok(outcome) => return outcome,
+            Err(_) => {}
+        }
+    }
+    Err(Fault::unavailable("the search had to start again, since spans were deleted or expired, and ran out of time"))
+}
+
+/// Whether the spans that have expired since an earlier view go by one cutoff, and had no marks to lose.
+fn can_judge_expired(view: &View, earlier: &View) -> bool {
+    [view, earlier].iter().all(|view| view.settings.former_cutoffs.is_empty())
+        && earlier.marks.iter().next().is_none_or(|((key, _), _)| key.start >= view.settings.retain_from)
+}
+
+/// Whether they are also still stored as they were.
 fn stores_expired(view: &View, earlier: &View) -> bool {
     let (old, new) = (earlier.settings.retain_from, view.settings.retain_from);
     let has_none = |Bounds { starts, .. }| starts.1 < old || starts.0 >= new;
-    [view, earlier].iter().all(|view| view.settings.former_cutoffs.is_empty())
-        && earlier.marks.iter().next().is_none_or(|((key, _), _)| key.start >= new)
+    can_judge_expired(view, earlier)
         && earlier.extents.iter().all(|(id, extent)| has_none(extent.bounds()) || view.extents.contains_key(id))
         && earlier.segments.iter().all(|(id, sealed)| has_none(sealed.bounds()) || view.segments.contains_key(id))
 }
@@ -440,6 +501,16 @@ fn stores_expired_notes(view: &View, earlier: &View) -> bool {
 mod tests {
     use super::*;
     use crate::ledger::Settings;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_that_started_again_is_not_refused_for_good_for_its_length() {
+        let work = crate::test_engine().work(1, tidewrack_engine::Class::Search);
+        let is_passing = |outcome: Outcome<()>| matches!(outcome, Err(Fault::Final(Error::Unavailable(_))));
+        assert!(is_passing(after_setback(&work, async { Err(Late::TooLong(LONGEST_READ).into()) }).await));
+        assert!(!is_passing(after_setback(&work, async { Err(Late::TooLarge.into()) }).await));
+        assert!(is_passing(after_setback(&work, std::future::pending()).await));
+        assert!(work.arrived().elapsed() < LONGEST_READ);
+    }
 
     #[test]
     fn an_earlier_cutoff_can_be_kept_while_the_spans_between_have_not_moved() {

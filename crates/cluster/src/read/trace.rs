@@ -1,13 +1,13 @@
-//! Reads a whole trace of any size from one snapshot, in chunks, a few ahead of the client.
+//! Reads the spans of a [`Stream`], however many, in chunks, a few ahead of the client.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tidewrack_engine::{Permit, Share, Work};
-use tidewrack_index::{Filter, Hit, Order, Search};
+use tidewrack_engine::{Charge, Permit, Share, Work};
+use tidewrack_index::{Filter, Hit};
 use tidewrack_spans::{
-    SpanId, SpanKey, TraceId,
+    SpanId, TraceId,
     otlp::Span,
     query::{Query, Traces},
 };
@@ -17,19 +17,16 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{
     Reading,
     aside::Aside,
-    coordinator::plain_search,
-    gathered::{hits_memory, origin_sizes},
-    plan::Plan,
+    gathered::origin_sizes,
     searcher::Operation,
     snapshot::Snapshot,
+    stream::{PAGE, Stream},
 };
 use crate::{
     Caller, Result, TraceChunk,
     base::fault::{Fault, Outcome},
 };
 
-/// Spans that are located at a time, unless their names are too long for that.
-const PAGE: usize = 8_192;
 /// A chunk is no larger, unless one span is.
 const CHUNK_BYTES: u64 = 4 << 20;
 /// Chunks under way at once, if there is memory to spare. Each takes one or two store reads' time.
@@ -41,26 +38,22 @@ const SMALL_CHUNK_BYTES: u64 = 256 << 10;
 const KEPT: Duration = Duration::from_secs(3);
 /// What a span takes beside its bytes.
 const SPAN_MEMORY: u64 = 512;
+/// So many bytes of origins need no reservation.
+const SMALL_ORIGINS: usize = 32 << 10;
 
 /// Takes the hits that are not to be read out of a page.
 type Sieve = Box<dyn FnMut(&mut Vec<(u32, Hit)>) + Send + Sync>;
 
-/// The spans of one trace, oldest first, all of one snapshot. It fails if the rest of them is no longer there.
+/// Spans, oldest first, all of one snapshot. It fails if the rest of them is no longer there.
 pub struct TraceReader {
-    snapshot: Arc<Snapshot>,
-    search: Search,
-    /// Hits that are located but not yet asked for, and the key after which to locate more, unless there are no more.
+    stream: Stream,
+    /// Hits that are located but not yet asked for, and the charge for their memory.
     located: VecDeque<(u32, Hit)>,
-    more: Option<Option<SpanKey>>,
+    charge: Charge,
     fetching: VecDeque<AbortOnDropHandle<Outcome<Fetched>>>,
     /// How many bytes to have under way, and the size of the last chunk with the time that it was delivered.
     lead: u64,
     handed: Option<(u64, Instant)>,
-    delivered: Option<SpanKey>,
-    /// Spans have been deleted or have expired since the first were delivered, and perhaps this trace's.
-    is_doubted: bool,
-    /// A trace has been deleted since then.
-    is_one_gone: bool,
     /// The size of the origins of the last chunk, once there has been one. Each chunk has its own copy of them.
     origins: Option<usize>,
     /// The most spans in a chunk. No hit tells how large its origin is, so this follows the chunks before.
@@ -68,8 +61,6 @@ pub struct TraceReader {
     sieve: Sieve,
     /// Parts of the reply that wait on disk for a slow client.
     aside: Option<Aside>,
-    /// Keeps the snapshot readable, from the first delivery to the last.
-    prolonging: Option<AbortOnDropHandle<()>>,
 }
 
 impl Reading {
@@ -82,61 +73,66 @@ impl Reading {
         span: Option<SpanId>,
     ) -> Result<TraceReader> {
         let filter = Filter { trace: Some(trace), span, ..Filter::default() };
-        let snapshot = work.within(Snapshot::take(self, caller, &work.without_place(), None)).await??;
-        Ok(TraceReader::new(snapshot, Query::And(Vec::new()), filter, Box::new(|_| ())))
+        let snapshot = self.snapshot_to_stream(caller, work, None, false).await?;
+        Ok(TraceReader::new(Stream::new(snapshot, Query::And(Vec::new()), filter, None)))
     }
 
     /// See [`Node::read_traces`](crate::Node::read_traces).
-    pub async fn read_traces(self: &Arc<Self>, caller: &Caller, work: &Work, traces: Traces) -> Result<TraceReader> {
-        let snapshot = work.within(Snapshot::take(self, caller, &work.without_place(), None)).await??;
-        Ok(TraceReader::new(snapshot, Query::InTraces(traces), Filter::default(), Box::new(|_| ())))
+    pub async fn read_traces(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        traces: Traces,
+        at: Option<&str>,
+    ) -> Result<TraceReader> {
+        let snapshot = self.snapshot_to_stream(caller, work, at, false).await?;
+        Ok(TraceReader::new(Stream::new(snapshot, Query::InTraces(traces), Filter::default(), None)))
     }
 
     /// See [`Node::read_unsealed`](crate::Node::read_unsealed).
     pub async fn read_unsealed(self: &Arc<Self>, caller: &Caller, work: &Work) -> Result<TraceReader> {
-        let snapshot = async { Snapshot::take(self, caller, &work.without_place(), None).await?.unsealed().await };
-        let snapshot = work.within(snapshot).await??;
-        Ok(TraceReader::new(snapshot, Query::And(Vec::new()), Filter::default(), Box::new(|_| ())))
+        let snapshot = self.snapshot_to_stream(caller, work, None, true).await?;
+        Ok(TraceReader::new(Stream::new(snapshot, Query::And(Vec::new()), Filter::default(), None)))
     }
 }
 
 impl TraceReader {
-    pub(super) fn new(snapshot: Snapshot, query: Query, filter: Filter, sieve: Sieve) -> Self {
+    pub(super) fn new(stream: Stream) -> Self {
+        Self::sifting(stream, Box::new(|_| ()))
+    }
+
+    pub(super) fn sifting(stream: Stream, sieve: Sieve) -> Self {
         Self {
-            snapshot: Arc::new(snapshot),
-            search: plain_search(query, filter, Order::Oldest, PAGE),
+            charge: stream.snapshot().reading.cx.engine.charge(Share::Downloads, 0),
+            stream,
             located: VecDeque::new(),
-            more: Some(None),
             fetching: VecDeque::new(),
             lead: CHUNK_BYTES * AHEAD as u64,
             handed: None,
-            delivered: None,
-            is_doubted: false,
-            is_one_gone: false,
             origins: None,
             most: PAGE,
             sieve,
             aside: None,
-            prolonging: None,
         }
+    }
+
+    /// Names its snapshot to a client. That is settled once the first spans have been read.
+    pub fn snapshot(&self) -> String {
+        let Snapshot { reading, current, sequence, .. } = &**self.stream.snapshot();
+        reading.tokens(current.view.team).write(*sequence)
     }
 
     /// Reads only the last of the spans, or the last that starts at a time.
     #[crate::boxed]
     pub async fn last(mut self, start: Option<u64>) -> Result<Option<TraceChunk>> {
-        let filter = Filter {
-            start: start.unwrap_or(0),
-            end: start.and_then(|start| start.checked_add(1)),
-            ..self.search.filter
-        };
-        self.search = plain_search(Query::And(Vec::new()), filter, Order::Newest, 1);
+        self.stream.skip_to_last(start);
         self.next().await
     }
 
     /// The next spans, or `None` at the end of the trace.
     #[crate::boxed]
     pub async fn next(&mut self) -> Result<Option<TraceChunk>> {
-        let work = self.resume();
+        let work = self.stream.resume();
         if let Some((bytes, at)) = self.handed.take() {
             let read = (bytes as f64 * LEAD.div_duration_f64(at.elapsed().max(Duration::from_micros(1)))) as u64;
             self.lead = read.max(SMALL_CHUNK_BYTES);
@@ -152,7 +148,8 @@ impl TraceReader {
         };
         let chunk = work.within(chunk).await??;
         chunk.iter().for_each(|chunk| self.follow(&chunk.spans));
-        self.deliver(chunk.as_ref().and_then(|chunk| Some(chunk.spans.last()?.key)));
+        let spans = chunk.as_ref().map_or(&[][..], |chunk| &chunk.spans);
+        self.stream.give((spans.len(), spans.last().map(|span| span.key)), self.has_more());
         self.handed = chunk.as_ref().map(|chunk| (chunk.permit.bytes() as u64 / 2, Instant::now()));
         Ok(chunk)
     }
@@ -160,30 +157,29 @@ impl TraceReader {
     /// In place of [`Self::next`]: the next spans in outline.
     #[crate::boxed]
     pub async fn next_hits(&mut self) -> Result<Vec<Hit>> {
-        let work = self.resume();
+        let work = self.stream.resume();
         let located = async {
             for replans in 0.. {
-                match self.locate().await {
+                match self.stream.locate().await {
                     Err(fault) => self.recover(fault, replans).await?,
                     located => return located,
                 }
             }
             unreachable!("replanning gives up")
         };
-        work.within(located).await??;
-        let hits = Vec::from_iter(self.located.drain(..).map(|(_, hit)| hit));
-        self.deliver(hits.last().map(|hit| hit.key));
+        let hits = Vec::from_iter(work.within(located).await??.into_iter().map(|(_, hit)| hit));
+        self.stream.give((hits.len(), hits.last().map(|hit| hit.key)), self.has_more());
         Ok(hits)
     }
 
     /// Whether more spans may follow.
     pub fn has_more(&self) -> bool {
-        self.more.is_some() || !self.located.is_empty() || !self.fetching.is_empty()
+        !self.stream.is_all_located() || !self.located.is_empty() || !self.fetching.is_empty()
     }
 
     /// Keeps a part of the reply in a temporary file, unless there is no room for that.
     pub fn put_aside(&mut self, part: &[u8]) -> bool {
-        let cx = &self.snapshot.reading.cx;
+        let cx = &self.stream.snapshot().reading.cx;
         self.aside = self.aside.take().or_else(|| Aside::new(&cx.config.scratch, &cx.space).ok());
         self.aside.as_mut().is_some_and(|aside| aside.push(part).is_ok())
     }
@@ -208,78 +204,25 @@ impl TraceReader {
         (self.origins, self.most) = (Some(all), fitting.min(2 * self.most).clamp(1, PAGE));
     }
 
-    fn resume(&self) -> Work {
-        if self.delivered.is_some() {
-            // The time that the client took over the last chunk is not the cluster's.
-            self.snapshot.work.delivered();
-        }
-        self.snapshot.work.clone()
-    }
-
-    fn deliver(&mut self, last: Option<SpanKey>) {
-        self.delivered = last.or(self.delivered);
-        let Snapshot { reading, current, sequence, .. } = &*self.snapshot;
-        let prolong =
-            || AbortOnDropHandle::new(tokio::spawn(reading.views.clone().prolong(current.view.team, *sequence)));
-        self.prolonging = self.has_more().then(|| self.prolonging.take().unwrap_or_else(prolong));
-        self.snapshot.work.delivered();
-    }
-
     /// Goes back to the last span that was delivered.
     fn go_back(&mut self) {
-        (self.located, self.fetching, self.more) = (VecDeque::new(), VecDeque::new(), Some(self.delivered));
+        (self.located, self.fetching) = Default::default();
+        self.stream.go_back();
     }
 
     /// The same in a newer view.
     async fn recover(&mut self, fault: Fault, replans: usize) -> Outcome<()> {
         self.go_back();
-        let newer = match self.delivered {
-            Some(_) => self.snapshot.replan(fault, replans).await?,
-            None => self.snapshot.start_again(fault, replans).await?,
-        };
-        self.is_doubted |= self.delivered.is_some() && !newer.has_all_of(&self.snapshot);
-        self.is_one_gone |= self.is_doubted && newer.current.view.deletions != self.snapshot.current.view.deletions;
-        self.snapshot = Arc::new(newer);
-        Ok(())
+        self.stream.recover(fault, replans).await
     }
 
-    /// Spans that left in between would make a cut trace look whole. A deletion takes all of them, and expiry the oldest,
-    /// so the rest is there if the last one delivered is. Of several traces, any may be the one that was deleted.
-    async fn check_whole(&mut self) -> Outcome<()> {
-        let Some(last) = self.delivered.filter(|_| self.is_doubted) else { return Ok(()) };
-        let (start, end, span) = (last.start, last.start.checked_add(1), Some(last.span));
-        let filter = Filter { start, end, span, ..self.search.filter.clone() };
-        let has_several = match &self.search.query {
-            Query::InTraces(Traces::Among(traces)) => traces.len() > 1,
-            query => matches!(query, Query::InTraces(_)),
-        };
-        if (has_several && self.is_one_gone)
-            || Plan::new(&self.snapshot, Search { filter, limit: 1, ..self.search.clone() }).page().await?.is_empty()
-        {
-            return Err(Fault::unavailable("spans were deleted or expired while the trace was being read"));
-        }
-        self.is_doubted = false;
-        Ok(())
-    }
-
-    /// Locates the next page of spans, if there may be one.
     async fn locate(&mut self) -> Outcome<()> {
-        let Some(after) = self.more else { return Ok(()) };
-        self.check_whole().await?;
-        let mut hits = loop {
-            match Plan::new(&self.snapshot, Search { after, ..self.search.clone() }).page().await {
-                Err(Fault::Final(error)) if error.may_be_for_size() && self.search.limit > 1 => {
-                    self.search.limit = self.search.limit.div_ceil(8);
-                }
-                hits => break hits?,
-            }
-        };
-        self.more = hits.last().filter(|_| hits.len() == self.search.limit).map(|(_, hit)| Some(hit.key));
-        if hits_memory(&hits) < CHUNK_BYTES as usize {
-            self.search.limit = PAGE.min(2 * self.search.limit);
-        }
+        let mut hits = self.stream.locate().await?;
         (self.sieve)(&mut hits);
+        // Names can be long, and come again with their spans.
+        hits.iter_mut().for_each(|(_, hit)| (hit.name, hit.service) = Default::default());
         self.located = hits.into();
+        self.charge.set(self.located.capacity() * size_of::<(u32, Hit)>());
         Ok(())
     }
 
@@ -291,7 +234,10 @@ impl TraceReader {
                     self.go_back();
                 }
                 Ok(Some(fetched)) => match fetched.take() {
-                    None => self.go_back(),
+                    None => {
+                        self.origins = self.origins.max(Some(fetched.origins));
+                        self.go_back();
+                    }
                     chunk => return Ok(chunk),
                 },
                 ended => return ended.map(|_| None),
@@ -303,7 +249,7 @@ impl TraceReader {
         let ahead = if self.origins.is_some_and(|bytes| bytes as u64 <= CHUNK_BYTES) { AHEAD } else { 1 };
         let (ahead, largest) = (ahead.min((self.lead / CHUNK_BYTES).max(1) as usize), self.lead.min(CHUNK_BYTES));
         while self.fetching.len() < ahead {
-            while self.located.is_empty() && self.more.is_some() {
+            while self.located.is_empty() && !self.stream.is_all_located() {
                 self.locate().await?;
             }
             if self.located.is_empty() {
@@ -318,14 +264,15 @@ impl TraceReader {
                 (count, bytes) = (count + 1, bytes + hit.size + SPAN_MEMORY);
             }
             // Only the chunk that is needed next waits for memory, so a reader never waits while it holds some.
-            let reserve = self.snapshot.work.reserve_from(Share::Downloads, 2 * bytes as usize);
+            let size = Size { spans: bytes as usize, origins: self.origins.unwrap_or(0) };
+            let reserve = self.stream.snapshot().work.reserve_from(Share::Downloads, size.memory());
             let permit = if self.fetching.is_empty() {
                 Some(reserve.await?)
             } else {
                 reserve.now_or_never().and_then(|got| got.ok())
             };
             let Some(permit) = permit else { break };
-            let fetch = fetch(self.snapshot.clone(), self.located.drain(..count).collect(), permit);
+            let fetch = fetch(self.stream.snapshot().clone(), self.located.drain(..count).collect(), size, permit);
             self.fetching.push_back(AbortOnDropHandle::new(tokio::spawn(fetch)));
         }
         let Some(first) = self.fetching.front_mut() else { return Ok(None) };
@@ -335,28 +282,55 @@ impl TraceReader {
     }
 }
 
-/// A chunk that waits for its client, for as long as it is [`KEPT`].
+/// The bytes of a chunk.
+#[derive(Clone, Copy)]
+struct Size {
+    spans: usize,
+    origins: usize,
+}
+
+impl Size {
+    /// With one encoded copy.
+    fn memory(self) -> usize {
+        2 * (self.spans + self.origins.saturating_sub(SMALL_ORIGINS))
+    }
+}
+
+/// A chunk that waits for its client, for as long as it is [`KEPT`], unless there was no memory for its origins.
 struct Fetched {
     chunk: Arc<Mutex<Option<TraceChunk>>>,
+    origins: usize,
     _expiry: AbortOnDropHandle<()>,
 }
 
 impl Fetched {
-    fn new(chunk: TraceChunk) -> Self {
-        let chunk = Arc::new(Mutex::new(Some(chunk)));
+    fn new(chunk: Option<TraceChunk>, origins: usize) -> Self {
+        let chunk = Arc::new(Mutex::new(chunk));
         let kept = chunk.clone();
         let expiry = tokio::spawn(sleep(KEPT).map(move |()| drop(kept.lock().take())));
-        Self { chunk, _expiry: AbortOnDropHandle::new(expiry) }
+        Self { chunk, origins, _expiry: AbortOnDropHandle::new(expiry) }
     }
 
-    fn take(self) -> Option<TraceChunk> {
+    fn take(&self) -> Option<TraceChunk> {
         self.chunk.lock().take()
     }
 }
 
-async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, permit: Permit) -> Outcome<Fetched> {
+/// The permit is for the `expected` size.
+async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, expected: Size, mut permit: Permit) -> Outcome<Fetched> {
     let mut spans = snapshot.scatter_hits(Operation::Spans, &Vec::from_iter(&hits)).await?.spans;
     spans.sort_unstable_by_key(|span| span.key);
-    let complete = spans.iter().map(|span| span.key).eq(hits.iter().map(|(_, hit)| hit.key));
-    if complete { Ok(Fetched::new(TraceChunk { spans, permit })) } else { Err(Fault::garbled()) }
+    if !spans.iter().map(|span| span.key).eq(hits.iter().map(|(_, hit)| hit.key)) {
+        return Err(Fault::garbled());
+    }
+    let size = Size { origins: origin_sizes(&spans).sum(), ..expected };
+    let permit = if size.memory() <= expected.memory() {
+        permit.shrink_to(size.memory());
+        Some(permit)
+    } else {
+        // It must not wait while it holds the spans. If they have to be fetched again, their size is known.
+        drop(permit);
+        snapshot.work.reserve_from(Share::Downloads, size.memory()).now_or_never().and_then(|got| got.ok())
+    };
+    Ok(Fetched::new(permit.map(|permit| TraceChunk { spans, permit }), size.origins))
 }

@@ -165,15 +165,43 @@ impl Waves {
 
     /// Some sources have answered. `page` has the ranks of the best hits of all so far.
     pub fn landed(&mut self, wave: &[u32], page: Vec<u64>) {
-        self.tails_allowed += 2 * wave.iter().filter(|id| self.tails_under_way.remove(id)).count();
+        self.ended(wave);
         let wave = BTreeSet::from_iter(wave);
         self.searched.extend(self.asked.extract_if(.., |source| wave.contains(&source.id)));
-        if let Some(&last) = page.last().filter(|_| page.len() >= self.limit) {
-            self.tails.truncate(self.tails.partition_point(|tail| tail.edge <= last));
-            self.unread.end_at(last);
-            self.asked.retain(|source| source.edge <= last);
-        }
         self.page = page;
+        if let Some(last) = self.last_rank() {
+            self.end_at(last);
+        }
+    }
+
+    /// Those of some sources that the page still waits for, in order of their edges.
+    pub fn awaited(&self, sources: &[u32]) -> Vec<Source> {
+        let sources = BTreeSet::from_iter(sources);
+        let mut awaited = Vec::from_iter(self.asked.iter().filter(|source| sources.contains(&source.id)).copied());
+        awaited.sort_by_key(|source| source.edge);
+        awaited
+    }
+
+    /// Some sources that were asked prove to have no match.
+    pub fn rule_out(&mut self, sources: &[u32]) {
+        self.asked.retain(|source| !sources.contains(&source.id));
+    }
+
+    /// No hit past this rank can be on the page.
+    pub fn end_at(&mut self, last: u64) {
+        self.tails.truncate(self.tails.partition_point(|tail| tail.edge <= last));
+        self.unread.end_at(last);
+        self.asked.retain(|source| source.edge <= last);
+    }
+
+    /// The rank of the page's last hit, if it is full.
+    pub fn last_rank(&self) -> Option<u64> {
+        self.page.last().copied().filter(|_| self.page.len() >= self.limit)
+    }
+
+    /// Some sources are no longer under way, so more tails may be.
+    pub fn ended(&mut self, sources: &[u32]) {
+        self.tails_allowed += 2 * sources.iter().filter(|id| self.tails_under_way.remove(id)).count();
     }
 
     /// A directory has answered, for each column, whether it may match. One that it leaves out may.
@@ -299,7 +327,7 @@ impl Waves {
     /// How many of the page's first hits are likely to stay on it. A full page loses as many as the sources under way have before
     /// its end, and they are taken to be half as rich as those that have answered.
     pub fn likely_to_stay(&self) -> usize {
-        let Some(&last) = self.page.last().filter(|_| self.page.len() >= self.limit) else { return self.page.len() };
+        let Some(last) = self.last_rank() else { return self.page.len() };
         let spans = |sources: &[Source]| sources.iter().map(|it| it.spans as f64 * it.share_before(last)).sum::<f64>();
         let answered = 2.0 * spans(&self.searched) + 1.0;
         (self.page.len() as f64 * (answered / (answered + spans(&self.asked)))).ceil() as usize

@@ -75,7 +75,7 @@ impl Views {
         if let Some(names) = wanted {
             teams = NamedTeam::select(&teams, names).map_err(not_covered)?;
         }
-        Ok(Covered { caller: *caller, teams, is_narrowed: wanted.is_some() })
+        Ok(Covered { caller: *caller, teams, is_narrowed: wanted.is_some(), is_for_all: key.teams.is_none() })
     }
 
     /// The caller as a reader of one team, if its key covers that. A team's own key covers only that team.

@@ -1,7 +1,5 @@
 //! Saving and listing annotations.
 
-use std::sync::Arc;
-
 use axum::{
     Json,
     body::Body,
@@ -16,7 +14,7 @@ use serde_json::{
     Value,
     value::{RawValue, to_raw_value},
 };
-use tidewrack_cluster::{Node, Scope};
+use tidewrack_cluster::{Node, NoteRequest, Scope};
 use tidewrack_engine::Work;
 use tidewrack_spans::{SpanId, TraceId, note};
 use utoipa::{IntoParams, ToSchema};
@@ -90,6 +88,8 @@ pub struct Annotated {
 struct ListOptions {
     /// Only those that are not yet in the bucket, with removals as null. That needs nothing from there.
     unsealed: Option<bool>,
+    /// The `snapshot` of a search, in place of the newest. What has been deleted or has expired since is hidden.
+    at: Option<String>,
 }
 
 pub(super) fn routes() -> OpenApiRouter<Api> {
@@ -200,20 +200,20 @@ pub(super) async fn save(team: &Team, work: &Work, annotations: Vec<note::Annota
     responses((status = OK, body = AnnotationList))
 )]
 async fn read_annotations(team: Team, InPath(trace): InPath<String>) -> Result<Response> {
-    list(&team, Some([parse(&trace)?].into()), false).await
+    list(&team, NoteRequest { traces: Some([parse(&trace)?].into()), ..NoteRequest::default() }).await
 }
 
 /// Streams all of the team's annotations.
 #[utoipa::path(get, path = "/v1/annotations", params(ListOptions), responses((status = OK, body = AnnotationList)))]
 async fn list_annotations(team: Team, InUrl(options): InUrl<ListOptions>) -> Result<Response> {
     audit::export(&team.caller);
-    list(&team, None, options.unsealed == Some(true)).await
+    let only_unsealed = options.unsealed == Some(true);
+    list(&team, NoteRequest { only_unsealed, at: options.at, ..NoteRequest::default() }).await
 }
 
-/// The annotations of some traces, which are sorted, or else all.
-pub(super) async fn list(team: &Team, traces: Option<Arc<[TraceId]>>, only_unsealed: bool) -> Result<Response> {
-    let work = team.admit_read(traces.as_ref().is_none_or(|traces| traces.len() > 1)).await?;
-    let mut reader = team.node().read_annotations(&team.caller, &work, traces, only_unsealed).await?;
+pub(super) async fn list(team: &Team, request: NoteRequest) -> Result<Response> {
+    let work = team.admit_read(request.traces.as_ref().is_none_or(|traces| traces.len() > 1)).await?;
+    let mut reader = team.node().read_annotations(&team.caller, &work, request).await?;
     let first = work.run(async move { Ok((reader.next().await?, reader)) });
     let (mut next, mut reader) = team.within(&work, first).await?;
     let send = async move |parts: Parts| {

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::{body::Body, response::Response};
 use serde::{Deserialize, Serialize};
+use tidewrack_cluster::NoteRequest;
 use tidewrack_spans::query::Traces;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -19,6 +20,8 @@ use super::{
 
 /// The most ids in each list.
 pub const MAX_IDS: usize = 2000;
+/// Names the snapshot that the unsealed spans are of, as `at` takes it.
+pub const SNAPSHOT_HEADER: &str = "tidewrack-snapshot";
 
 /// Some traces, or some spans of them.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
@@ -29,24 +32,28 @@ pub struct TraceList {
     /// One for each of the `trace_ids`, to read only those spans.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub span_ids: Option<Vec<String>>,
+    /// The `snapshot` of a search, in place of the newest. What has been deleted or has expired since is hidden.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub at: Option<String>,
 }
 
 pub(super) fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(export_traces)).routes(routes!(export_annotations))
 }
 
-async fn listed(team: &mut Team, body: Body) -> Result<Traces> {
+/// It also returns the request's `at`.
+async fn listed(team: &mut Team, body: Body) -> Result<(Traces, Option<String>)> {
     let read = async |body: Vec<u8>| match json_object(&body)? {
         TraceList { trace_ids, .. } if trace_ids.len() > MAX_IDS => {
             Err(Error::invalid("trace_ids takes up to 2,000 ids"))
         }
-        TraceList { trace_ids, span_ids: None } => {
+        TraceList { trace_ids, span_ids: None, at } => {
             let traces: Result<BTreeSet<_>> = trace_ids.iter().map(|id| parse(id)).collect();
-            Ok(Traces::Among(traces?.into_iter().collect()))
+            Ok((Traces::Among(traces?.into_iter().collect()), at))
         }
-        TraceList { trace_ids, span_ids: Some(span_ids) } if span_ids.len() == trace_ids.len() => {
+        TraceList { trace_ids, span_ids: Some(span_ids), at } if span_ids.len() == trace_ids.len() => {
             let pairs = trace_ids.iter().zip(&span_ids).map(|(trace, span)| Ok((parse(trace)?, parse(span)?)));
-            Ok(Traces::Spans(pairs.collect::<Result<BTreeSet<_>>>()?.into_iter().collect()))
+            Ok((Traces::Spans(pairs.collect::<Result<BTreeSet<_>>>()?.into_iter().collect()), at))
         }
         _ => Err(Error::invalid("span_ids takes one id for each of the trace_ids")),
     };
@@ -63,9 +70,9 @@ async fn listed(team: &mut Team, body: Body) -> Result<Traces> {
     responses((status = OK, description = "An OTLP ExportTraceServiceRequest.", content(("application/x-protobuf"))))
 )]
 async fn export_traces(mut team: Team, body: Body) -> Result<Response> {
-    let traces = listed(&mut team, body).await?;
+    let (traces, at) = listed(&mut team, body).await?;
     let work = team.admit_read(true).await?;
-    let mut reader = team.node().read_traces(&team.caller, &work, traces).await?;
+    let mut reader = team.node().read_traces(&team.caller, &work, traces, at.as_deref()).await?;
     let first = reader.next().await?;
     let send = async move |parts: Parts| match first {
         Some(first) => send_protobuf(reader, first, parts).await,
@@ -78,7 +85,9 @@ async fn export_traces(mut team: Team, body: Body) -> Result<Response> {
 #[utoipa::path(post, path = "/v1/export/annotations", request_body = TraceList, responses((status = OK, body = AnnotationList)))]
 async fn export_annotations(mut team: Team, body: Body) -> Result<Response> {
     match listed(&mut team, body).await? {
-        Traces::Among(traces) => annotations::list(&team, Some(traces), false).await,
+        (Traces::Among(traces), at) => {
+            annotations::list(&team, NoteRequest { traces: Some(traces), at, ..NoteRequest::default() }).await
+        }
         _ => Err(Error::invalid("annotations are listed for whole traces, so leave out span_ids")),
     }
 }

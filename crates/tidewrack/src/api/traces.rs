@@ -4,7 +4,7 @@ use axum::{
     Json,
     extract::State,
     http::{HeaderMap, Uri, header},
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use tidewrack_cluster::{Scope, TraceChunk, TraceReader};
 use tidewrack_engine::Work;
@@ -18,6 +18,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 use super::{
     Api, audit,
     error::{Error, Result},
+    export::SNAPSHOT_HEADER,
     extract::{InPath, InUrl, Team, parse},
     reply::{self, JSON, PART, PROTOBUF, Parts},
     search::{self, MAX_LIMIT, hits_size},
@@ -31,7 +32,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(read_unsealed))
 }
 
-/// Only a chunk with a giant span takes more memory.
+/// Only a chunk with a giant span or origin takes more memory.
 const GIANT_CHUNK: usize = 16 << 20;
 /// While a chunk waits on disk it keeps one part in so many of its memory or of its file, so that its team's share bounds the files too.
 const DISK_PER_MEMORY: usize = 16;
@@ -94,6 +95,8 @@ async fn read_span(
 }
 
 /// Streams the spans that are not yet in the bucket, and needs nothing from there.
+///
+/// The header `Tidewrack-Snapshot` names their snapshot.
 #[utoipa::path(
     get,
     path = "/v1/unsealed",
@@ -104,7 +107,9 @@ async fn read_unsealed(team: Team, headers: HeaderMap) -> Result<Response> {
     let mut reader = team.node().read_unsealed(&team.caller, &work).await?;
     audit::export(&team.caller);
     let (first, keeps_unknown) = (reader.next().await?, keeps_unknown(&headers));
-    Ok(reply::streamed(work, JSON, |parts| send_json(reader, first, REQUESTS, keeps_unknown, parts)))
+    let snapshot = [(SNAPSHOT_HEADER, reader.snapshot())];
+    let spans = reply::streamed(work, JSON, |parts| send_json(reader, first, REQUESTS, keeps_unknown, parts));
+    Ok((snapshot, spans).into_response())
 }
 
 /// Deletes a trace for good. It needs a key of full scope.
@@ -237,7 +242,9 @@ fn wants_protobuf(headers: &HeaderMap) -> bool {
 
 /// Sends a part of a chunk. If that is giant and the client slow, the part waits on disk, so that the chunk's memory is soon free.
 async fn send_part(reader: &mut TraceReader, chunk: &TraceChunk, part: Vec<u8>, parts: &Parts) -> Result<()> {
-    if chunk.permit.bytes() <= GIANT_CHUNK || parts.client_keeps_up().await || !reader.put_aside(&part) {
+    // Spans that alternate between large origins repeat them without bound.
+    let may_wait = chunk.permit.bytes() > GIANT_CHUNK.max(reader.bytes_aside() / DISK_PER_MEMORY);
+    if !may_wait || parts.client_keeps_up().await || !reader.put_aside(&part) {
         send_waiting_parts(reader, parts).await?;
         parts.send(part).await?;
     }

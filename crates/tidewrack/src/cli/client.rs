@@ -264,6 +264,10 @@ pub struct Reply {
 }
 
 impl Reply {
+    pub fn header(&self, name: &str) -> Option<String> {
+        Some(self.response.headers().get(name)?.to_str().ok()?.to_owned())
+    }
+
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, Broken> {
         self.node.wait_for(self.silence, self.response.chunk()).await.map_err(|error| Broken(error.to_string()))
     }
@@ -326,6 +330,11 @@ impl Client {
     /// For a request that is better changed than sent again, once it has been refused so often for its revision.
     pub fn overtaken_at_most(&self, times: usize) -> Client {
         Client { most_revisions: Some(times), ..self.clone() }
+    }
+
+    /// For requests about a hit, which has a team if the key is across teams.
+    pub fn in_team(&self, team: Option<&String>) -> Client {
+        Client { team: team.or(self.team.as_ref()).cloned(), ..self.clone() }
     }
 
     /// For writes that only add what the team lacks.

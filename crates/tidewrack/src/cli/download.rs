@@ -11,12 +11,19 @@ use super::{
     client::{Client, Reply, unreadable},
     terminal,
 };
+use crate::api::export::SNAPSHOT_HEADER;
 
 /// A larger trace goes to a temporary file.
 const IN_MEMORY: usize = 16 << 20;
 
 pub async fn whole(client: &Client, path: &[&str]) -> Result<SpooledTempFile> {
-    client.ask(Method::GET, path, |request| request.header("tidewrack-unknown-fields", "keep"), receive).await
+    Ok(with_snapshot(client, path).await?.1)
+}
+
+/// It also returns the spans' snapshot, if the reply names it.
+pub async fn with_snapshot(client: &Client, path: &[&str]) -> Result<(Option<String>, SpooledTempFile)> {
+    let read = |reply: Reply| async move { Ok((reply.header(SNAPSHOT_HEADER), receive(reply).await?)) };
+    client.ask(Method::GET, path, |request| request.header("tidewrack-unknown-fields", "keep"), read).await
 }
 
 pub async fn receive(mut reply: Reply) -> Result<SpooledTempFile> {

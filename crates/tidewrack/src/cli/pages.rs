@@ -1,8 +1,7 @@
 //! The pages of one search, each as large as the cluster allows.
 
-use std::cell::Cell;
-
 use anyhow::Result;
+use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 
 use super::client::{Client, Reply};
@@ -34,20 +33,22 @@ impl<'a> Pages<'a> {
 
     /// The next page. Each further try asks for fewer hits, since a node that lacks the memory for them may only say that it is busy.
     pub async fn next(&mut self, with: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<SearchResults> {
-        let (left, asked) = (self.left.unwrap_or(0), Cell::new(None));
+        let (left, asked) = (self.left.unwrap_or(0), Mutex::new(None));
         let request = |request| {
-            asked.set(Some(asked.get().map_or(self.size.min(left), |last: usize| last.div_ceil(8))));
-            with(request).json(&Search { limit: asked.get(), ..self.search.clone() })
+            let mut asked = asked.lock();
+            *asked = Some(asked.map_or(self.size.min(left), |last: usize| last.div_ceil(8)));
+            with(request).json(&Search { limit: *asked, ..self.search.clone() })
         };
         let page: SearchResults = loop {
-            match (self.client.ask(Method::POST, &["search"], &request, Reply::json).await, asked.get()) {
+            let page = self.client.ask(Method::POST, &["search"], &request, Reply::json).await;
+            match (page, *asked.lock()) {
                 (Err(error), Some(limit @ 2..)) if error.to_string().contains(FEWER_HITS) => {
                     self.most = limit.div_ceil(8)
                 }
                 (page, _) => break page?,
             }
         };
-        self.size = self.most.min(2 * asked.get().unwrap_or(PAGE));
+        self.size = self.most.min(2 * asked.lock().unwrap_or(PAGE));
         self.search.cursor = page.next_cursor.clone();
         self.left = left.checked_sub(page.hits.len()).filter(|&left| left > 0 && page.next_cursor.is_some());
         Ok(page)

@@ -182,3 +182,60 @@ fn more_traces_than_a_page_holds_are_all_written_in_order() {
         ids(&succeeds(cluster.run(&["export", "heron", "-n", "10002"]))) == Vec::from_iter((2..=10_003).rev().map(id))
     );
 }
+
+/// A span of its own trace, with a text that a hit cuts before its last word.
+fn long_span(trace: u64, last_word: &str) -> String {
+    format!("{}\n", request(trace, "step", &("log ".repeat(600) + last_word))).replace(TRACE, &id(trace))
+}
+
+fn last_words(table: &str) -> Vec<String> {
+    let text = |line| serde_json::from_str::<Value>(line).expect("a row")["output"].as_str().map(str::to_owned);
+    table.lines().filter_map(text).map(|text| text.trim_start_matches("log ").to_owned()).collect()
+}
+
+#[test]
+fn a_table_has_the_texts_of_the_copies_that_were_found_and_leaves_out_those_that_are_gone() {
+    let cluster = Cluster::new("1");
+    cluster.write("old.jsonl", String::from_iter([1, 2, 3].map(|trace| long_span(trace, "old"))));
+    cluster.write("new.jsonl", long_span(1, "new") + &long_span(2, "longer"));
+    succeeds(cluster.run(&["import", "old.jsonl"]));
+    let change = |line: &str| {
+        if line.contains("/v1/export") {
+            succeeds(cluster.run(&["import", "new.jsonl"]));
+            succeeds(cluster.run(&["delete-trace", &id(3), "--yes"]));
+        }
+        false
+    };
+    let output =
+        run_through(&cluster, &["export", "--table", "jsonl", "--fields", "output"], "HTTP/1.1", change).unwrap();
+    let notes = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert_eq!(last_words(&succeeds(output)), ["old", "old"]);
+    assert!(notes.contains("Left out 1 span") && notes.contains("Exported 2 rows"), "{notes}");
+}
+
+#[test]
+fn a_table_across_teams_has_each_teams_own_long_texts() {
+    let cluster = Cluster::new("1");
+    for team in ["acme", "globex"] {
+        cluster.write("span.jsonl", long_span(1, team));
+        succeeds(cluster.run(&["import", "span.jsonl", "--team", team]));
+    }
+    let key = succeeds(cluster.run(&["key", "across", "create", "all", "--all-teams"]));
+    let table = succeeds(cluster.run(&["export", "--table", "jsonl", "--fields", "output", "--key", key.trim()]));
+    assert_eq!(last_words(&table), ["globex", "acme"]);
+}
+
+#[test]
+fn unsealed_spans_and_annotations_are_of_one_snapshot() {
+    let cluster = with_traces(1);
+    let annotate = |value| succeeds(cluster.run(&["annotate", &id(1), "verdict", value]));
+    annotate("earlier");
+    let change = |line: &str| {
+        if line.contains("/v1/annotations") {
+            annotate("later");
+        }
+        false
+    };
+    let exported = succeeds(run_through(&cluster, &["export", "--unsealed"], "HTTP/1.1", change).unwrap());
+    assert!(!exported.contains("later") && exported.contains("earlier"), "{exported}");
+}

@@ -1,5 +1,7 @@
 //! Requests of several steps, and cursors, while spans are replaced, are deleted or expire.
 
+mod pieces;
+
 use std::{
     io::Read,
     time::{SystemTime, UNIX_EPOCH},

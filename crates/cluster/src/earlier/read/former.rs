@@ -18,7 +18,7 @@ use tidewrack_spans::{
     query::{Query, Traces},
 };
 
-use super::{Reading, TraceReader, snapshot::Snapshot};
+use super::{Reading, TraceReader, snapshot::Snapshot, stream::Stream};
 use crate::{Caller, Result, base::fault::Outcome};
 
 impl Reading {
@@ -72,7 +72,7 @@ impl Reading {
             }
         };
         let query = Query::InTraces(Traces::Among(traces.into_iter().collect()));
-        let mut reader = TraceReader::new(snapshot, query, filter, Box::new(sieve));
+        let mut reader = TraceReader::sifting(Stream::new(snapshot, query, filter, None), Box::new(sieve));
         while let Some(chunk) = reader.next().await? {
             let resends = resends.clone();
             let tell = async move {

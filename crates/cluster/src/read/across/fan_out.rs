@@ -13,7 +13,7 @@ use crate::{
 pub const MOST: usize = 16_384;
 pub const LEAST_COST: usize = 16;
 
-pub type Asking<T> = BoxFuture<'static, Outcome<T>>;
+pub type Asking<'a, T> = BoxFuture<'a, Outcome<T>>;
 
 /// A scan can find as many keys as its team has spans, so it counts for a hit in each MiB, up to 64 teams at once.
 pub fn cost(team: &NamedTeam, hits: usize, is_scan: bool) -> usize {
@@ -23,9 +23,9 @@ pub fn cost(team: &NamedTeam, hits: usize, is_scan: bool) -> usize {
 
 /// `waiting` has each team with its [`cost`]. One that has just been deleted has no answer. One whose answer did not fit beside the
 /// others is asked again alone.
-pub async fn fan_out<T>(
+pub async fn fan_out<'a, T>(
     mut waiting: VecDeque<(usize, usize)>,
-    ask: impl Fn(usize) -> Asking<T>,
+    ask: impl Fn(usize) -> Asking<'a, T>,
     mut take: impl FnMut(usize, Option<T>) -> Outcome<()>,
 ) -> Outcome<()> {
     let (mut running, mut free) = (FuturesUnordered::new(), MOST);

@@ -1,14 +1,22 @@
-//! The field names of several teams.
+//! The field names of several teams. Each team is read once, and all their names are merged on disk before the first page is sent.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use tidewrack_engine::Work;
 
 use super::fan_out::{cost, fan_out};
-use crate::{Covered, FieldCursor, base::fault::Outcome, read::Reading};
+use crate::{
+    Covered, FieldCursor,
+    base::fault::Outcome,
+    read::{
+        Reading,
+        fields::{FieldPages, Next},
+        spill::Spill,
+    },
+};
 
-/// The bytes of the names on one page, unless its only name is longer.
+/// A page ends once its names take so many bytes.
 const PAGE: usize = 1 << 20;
 
 impl Reading {
@@ -19,29 +27,47 @@ impl Reading {
         work: &Work,
         cursor: FieldCursor,
     ) -> Outcome<(Vec<String>, Option<FieldCursor>)> {
+        match cursor.0 {
+            Next::Gathered(pages) => pages.take_first(),
+            Next::From(first) => self.gather_fields_across(covered, work, &first).await?.take_first(),
+        }
+    }
+
+    async fn gather_fields_across(
+        self: &Arc<Self>,
+        covered: &Covered,
+        work: &Work,
+        first: &str,
+    ) -> Outcome<FieldPages> {
+        let scratch = self.scratch();
+        let all = &Spill::<String>::new(&scratch);
+        let add = async move |mut pages: FieldPages| {
+            while let Some(names) = pages.pop()? {
+                all.add(names.into_iter().map(|name| (name, 1)).collect()).await?;
+            }
+            Outcome::Ok(())
+        };
         let ask = |team| {
-            let (reading, caller, from) = (self.clone(), covered.part(team), cursor.clone());
+            let caller = covered.part(team);
             let work = work.reading(caller.team);
-            async move { Ok(reading.fields(&caller, &work, from).await?) }.boxed()
+            // A team that has added some names must not be asked again, so a failure to add the rest is its answer.
+            async move { Ok(add(self.gather_fields(&caller, &work, first.to_owned()).await?).await) }.boxed()
         };
-        // The page has every name before `end`.
-        let (mut page, mut bytes, mut end) = (BTreeSet::<String>::new(), 0, None::<String>);
-        let take = |_, answer: Option<(Vec<String>, Option<FieldCursor>)>| {
-            let (names, more) = answer.unwrap_or_default();
-            end = end.take().into_iter().chain(more.and(names.last()).map(|last| format!("{last}\0"))).min();
-            for name in names {
-                let len = name.len();
-                bytes += if page.insert(name) { len } else { 0 };
-            }
-            while (bytes > PAGE && page.len() > 1) || end.as_ref().is_some_and(|end| page.last() >= Some(end)) {
-                let last = page.pop_last().unwrap_or_default();
-                bytes -= last.len();
-                end = end.take().into_iter().chain([last]).min();
-            }
-            Ok(())
-        };
-        fan_out(covered.teams.iter().map(|team| cost(team, 0, true)).enumerate().collect(), ask, take).await?;
+        let costs = covered.teams.iter().map(|team| cost(team, 0, true)).enumerate().collect();
+        fan_out(costs, ask, |_, added| added.unwrap_or(Ok(()))).await?;
         self.views.across_key(&covered.caller).await?;
-        Ok((page.into_iter().collect(), end.map(FieldCursor::at)))
+
+        let (mut merged, mut pages) = (all.merged()?, FieldPages::new(self));
+        let (mut page, mut bytes) = (Vec::new(), 0);
+        while let Some((name, _)) = merged.next().await? {
+            if bytes >= PAGE {
+                pages.push(&std::mem::take(&mut page))?;
+                bytes = 0;
+            }
+            bytes += size_of::<String>() + name.len();
+            page.push(name);
+        }
+        pages.push(&page)?;
+        Ok(pages)
     }
 }

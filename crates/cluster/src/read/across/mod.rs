@@ -23,7 +23,7 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 
 use self::{
     fan_out::{LEAST_COST, fan_out},
-    tokens::Position,
+    tokens::{Position, Shown},
 };
 use super::{
     Reading,
@@ -65,6 +65,7 @@ impl Found {
 struct Part {
     /// Set by its first answer, or by the request's cursor.
     position: Option<Position>,
+    shown: Shown,
     /// Its sequence numbers in the request's `at` and `after`.
     at: Option<u64>,
     saved_after: Option<u64>,
@@ -134,7 +135,9 @@ impl Across<'_> {
             wanted = self.shares();
         }
         let is_grouped = request.count_by != CountBy::default();
-        let mut asked = BTreeMap::new();
+        // The reply's snapshot has every team's, even if nothing else is wanted of it.
+        let unasked = self.parts.iter().filter(|(_, part)| part.position.is_none());
+        let mut asked = BTreeMap::from_iter(unasked.map(|(&team, _)| (team, 0)));
         if request.count || is_grouped {
             asked.extend(self.with_matches().map(|team| (team, 0)));
         } else if request.fields.is_empty() && !request.snippets {
@@ -195,16 +198,16 @@ impl Across<'_> {
         let ask = |team| {
             // One more, since the team may have a hit at the very place where the page before has ended.
             let limit = asked[&team] + usize::from(after.is_some() && asked[&team] > 0);
-            let from = after.as_ref().and_then(|(key, name)| match *name == covered.teams[team].name {
-                true => Some(*key),
-                false => just_before(*key, request),
+            let from = after.as_ref().and_then(|(key, name)| {
+                let is_past = *name == covered.teams[team].name || starts[&team].shown.has_last_trace;
+                if is_past { Some(*key) } else { just_before(*key, request) }
             });
             let request = SearchRequest { limit, cursor: None, ..request.clone() };
             reading.search_part((covered, team, &starts[&team]), work, (request, from), pool.cloned())
         };
         let take = |team: usize, answer: Option<(SearchReply, Cursor)>| {
             let before = before.remove(&team).unwrap_or_default();
-            let Some((reply, Cursor { snapshot, gaps, verdicts, .. })) = answer else {
+            let Some((reply, Cursor { snapshot, mut gaps, verdicts, .. })) = answer else {
                 holds &= before.is_empty();
                 parts.remove(&team);
                 return Ok(());
@@ -223,7 +226,15 @@ impl Across<'_> {
             let hits = Vec::from_iter(hits.filter(is_new).take(asked[&team]));
             holds &= hits.iter().map(|found| found.hit.key).take(before.len()).eq(before.iter().copied());
             let has_none = hits.is_empty() && asked[&team] > 0 && after.is_none();
+            let Part { ref position, mut shown, .. } = starts[&team];
+            if gaps.count() > position.iter().flat_map(|it| &it.paging).map(|(gaps, _)| gaps.count()).sum() {
+                if shown.is_idle {
+                    gaps.join_last();
+                }
+                shown.is_idle = true;
+            }
             let part = Part {
+                shown,
                 position: Some(Position { snapshot, paging: (!has_none).then_some((gaps, verdicts)) }),
                 filled: Some(hits.len()).filter(|&count| count == asked[&team]),
                 figures: [reply.counts.total, reply.segments, reply.segments_read],
@@ -257,7 +268,8 @@ impl Across<'_> {
         };
         let others = self.parts.keys().filter(|team| !lacking.contains(team)).map(|&team| (team, LEAST_COST));
         let ask = |team| {
-            self.reading.search_part((self.covered, team, &Part::default()), self.work, (request.clone(), None), None)
+            let part = Part { at: self.parts[&team].position.as_ref().map(|it| it.snapshot), ..Part::default() };
+            self.reading.search_part((self.covered, team, &part), self.work, (request.clone(), None), None)
         };
         let take = |_, answer: Option<(SearchReply, _)>| {
             is_in_use |= answer.is_some_and(|(reply, _)| reply.unknown_fields.is_empty());
@@ -272,7 +284,10 @@ impl Across<'_> {
         for (&name, lacking) in &self.unknown {
             unknown_fields.extend((!self.is_in_use(name, lacking).await?).then(|| name.to_owned()));
         }
-        let Self { reading, covered, work, request, parts, mut page, .. } = self;
+        let Self { reading, covered, work, request, after, mut parts, mut page, .. } = self;
+        if request.by_trace && request.order == Order::Oldest {
+            note_shown(&mut parts, after.map(|(key, _)| key), &page);
+        }
         let teams = Vec::from_iter(page.iter().map(|found| covered.teams[found.team].name.clone()));
         let last = page.last().zip(teams.last()).filter(|_| page.len() == request.limit);
         let cursor =
@@ -304,7 +319,7 @@ impl Reading {
         work: &Work,
         (mut request, after): (SearchRequest, Option<SpanKey>),
         pool: Option<Arc<Pool>>,
-    ) -> fan_out::Asking<(SearchReply, Cursor)> {
+    ) -> fan_out::Asking<'static, (SearchReply, Cursor)> {
         let caller = covered.part(team);
         let token = |sequence| self.tokens(caller.team).write(sequence);
         (request.at, request.after) = (part.at.map(token), part.saved_after.map(token));
@@ -324,6 +339,17 @@ impl Reading {
             Ok((reply, cursor))
         };
         async move { step_unless(is_long, &work, search).await }.boxed()
+    }
+}
+
+/// Brings each team's [`Shown`] up to the end of a page, which began `after` a hit.
+fn note_shown(parts: &mut BTreeMap<usize, Part>, after: Option<SpanKey>, page: &[Found]) {
+    let Some(last) = page.last().map(|found| found.hit.key) else { return };
+    let is_last_trace = |key: SpanKey| (key.start, key.trace) == (last.start, last.trace);
+    parts.values_mut().for_each(|part| part.shown.has_last_trace &= after.is_some_and(is_last_trace));
+    for Found { team, hit, .. } in page {
+        let shown = Shown { has_last_trace: is_last_trace(hit.key), is_idle: false };
+        parts.entry(*team).and_modify(|part| part.shown = shown);
     }
 }
 

@@ -1,5 +1,5 @@
 //! The `snapshot` of a search across teams, which lists each team's. Like [one team's](crate::read::token), it outlasts upgrades,
-//! so its form must not change.
+//! so its form must not change. After the [`Token`] it says whether its key is for all teams.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use super::{
     tokens::{ByTeam, read, write},
 };
 use crate::{
-    Covered, Error, Result, SearchRequest,
+    Caller, Covered, Error, Result, SearchRequest,
     ledger::TeamId,
     read::{Reading, token::checksum},
 };
@@ -36,26 +36,34 @@ impl Reading {
             cluster: checksum(&self.cx.cluster.to_be_bytes()),
             key: xxh3_64(&covered.caller.key),
             is_whole: !covered.is_narrowed,
-            sequences: ByTeam::of(covered, parts, |position| position.snapshot),
+            sequences: ByTeam::of(covered, parts, |part| Some(part.position.as_ref()?.snapshot)),
         };
-        write(&token, checksum)
+        write(&(token, covered.is_for_all), checksum)
     }
 
-    fn token(&self, member: &str, text: &str) -> Result<Token> {
-        let token: Token = read(text, checksum).ok_or_else(|| wrong(member))?;
-        if token.cluster == checksum(&self.cx.cluster.to_be_bytes()) { Ok(token) } else { Err(Error::CursorExpired) }
+    fn token(&self, member: &str, text: &str) -> Result<(Token, bool)> {
+        let (token, is_for_all): (Token, _) = read(text, checksum).ok_or_else(|| wrong(member))?;
+        let is_own = token.cluster == checksum(&self.cx.cluster.to_be_bytes());
+        if is_own { Ok((token, is_for_all)) } else { Err(Error::CursorExpired) }
     }
 
-    /// Keys expire, so another may go on from a snapshot of the very same teams.
+    /// Keys expire, so any may go on from a snapshot that lacks none of its teams but later ones.
     fn sequences(&self, covered: &Covered, member: &str, text: &str) -> Result<BTreeMap<TeamId, u64>> {
-        let Token { key, is_whole, sequences, .. } = self.token(member, text)?;
+        let (Token { key, is_whole, sequences, .. }, is_for_all) = self.token(member, text)?;
         let sequences = sequences.into_map();
         let has_all = covered.teams.iter().all(|team| sequences.contains_key(&team.number));
-        let fits = match key == xxh3_64(&covered.caller.key) {
-            true => has_all || is_whole,
-            false => has_all && sequences.len() == covered.teams.len(),
-        };
-        if fits { Ok(sequences) } else { Err(wrong(member)) }
+        let is_alike = key == xxh3_64(&covered.caller.key) || (is_for_all && covered.is_for_all);
+        if has_all || (is_whole && is_alike) { Ok(sequences) } else { Err(wrong(member)) }
+    }
+
+    /// The sequence number in the `at` of a read of one team. A key across teams may give the snapshot of a search of several.
+    pub(in crate::read) fn sequence_at(&self, caller: &Caller, at: &str) -> Result<u64> {
+        match self.tokens(caller.team).read("at", at) {
+            Err(Error::Invalid(_)) if caller.account() != caller.team => {
+                self.token("at", at)?.0.sequences.into_map().remove(&caller.team).ok_or_else(|| wrong("at"))
+            }
+            sequence => sequence,
+        }
     }
 
     /// The teams to search. One that is newer than `at` is left out, and all spans of one that is newer than `after` are new.
@@ -72,7 +80,7 @@ impl Reading {
 
     /// Those that a snapshot lists, and whether it would have had any other team of its key.
     pub(in crate::read) fn sequences_in(&self, snapshot: &str) -> Result<(BTreeMap<TeamId, u64>, bool)> {
-        let Token { is_whole, sequences, .. } = self.token("after", snapshot)?;
+        let Token { is_whole, sequences, .. } = self.token("after", snapshot)?.0;
         Ok((sequences.into_map(), is_whole))
     }
 }

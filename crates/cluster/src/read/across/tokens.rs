@@ -26,14 +26,23 @@ pub struct Position {
     pub paging: Option<(Gaps, Option<Verdicts>)>,
 }
 
+/// What the pages of a search by trace, oldest first, have shown of one team. Its [`Gaps`] depend on that.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    /// The trace of the last hit, at that time. Several teams may have it, and a page may end among them.
+    pub has_last_trace: bool,
+    /// Nothing since its last gap.
+    pub is_idle: bool,
+}
+
 /// Something of each of some teams. Their numbers are in order, and each is given as the step from the one before.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ByTeam<T>(Vec<(TeamId, T)>);
 
 impl<T> ByTeam<T> {
-    pub(super) fn of(covered: &Covered, parts: &BTreeMap<usize, Part>, each: impl Fn(&Position) -> T) -> Self {
-        let known = parts.iter().filter_map(|(&at, part)| Some((covered.teams[at].number, part.position.as_ref()?)));
-        let step = |last: &mut TeamId, (team, position)| Some((team - std::mem::replace(last, team), each(position)));
+    pub(super) fn of(covered: &Covered, parts: &BTreeMap<usize, Part>, each: impl Fn(&Part) -> Option<T>) -> Self {
+        let known = parts.iter().filter_map(|(&at, part)| Some((covered.teams[at].number, each(part)?)));
+        let step = |last: &mut TeamId, (team, it)| Some((team - std::mem::replace(last, team), it));
         Self(BTreeMap::from_iter(known).into_iter().scan(0, step).collect())
     }
 
@@ -52,10 +61,15 @@ pub fn write<const N: usize>(content: &impl Serialize, sign: impl Fn(&[u8]) -> [
     format!("x{}", BASE64_URL_SAFE_NO_PAD.encode(bytes))
 }
 
-pub fn read<T: DeserializeOwned, const N: usize>(text: &str, sign: impl Fn(&[u8]) -> [u8; N]) -> Option<T> {
+/// Reads a pair. Release 0.3.0 writes only the first part, and ignores what follows that.
+pub fn read<T: DeserializeOwned, U: DeserializeOwned + Default, const N: usize>(
+    text: &str,
+    sign: impl Fn(&[u8]) -> [u8; N],
+) -> Option<(T, U)> {
     let bytes = BASE64_URL_SAFE_NO_PAD.decode(text.strip_prefix('x')?).ok()?;
     let (body, signature) = bytes.split_last_chunk()?;
-    (*signature == sign(body)).then(|| postcard::from_bytes(body).ok())?
+    let (first, rest) = (*signature == sign(body)).then(|| postcard::take_from_bytes(body).ok())??;
+    Some((first, postcard::from_bytes(rest).unwrap_or_default()))
 }
 
 /// The last hit of the page before with its team's name, and the teams to search.
@@ -75,7 +89,9 @@ impl Reading {
         parts: &BTreeMap<usize, Part>,
     ) -> Result<String> {
         let signer = self.signer_across(covered, request);
-        let cursor = write(&(last, ByTeam::of(covered, parts, Position::clone)), |body| signer.signature(body));
+        let positions = ByTeam::of(covered, parts, |part| part.position.clone());
+        let shown = ByTeam::of(covered, parts, |part| Some(part.shown).filter(|it| *it != Shown::default()));
+        let cursor = write(&((last, positions), shown), |body| signer.signature(body));
         let too_long = || Error::Invalid("the cursor would be over its limit of 64 KiB; name fewer `teams`".into());
         Some(cursor).filter(|cursor| cursor.len() <= LONGEST_CURSOR).ok_or_else(too_long)
     }
@@ -90,11 +106,12 @@ impl Reading {
         let Some(cursor) = &request.cursor else { return Ok((None, parts)) };
         let signer = self.signer_across(covered, request);
         let wrong = "the cursor is not from this key's search with these teams, and this query, order and filters";
-        let (last, positions): (_, ByTeam<Position>) =
+        let ((last, positions), shown): ((_, ByTeam<Position>), ByTeam<Shown>) =
             read(cursor, |body| signer.signature(body)).ok_or_else(|| Error::Invalid(wrong.into()))?;
-        let mut positions = positions.into_map();
+        let (mut positions, mut shown) = (positions.into_map(), shown.into_map());
         parts.retain(|&at, part| {
             part.position = positions.remove(&covered.teams[at].number);
+            part.shown = shown.remove(&covered.teams[at].number).unwrap_or_default();
             part.position.is_some()
         });
         Ok((Some(last), parts))

@@ -51,7 +51,7 @@ impl<'a> Noted<'a> {
             distinct.extend(Some(wanted).filter(|it| !distinct.contains(it)));
             Query::And(Vec::new())
         });
-        let mut parts = Parts::new(distinct, &search.query);
+        let mut parts = Parts::new(distinct, search);
         parts.uses = usize::div_ceil(all, parts.wanted.len());
         for few in FEW {
             let Some(firsts) = parts.narrow(snapshot, (search, is_counted), few).await? else { break };

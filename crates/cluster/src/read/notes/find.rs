@@ -1,6 +1,6 @@
 //! Finds the notes of one name, from their rows alone.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use futures::FutureExt;
 use tidewrack_index::{Breakdown, Counts, Filter, ListedNote, NoteListing, NoteTable, Order};
@@ -61,6 +61,16 @@ impl Wanted {
         self
     }
 
+    /// Only those that can give these spans their values: their own, and their traces'.
+    pub fn of_spans(&self, spans: impl IntoIterator<Item = SpanKey>) -> Self {
+        let keys = Keys::of(&self.name);
+        let ids = spans.into_iter().flat_map(|key| [key.span, SpanId::default()].map(|id| (key.trace, keys.mixed(id))));
+        let ids = BTreeSet::from_iter(ids);
+        // Only a set of traces can rule segments out.
+        let traces = Traces::Among(BTreeSet::from_iter(ids.iter().map(|&(trace, _)| trace)).into_iter().collect());
+        self.among(Some(&Traces::Spans(ids.into_iter().collect()))).among(Some(&traces))
+    }
+
     pub fn among(&self, traces: Option<&Traces>) -> Self {
         Self { query: among(traces, self.query.clone()), ..self.clone() }
     }
@@ -76,7 +86,7 @@ pub fn table(name: &str, notes: &[Note]) -> NoteTable {
 
 impl Snapshot {
     /// The notes that it `keeps` of the first of some positions, about as far as `most` bytes allow, and the position that is next.
-    /// They are sorted, and each trace's are all there.
+    /// They are sorted, and each trace's are all there. So it gets no further if the first trace has more than that.
     pub(super) async fn find_notes(
         self: &Arc<Self>,
         wanted: &Wanted,
@@ -87,7 +97,7 @@ impl Snapshot {
         let least = (most / NOTE_BYTES + 1).min(PAGE) * size_of::<(ListedNote, u64)>();
         let (mut notes, mut bytes) = (Vec::<Note>::new(), 0);
         let (mut first, mut width, mut size) = (SpanKey::default(), u64::MAX, least);
-        while !left.is_empty() && (bytes <= most || position(&notes[0].trace) == left.start) {
+        while !left.is_empty() && bytes <= most {
             // Every source would give a whole page. So positions are asked for in windows that have most of one in all.
             let window = left.start..left.start.saturating_add(width).min(left.end);
             let page = self.list_notes(wanted, (&window, first), size).await?;

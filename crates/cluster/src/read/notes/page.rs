@@ -6,10 +6,10 @@ use futures::FutureExt;
 use tidewrack_index::{Hit, Scalar, Snippet, Values, pause};
 use tidewrack_spans::{
     note::POSITIONS,
-    query::{Fields, Inspection, Traces},
+    query::{Fields, Inspection},
 };
 
-use super::find::{Note, Wanted, table};
+use super::find::{Wanted, table};
 use crate::{
     SearchRequest,
     base::fault::Outcome,
@@ -41,14 +41,11 @@ impl Snapshot {
         hits: &mut [(Hit, Vec<Snippet>)],
         values: &mut [Values],
     ) -> Outcome<()> {
-        let spans = BTreeSet::from_iter(hits.iter().map(|(hit, _)| (hit.key.trace, hit.key.span)));
-        let traces = Traces::Among(BTreeSet::from_iter(spans.iter().map(|&(trace, _)| trace)).into_iter().collect());
-        let keeps = |note: &Note| note.is_of_trace() || spans.contains(&(note.trace, note.span));
         let (mut room, mut added) = (Room::new(&self.reading.cx.engine, &self.work, 0), 0);
         let shown = request.notes_with_snippets();
         for name in if hits.is_empty() { BTreeSet::new() } else { request.shown_notes() } {
-            let wanted = Wanted::values(name).unexpired(self, u64::MAX).among(Some(&traces));
-            let table = table(name, &self.find_notes(&wanted, (POSITIONS, usize::MAX), &keeps).boxed().await?.0);
+            let wanted = Wanted::values(name).unexpired(self, u64::MAX).of_spans(hits.iter().map(|(hit, _)| hit.key));
+            let table = table(name, &self.find_notes(&wanted, (POSITIONS, usize::MAX), &|_| true).boxed().await?.0);
             for (at, (hit, snippets)) in hits.iter_mut().enumerate() {
                 let Some(json) = table.number_of(&hit.key).map(|number| table.value(number)) else { continue };
                 let lists = request.fields.iter().zip(values.get_mut(at).into_iter().flatten());

@@ -4,16 +4,17 @@
 use std::{ops::Range, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewrack_index::{Filter, Search};
+use tidewrack_index::{Filter, Order, Search};
 use tidewrack_spans::{
     note::{OF_SPAN, POSITIONS},
     query::{Query, Traces},
 };
 
-use super::find::{NOTE_BYTES, Note, Wanted, among};
+use super::find::{NOTE_BYTES, Note, PAGE, Wanted, among};
 use crate::{
     base::fault::Outcome,
     read::{
+        coordinator::plain_search,
         gathered::Room,
         matches::{AT_ONCE, FEW, Hits, traces_of, unread},
         snapshot::Snapshot,
@@ -29,6 +30,10 @@ pub struct Parts {
     /// No other traces can match.
     among: Option<Traces>,
     positions: Range<u64>,
+    /// Finds the spans that may match, whatever their notes are.
+    possible: Arc<Search>,
+    /// Whether those depend on the notes of other spans.
+    looks_at_traces: bool,
     /// How many times each note of a part is sent to a source.
     pub uses: usize,
     /// The only part, if it is known already.
@@ -56,8 +61,8 @@ pub struct Turns<'a> {
 }
 
 impl Parts {
-    /// Those for the matches of a query.
-    pub fn new(wanted: Vec<Wanted>, query: &Query) -> Self {
+    /// Those for the matches of a search.
+    pub fn new(wanted: Vec<Wanted>, Search { query, filter, .. }: &Search) -> Self {
         let (mut among, mut positions) = (None, POSITIONS);
         for traces in query.confines() {
             match traces {
@@ -66,7 +71,9 @@ impl Parts {
                 _ => {}
             }
         }
-        Self { wanted, among, positions, uses: 1, only: None }
+        let possible = Arc::new(plain_search(query.within_spans(), filter.clone(), Order::Oldest, PAGE));
+        let looks_at_traces = !query.trace_conditions().is_empty();
+        Self { wanted, among, positions, possible, looks_at_traces, uses: 1, only: None }
     }
 
     pub fn among(&self, hits: &Hits) -> Self {
@@ -126,6 +133,21 @@ impl Parts {
         Ok(Part { positions: left.start..end, found: found.collect() })
     }
 
+    /// The part of a trace that has more notes than fit in one. If few of its spans may match, it has only theirs.
+    async fn read_crowded(&self, snapshot: &Arc<Snapshot>, position: u64) -> Outcome<Part> {
+        let positions = position..position + 1;
+        let query = among(self.among.iter().chain([&Traces::At(positions.clone())]), self.possible.query.clone());
+        let possible = &Search { query, ..Search::clone(&self.possible) };
+        let (hits, limit) =
+            snapshot.step(move |it| async move { it.fitting_page(possible.clone()).boxed().await }).await?;
+        let mut parts = self.clone();
+        if hits.is_empty() || (hits.len() < limit && !self.looks_at_traces) {
+            parts.wanted.iter_mut().for_each(|it| *it = it.of_spans(hits.iter().map(|(_, hit)| hit.key)));
+        }
+        drop(hits);
+        parts.read(snapshot, positions, usize::MAX).await
+    }
+
     async fn with_overriding(&self, snapshot: &Arc<Snapshot>, mut part: Part) -> Outcome<Part> {
         let positions = &part.positions;
         let find = async |wanted: &Wanted, Found { notes, overriding }: &mut Found| {
@@ -152,7 +174,10 @@ impl Turns<'_> {
             _ if self.left.is_empty() => return Ok(None),
             Some(only) => only.clone(),
             None => {
-                let part = parts.read(snapshot, self.left.clone(), parts.room(snapshot)).boxed().await?;
+                let mut part = parts.read(snapshot, self.left.clone(), parts.room(snapshot)).boxed().await?;
+                if part.positions.is_empty() {
+                    part = parts.read_crowded(snapshot, self.left.start).boxed().await?;
+                }
                 Arc::new(parts.with_overriding(snapshot, part).boxed().await?)
             }
         };

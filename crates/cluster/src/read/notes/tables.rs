@@ -28,7 +28,7 @@ impl Scan<'_> {
     pub async fn run_with_notes(&self, names: BTreeSet<&str>, asked: &Breakdown) -> Outcome<(u64, Facets)> {
         let mut parts = Parts::new(
             names.iter().map(|name| Wanted::values(name).unexpired(self.snapshot, self.search.filter.start)).collect(),
-            &self.search.query,
+            self.search,
         );
         for few in FEW {
             if parts.narrow(self.snapshot, (self.search, true), few).await?.is_none() {

@@ -1,5 +1,8 @@
 //! A search sees one snapshot, which is never stale, and its cursor keeps seeing it.
 
+mod needless;
+mod streams;
+
 use std::sync::atomic::Ordering;
 
 use futures::future::join_all;

@@ -125,7 +125,7 @@ pub fn tools() -> Vec<Tool> {
         tool(
             "list_annotations",
             "Lists a trace's annotations, with their comments. To find annotated traces, search for @note.NAME:*.".into(),
-            [trace, team, ("skip".to_owned(), json!({"type": "integer", "description": "How many to pass over."}))],
+            [trace, team, ("skip".to_owned(), json!({"type": "integer", "description": "How many to pass over."})), ("cursor".to_owned(), text("The previous page's next_cursor."))],
             &["trace_id"],
         ),
         tool(

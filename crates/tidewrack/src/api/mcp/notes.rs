@@ -4,10 +4,13 @@ use axum::http::{HeaderMap, StatusCode};
 use rmcp::model::JsonObject;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidewrack_cluster::Scope;
-use tidewrack_spans::note;
+use tidewrack_cluster::{NoteRequest, Scope};
+use tidewrack_spans::{SpanKey, note};
 
-use super::clip::{Answer, clip, fitting};
+use super::{
+    clip::{Answer, clip, fitting},
+    tools::skipping,
+};
 use crate::api::{
     annotations::{self, Annotation},
     error::{Error, Result},
@@ -43,13 +46,41 @@ pub struct ListArguments {
     trace_id: String,
     #[serde(default)]
     skip: usize,
+    cursor: Option<String>,
 }
 
-pub async fn list(team: &Team, ListArguments { trace_id, skip }: ListArguments, room: usize) -> Result<Answer> {
-    let (trace, work) = (parse(&trace_id)?, team.admit_read(false).await?);
-    let mut reader = team.node().read_annotations(&team.caller, &work, Some([trace].into()), false).await?;
+/// Where a list goes on: in the first page's snapshot, after the last of so many annotations.
+struct Place {
+    snapshot: String,
+    listed: usize,
+    last: SpanKey,
+}
+
+impl Place {
+    fn cursor(&self) -> String {
+        let Place { snapshot, listed, last: SpanKey { start, trace, span } } = self;
+        format!("{snapshot}-{listed}-{start}-{trace}-{span}")
+    }
+
+    fn from_cursor(cursor: &str) -> Option<Place> {
+        let [snapshot, listed, start, trace, span] = Vec::from_iter(cursor.split('-')).try_into().ok()?;
+        let last = SpanKey { start: start.parse().ok()?, trace: trace.parse().ok()?, span: span.parse().ok()? };
+        note::is_reserved(&last).then_some(Place { snapshot: snapshot.to_owned(), listed: listed.parse().ok()?, last })
+    }
+}
+
+pub async fn list(team: &Team, ListArguments { trace_id, skip, cursor }: ListArguments, room: usize) -> Result<Answer> {
+    let trace = parse(&trace_id)?;
+    let (at, after, before, skip) = match cursor.as_deref().map(Place::from_cursor) {
+        None => (None, None, skip, skip),
+        Some(Some(Place { snapshot, listed, last })) if last.trace == trace => (Some(snapshot), Some(last), listed, 0),
+        Some(_) => return Err(Error::invalid("that is not a cursor of this trace's annotations")),
+    };
+    let request = NoteRequest { traces: Some([trace].into()), only_unsealed: false, at, after };
+    let work = team.admit_read(false).await?;
+    let mut reader = team.node().read_annotations(&team.caller, &work, request).await?;
     let page = async move {
-        let (mut shown, mut to_skip) = (Vec::new(), skip);
+        let (mut shown, mut keys, mut to_skip) = (Vec::new(), Vec::new(), skip);
         while fitting(&shown, room) == shown.len()
             && let Some((page, _permit)) = reader.next().await?
         {
@@ -60,13 +91,17 @@ pub async fn list(team: &Team, ListArguments { trace_id, skip }: ListArguments, 
                 if let Value::String(text) = &mut annotation.value {
                     clip(text, room / 3);
                 }
+                keys.push(annotation.key());
                 shown.push(Annotation::from(annotation));
             }
         }
         let keep = fitting(&shown, room);
-        let next_skip = (keep < shown.len()).then(|| skip + keep);
-        let next = next_skip.map(|_| "For more, repeat this call with skip = next_skip.".into());
-        Ok(Answer { about: json!({"next_skip": next_skip}), next, data: json!({"annotations": shown[..keep]}) })
+        let last = keys[..keep].last().filter(|_| keep < shown.len());
+        let place = last.map(|&last| Place { snapshot: reader.snapshot(), listed: before.saturating_add(keep), last });
+        if keep == 0 && !shown.is_empty() {
+            return Err(Error::invalid("one annotation doesn't fit max_bytes; raise that"));
+        }
+        Ok(skipping(place.map(|place| (place.listed, place.cursor())), json!({"annotations": shown[..keep]})))
     };
     team.within(&work, work.run(page)).await
 }

@@ -421,7 +421,7 @@ async fn list_fields(team: &Team, given: FieldArguments, room: usize) -> Result<
 }
 
 /// `next` is the number of items so far, and the cursor past them.
-fn skipping(next: Option<(usize, String)>, data: Value) -> Answer {
+pub fn skipping(next: Option<(usize, String)>, data: Value) -> Answer {
     let (skip, cursor) = next.unzip();
     let next = skip.map(|_| "For more, repeat this call with cursor = next_cursor, in place of skip.".into());
     Answer { about: json!({"next_skip": skip, "next_cursor": cursor}), next, data }

@@ -110,7 +110,7 @@ pub struct Batch {
 
 impl Batch {
     pub async fn fetch(client: Client, trace_ids: Vec<String>, with_annotations: bool) -> Result<Batch> {
-        let list = TraceList { trace_ids, span_ids: None };
+        let list = TraceList { trace_ids, ..TraceList::default() };
         let start = || {
             let (ids, json) = (list.trace_ids.clone(), SpooledTempFile::new(IN_MEMORY));
             Batch { ids, json, len: 0, parts: HashMap::new(), annotations: None }

@@ -4,6 +4,7 @@ pub(super) mod batch;
 pub(super) mod notes;
 mod parquet;
 mod table;
+mod texts;
 
 use std::{cell::Cell, num::NonZero};
 
@@ -62,8 +63,11 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let client = args.team.or_replaced().connect(false).await?;
     if args.unsealed {
-        download::print_line(download::whole(&client, &["unsealed"]).await?)?;
-        return match notes::of_team(&client, true).await {
+        // Both are fetched before either is printed, since a slow reader of the output could outlast the snapshot.
+        let (snapshot, spans) = download::with_snapshot(&client, &["unsealed"]).await?;
+        let annotations = notes::of_team(&client, true, snapshot.as_deref()).await;
+        download::print_line(spans)?;
+        return match annotations {
             // Release 0.2.0 has no annotations.
             Err(error) if status_of(&error) == Some(StatusCode::NOT_FOUND) && !args.annotations => {
                 note("The nodes have no list of annotations, so only spans were written.");
@@ -106,11 +110,17 @@ pub async fn run(args: Args) -> Result<()> {
     }
     listing.await?.with_context(|| format!("stopped after {}", count(traces, "trace")))?;
     if args.annotations && is_all {
-        annotations = notes::print(notes::of_team(&client, false).await?)?;
+        annotations = notes::print(notes::of_team(&client, false, None).await?)?;
     }
     let more = if args.annotations { format!(" and {}", count(annotations, "annotation")) } else { String::new() };
     note(&format!("Exported {}{more}.", count(traces, "trace")));
     Ok(())
+}
+
+/// Whether the request has come to a node of release 0.3.0, which lists only from the newest snapshot.
+fn takes_no_at(error: &anyhow::Error) -> bool {
+    let is_unknown = |what| error.to_string().contains(&format!("unknown {what} `at`"));
+    status_of(error) == Some(StatusCode::BAD_REQUEST) && ["parameter", "field"].into_iter().any(is_unknown)
 }
 
 fn most_at_once(page: &SearchResults) -> usize {

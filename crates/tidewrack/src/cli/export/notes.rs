@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use tempfile::SpooledTempFile;
 
@@ -19,8 +19,15 @@ use crate::{
 const IN_A_LINE: usize = 250;
 const START: &[u8; 15] = br#"{"annotations":"#;
 
-pub async fn of_team(client: &Client, unsealed: bool) -> Result<SpooledTempFile> {
-    client.ask(Method::GET, &["annotations"], |request| request.query(&[("unsealed", unsealed)]), receive).await
+pub async fn of_team(client: &Client, unsealed: bool, at: Option<&str>) -> Result<SpooledTempFile> {
+    let list = |at| {
+        let with = move |request: RequestBuilder| request.query(&[("unsealed", unsealed)]).query(&[("at", at)]);
+        client.ask(Method::GET, &["annotations"], with, receive)
+    };
+    match list(at).await {
+        Err(error) if super::takes_no_at(&error) => list(None).await,
+        list => list,
+    }
 }
 
 pub async fn of_traces(client: &Client, list: &TraceList) -> Result<SpooledTempFile> {

@@ -1,7 +1,6 @@
 //! A row for each matching span. The hits wait in a temporary file, since a column's type depends on all of its values.
 
 use std::{
-    collections::HashMap,
     io::{self, BufRead, BufReader, BufWriter, IsTerminal, Seek, Write},
     sync::Arc,
     time::Duration,
@@ -11,20 +10,15 @@ use anyhow::{Context, Result, ensure};
 use chrono::{DateTime, SecondsFormat};
 use futures::{StreamExt, executor::block_on_stream, stream};
 use serde_json::Value;
-use tidewrack_index::Scalar;
-use tidewrack_spans::{
-    SpanKey,
-    otlp::{self, Span},
-    query::{Fields, Picker},
-};
+use tidewrack_spans::query::Fields;
 use tokio::task::block_in_place;
 
-use super::batch::{self, Output};
+use super::{
+    batch::Output,
+    texts::{Texts, missing},
+};
 use crate::{
-    api::{
-        export::TraceList,
-        types::{Hit, Search, SearchResults},
-    },
+    api::types::{Hit, Search, SearchResults},
     cli::{
         client::Client,
         search::nanos,
@@ -122,63 +116,9 @@ fn row(mut hit: Hit, fields: &[String], columns: &[Column]) -> Result<Vec<Value>
     Ok(row)
 }
 
-/// The length of the whole text, if this is one that a hit has cut.
-fn whole_len(value: &Value) -> Option<usize> {
-    let (start, len) = value.as_str()?.strip_suffix(" bytes]")?.rsplit_once("… [")?;
-    len.parse().ok().filter(|_| start.len() >= 2000)
-}
-
-/// How much longer a hit is with its texts whole.
-fn missing(hit: &Hit) -> usize {
-    hit.fields.values().flatten().filter_map(whole_len).fold(0, usize::saturating_add)
-}
-
-/// Reads the spans that have long texts, and puts those in place of their starts.
-async fn complete(client: Client, hits: Vec<Hit>, fields: Arc<[(String, Fields)]>) -> Result<Vec<Hit>> {
-    let cut = || hits.iter().enumerate().filter(|(_, hit)| missing(hit) > 0);
-    let (trace_ids, span_ids): (Vec<_>, _) = cut().map(|(_, hit)| (hit.trace_id.clone(), hit.span_id.clone())).unzip();
-    if trace_ids.is_empty() {
-        return Ok(hits);
-    }
-    let place = |(at, hit): (usize, &Hit)| {
-        Ok((
-            SpanKey {
-                start: nanos(&hit.start_time_unix_nano),
-                trace: hit.trace_id.parse()?,
-                span: hit.span_id.parse()?,
-            },
-            at,
-        ))
-    };
-    let places = cut().map(place).collect::<Result<HashMap<_, _>>>()?;
-    let fill = |hits: &mut Vec<Hit>, spans: Vec<Span>| {
-        for (span, &at) in spans.iter().filter_map(|span| Some((span, places.get(&span.key)?))) {
-            for (name, field) in fields.iter() {
-                let cut =
-                    hits[at].fields.get_mut(name).into_iter().flatten().filter(|value| whole_len(value).is_some());
-                restore(cut, span, field);
-            }
-        }
-        Ok(())
-    };
-    batch::read(&client, &TraceList { trace_ids, span_ids: Some(span_ids) }, || hits.clone(), fill).await
-}
-
-/// A text stays cut if the span no longer has it.
-fn restore<'a>(cut: impl Iterator<Item = &'a mut Value>, span: &Span, field: &Fields) {
-    let (mut cut, fields) = (cut.peekable(), [field]);
-    for mut picker in [Picker::of_span(span, &fields), Picker::of_origin(&span.origin, &fields)] {
-        while cut.peek().is_some()
-            && let Some((_, picked)) = picker.step()
-        {
-            if let Some(value @ otlp::Value::Text { text, .. }) = picked.map(|picked| picked.value)
-                && let Scalar::Text(start) = Scalar::of(value)
-                && let Some(place) = cut.next_if(|cut| cut.as_str() == Some(&start))
-            {
-                *place = text.into();
-            }
-        }
-    }
+pub fn rfc_3339(nanos: u128) -> String {
+    let time = DateTime::UNIX_EPOCH + Duration::new((nanos / 1_000_000_000) as u64, (nanos % 1_000_000_000) as u32);
+    time.to_rfc3339_opts(SecondsFormat::Nanos, true)
 }
 
 fn write_lines(
@@ -193,9 +133,7 @@ fn write_lines(
             line.clear();
             for ((column, name), mut cell) in columns.iter().zip(&names).zip(row) {
                 if let (Kind::Time, Some(time)) = (column.kind, cell.as_u64()) {
-                    cell = (DateTime::UNIX_EPOCH + Duration::from_nanos(time))
-                        .to_rfc3339_opts(SecondsFormat::Nanos, true)
-                        .into();
+                    cell = rfc_3339(time.into()).into();
                 }
                 write!(line, "{}{name}:", if line.is_empty() { '{' } else { ',' })?;
                 serde_json::to_writer(&mut line, &cell)?;
@@ -220,8 +158,10 @@ pub async fn export(
         fields.extend((!fields.iter().any(|known| known == name)).then(|| name.to_owned()));
     }
     let mut file = BufWriter::new(tempfile::tempfile().context("can't use a temporary file")?);
-    let (mut seen, mut total) = (Vec::from_iter(fields.iter().map(|_| Seen::default())), 0);
+    let mut seen = Vec::from_iter(fields.iter().map(|_| Seen::default()));
+    let (mut found, mut written, mut snapshot) = (0, 0, String::new());
     let keep = |page: SearchResults| {
+        snapshot = page.snapshot;
         for hit in page.hits {
             fields
                 .iter()
@@ -229,7 +169,7 @@ pub async fn export(
                 .for_each(|(field, seen)| seen.add(hit.fields.get(field).map_or(&[], Vec::as_slice)));
             serde_json::to_writer(&mut file, &hit).context("can't use a temporary file")?;
             file.write_all(b"\n")?;
-            total += 1;
+            found += 1;
         }
         Ok(())
     };
@@ -259,19 +199,24 @@ pub async fn export(
         }
         anyhow::Ok(Some(hits).filter(|hits| !hits.is_empty()))
     };
-    let parsed = fields.iter().map(|name| Ok((name.clone(), Fields::parse(name)?))).collect::<Result<Arc<[_]>>>()?;
+    let parsed = fields.iter().map(|name| Ok((name.clone(), Fields::parse(name)?))).collect::<Result<_>>()?;
+    let texts = Arc::new(Texts { client: client.clone(), fields: parsed, snapshot });
     let fetch = |hits: Result<Vec<Hit>>| {
-        let (client, parsed) = (client.clone(), parsed.clone());
-        tokio::spawn(async move { complete(client, hits?, parsed).await })
+        let texts = texts.clone();
+        tokio::spawn(async move { texts.complete(hits?).await })
     };
     let batches = stream::iter(std::iter::from_fn(|| next_hits().transpose())).map(fetch).buffered(concurrency);
-    let rows = block_on_stream(batches).map(|hits| hits??.into_iter().map(|hit| row(hit, &fields, &columns)).collect());
+    let rows = block_on_stream(batches)
+        .map(|hits| hits??.into_iter().inspect(|_| written += 1).map(|hit| row(hit, &fields, &columns)).collect());
     block_in_place(|| {
         Output::with(|out| match format {
             Format::Jsonl => write_lines(out, &columns, rows),
             Format::Parquet => super::parquet::write(out, &columns, rows),
         })
     })?;
-    note(&format!("Exported {}.", count(total, "row")));
+    if written < found {
+        note(&format!("Left out {}, deleted or expired since the search.", count(found - written, "span")));
+    }
+    note(&format!("Exported {}.", count(written, "row")));
     Ok(())
 }

@@ -139,7 +139,7 @@ impl LaterCopies {
         sender.flush().await?;
         let ids = self.spans.copies.iter().map(|(_, Span { key, .. })| (key.trace.to_string(), key.span.to_string()));
         let (trace_ids, span_ids) = ids.unzip();
-        let (client, list) = (&self.client, TraceList { trace_ids, span_ids: Some(span_ids) });
+        let (client, list) = (&self.client, TraceList { trace_ids, span_ids: Some(span_ids), at: None });
         let take = |prints: &mut Vec<Print>, spans: Vec<Span>| {
             prints.extend(spans.iter().map(Print::of_span));
             Ok(())
@@ -155,7 +155,7 @@ impl LaterCopies {
     pub async fn send_notes(&mut self, sender: &mut NoteSender) -> Result<()> {
         sender.flush().await?;
         let trace_ids = self.notes.copies.iter().map(|(_, note)| note.trace_id.clone()).collect();
-        let (client, list) = (&self.client, TraceList { trace_ids, span_ids: None });
+        let (client, list) = (&self.client, TraceList { trace_ids, ..TraceList::default() });
         let read = async || -> Result<Vec<Print>> {
             let mut json = notes::of_traces(client, &list).await?;
             json.rewind()?;
