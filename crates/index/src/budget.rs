@@ -33,6 +33,10 @@ impl<'a, I: Io> Claim<'a, I> {
         Ok(())
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Leaves it to the caller to release its bytes.
     pub fn hand_over(mut self) -> usize {
         std::mem::take(&mut self.bytes)

@@ -173,6 +173,18 @@ impl<K: Key, V: Amount> Counts<K, V> {
         self.left_out as f64 / page.max(1) as f64
     }
 
+    /// About how many bytes its keys take with those from the cut on, and would take if no two spans had the same. It can't tell if
+    /// all were left out.
+    pub fn key_bytes(&mut self) -> Option<[f64; 2]> {
+        self.settle();
+        if self.entries.is_empty() {
+            return self.cut.is_none().then_some([0.0; 2]);
+        }
+        let bytes = self.entries.iter().map(|(key, amount)| weight(key, amount) - amount.listed()).sum::<usize>();
+        let kept = spans(&self.entries).max(1);
+        Some([kept, self.entries.len() as u64].map(|among| bytes as f64 * (kept + self.left_out) as f64 / among as f64))
+    }
+
     /// The counts in order of key, and the least key that was left out.
     pub fn into_page(mut self) -> (Vec<(K, V)>, Option<K>) {
         self.settle();

@@ -6,7 +6,7 @@
 use std::{collections::HashSet, sync::Arc};
 
 use futures::FutureExt;
-use tidewrack_engine::{Engine, Permit, Share, Work};
+use tidewrack_engine::{Charge, Engine, Permit, Share, Work};
 use tidewrack_index::{Hit, Scalar, Snippet, Values};
 use tidewrack_spans::otlp::Span;
 
@@ -14,6 +14,7 @@ use super::{
     best::Best,
     coordinator::HIT_MEMORY,
     searcher::{Operation, Response},
+    snapshot::Snapshot,
 };
 use crate::{Error, base::fault::Outcome};
 
@@ -33,11 +34,34 @@ pub struct Room<'a> {
     permit: Option<Permit>,
 }
 
+/// Memory that is held until this is dropped.
+pub type Taken = (Option<Permit>, Charge);
+
+impl Snapshot {
+    /// An empty one for its request.
+    pub(super) fn room(&self) -> Room<'_> {
+        Room::new(&self.reading.cx.engine, &self.work, 0)
+    }
+}
+
 impl<'a> Room<'a> {
     pub fn new(engine: &Engine, work: &'a Work, hits: usize) -> Self {
         // What the request has reserved for its page is not to be had again.
         let most = engine.shares().search - (hits * HIT_MEMORY).min(engine.shares().search / 4);
         Self { work, covered: COVERED.0 + hits * COVERED.1, most, permit: None }
+    }
+
+    /// Takes memory for the same request, apart from this room. What is beyond `divisible` no smaller question would spare, so it is
+    /// only charged.
+    pub fn take(&self, bytes: usize, divisible: usize) -> Outcome<Taken> {
+        let mut own = Self { permit: None, ..*self };
+        own.cover(bytes.min(divisible).min(self.most))?;
+        Ok((own.permit, self.work.charge(bytes.saturating_sub(divisible))))
+    }
+
+    /// The most that it can cover.
+    pub fn most(&self) -> usize {
+        self.most
     }
 
     /// It never waits, because more results would pile up meanwhile.

@@ -154,9 +154,11 @@ impl<'a> Parts<'a> {
         Ok(Matches::Parts(Box::new(Parts { snapshot, search, traces })))
     }
 
-    fn ranges(&self) -> Outcome<Ranges<'_>> {
-        let traces = self.traces.iter().map(Spill::merged).collect::<Outcome<_>>()?;
-        let room = Room::new(&self.snapshot.reading.cx.engine, &self.snapshot.work, 0);
+    async fn ranges(&self) -> Outcome<Ranges<'_>> {
+        let (mut traces, room) = (Vec::new(), self.snapshot.room());
+        for spill in &self.traces {
+            traces.push(spill.merged().await?);
+        }
         Ok(Ranges { parts: self, traces, next: Some(TraceId::default()), room })
     }
 
@@ -164,7 +166,7 @@ impl<'a> Parts<'a> {
         if self.search.limit == 0 {
             return Ok(Vec::new());
         }
-        let (mut best, mut ranges) = (Best::new(&self.search), self.ranges()?);
+        let (mut best, mut ranges) = (Best::new(&self.search), self.ranges().await?);
         let mut room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, self.search.limit);
         while let Some(part) = ranges.next().await? {
             room.cover(hits_memory(best.kept()))?;
@@ -174,7 +176,7 @@ impl<'a> Parts<'a> {
     }
 
     async fn tally(&self, asked: &Breakdown, into: &Keyed<'_>) -> Outcome<(u64, Facets)> {
-        let (mut total, mut facets, mut ranges) = (0, Facets::default(), self.ranges()?);
+        let (mut total, mut facets, mut ranges) = (0, Facets::default(), self.ranges().await?);
         while let Some(search) = &ranges.next().await? {
             let (spans, more) = Scan { snapshot: self.snapshot, search, into }.run(None, asked).await?;
             total += spans;

@@ -3,6 +3,7 @@
 //! The first step asks for everything, and is mostly the only one. If its keys don't fit, the rest are asked for in windows
 //! of start times, a few at once, which are cut so that each is likely to fit. A window means the same wherever its spans
 //! are stored, so data that moves costs only the steps under way. The steps' keys are added up in a [`Spill`].
+//! Long keys that recur throughout a window would be in each of its parts again, so such a window is paged by key.
 //! See `journal/scans.md`.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
@@ -11,24 +12,20 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_engine::Work;
 use tidewrack_index::{
-    Amount, Breakdown, Counts, Dimension, Facets, Filter, Group, GroupKey, Grouping, Key, Search, Sighting, Sightings,
+    Amount, Breakdown, Counts, Dimension, Facets, Filter, Group, GroupKey, Grouping, Groups, Key, Search, Sighting,
+    Sightings,
 };
 use tidewrack_spans::TraceId;
 
-use super::{
-    notes,
-    pace::Pace,
-    plan::Plan,
-    snapshot::Snapshot,
-    spill::{Scratch, Spill},
-    totals::check_buckets,
-};
+use super::{notes, pace::Pace, plan::Plan, snapshot::Snapshot, spill::Spill, totals::check_buckets};
 use crate::base::fault::{Fault, Outcome};
 
 /// Windows that are under way at once. Each has its share of the room.
 const AT_ONCE: usize = 4;
 /// If so many more pages of keys would finish a window, it is cheaper to read it again for each than to cut it up.
 const FEW_PAGES: f64 = 2.0;
+/// Reading a span again takes about as long as gathering, sending and spilling so many bytes of keys.
+const SPAN_BYTES: f64 = 128.0;
 /// The most windows that one is cut into, and how finely its matches are surveyed for that.
 const MOST_WINDOWS: u64 = 256;
 const BUCKETS: u64 = 4_096;
@@ -53,14 +50,29 @@ struct Rest {
     asked: Breakdown,
     /// About how many more steps of the same room it would take.
     pages: f64,
+    /// About how many bytes of keys those have, and would have if no two spans had the same.
+    distinct: f64,
+    repeated: f64,
+}
+
+impl Rest {
+    /// Whether paging by key would be cheaper than windows that all have the same keys.
+    fn may_be_paged(&self) -> bool {
+        self.repeated > 4.0 * self.distinct && self.repeated > self.pages * self.spans as f64 * SPAN_BYTES
+    }
 }
 
 impl<'a> Keyed<'a> {
-    pub fn new(scratch: &'a Scratch, asked: &Breakdown) -> Self {
+    pub fn new(snapshot: &'a Snapshot, asked: &Breakdown) -> Self {
+        let scratch = &snapshot.scratch;
         Self {
-            trace: Spill::new(scratch),
-            sightings: Spill::new(scratch),
-            groups: asked.groups.keys().map(|grouping| (grouping.clone(), Spill::new(scratch))).collect(),
+            trace: Spill::new(scratch, snapshot.room()),
+            sightings: Spill::new(scratch, snapshot.room()),
+            groups: asked
+                .groups
+                .keys()
+                .map(|grouping| (grouping.clone(), Spill::new(scratch, snapshot.room())))
+                .collect(),
             histogram: None,
         }
     }
@@ -74,6 +86,7 @@ impl<'a> Keyed<'a> {
         to_charge: Option<&Work>,
     ) -> Outcome<Option<Rest>> {
         let (mut rest, mut pages) = (Breakdown::default(), 0.0);
+        let [distinct, repeated] = key_bytes(facets);
         rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages, None).await?;
         let first = take_page(&self.sightings, &mut facets.sightings, &mut pages, None).await?;
         rest.sightings = first.zip(asked.sightings).map(|(first, asked)| Sightings { first, ..asked });
@@ -84,8 +97,14 @@ impl<'a> Keyed<'a> {
             let first = take_page(&self.groups[grouping], groups, &mut pages, to_charge).await?;
             rest.groups.extend(first.map(|first| (grouping.clone(), first)));
         }
-        Ok((rest != Breakdown::default()).then_some(Rest { window, spans, asked: rest, pages }))
+        Ok((rest != Breakdown::default()).then_some(Rest { window, spans, asked: rest, pages, distinct, repeated }))
     }
+}
+
+/// The sums of [`Counts::key_bytes`] of a step's groups. They are 0 if only a shorter window gets any further.
+fn key_bytes(facets: &mut Facets) -> [f64; 2] {
+    let add = |[a, b]: [f64; 2], groups: &mut Groups| groups.key_bytes().map(|[more, also]| [a + more, b + also]);
+    facets.groups.iter_mut().try_fold([0.0; 2], add).unwrap_or_default()
 }
 
 /// Returns the first key that was left out, and raises `pages` to what the rest would take.
@@ -136,7 +155,9 @@ impl Scan<'_> {
             let (spans, facets) = self.step_of_all(plan, &None).boxed().await?;
             let pages = spans as f64 / fitting;
             if pages > FEW_PAGES + 1.0 {
-                self.finish(Rest { window: 0..=u64::MAX, spans, asked: asked.clone(), pages }).boxed().await?;
+                let rest =
+                    Rest { window: 0..=u64::MAX, spans, asked: asked.clone(), pages, distinct: 0.0, repeated: 0.0 };
+                self.finish(rest).boxed().await?;
                 return Ok((spans, facets));
             }
         }
@@ -171,13 +192,13 @@ impl Scan<'_> {
 
     async fn finish(&self, rest: Rest) -> Outcome<()> {
         let Snapshot { reading, work, .. } = &**self.snapshot;
-        let window = self.snapshot.starts(&self.search.filter);
-        let windows =
-            self.cut(&Rest { window, asked: Breakdown::default(), pages: rest.pages, ..rest }, AT_ONCE).await?;
+        let rest = Rest { window: self.snapshot.starts(&self.search.filter), ..rest };
+        let (windows, asked) = self.page_or_cut(rest, (1, AT_ONCE)).await?;
+        let asked = &asked;
         // The newest spans are the next to be sealed or merged, so their windows go first.
         let (older, ways) = (windows.len() - windows.len().div_ceil(4), windows.len().min(AT_ONCE));
         let mut windows = Vec::from_iter(windows.into_iter().enumerate().rev());
-        let (pace, asked) = (&Pace::order(&mut windows, AT_ONCE, |&(at, _)| (at >= older, at as u64)), &rest.asked);
+        let pace = &Pace::order(&mut windows, AT_ONCE, |&(at, _)| (at >= older, at as u64));
         let drain = |(at, (_, window))| async move {
             pace.started(at);
             self.drain(window, asked, ways).await.inspect(|()| pace.finished())
@@ -196,10 +217,34 @@ impl Scan<'_> {
         while let Some((window, asked)) = steps.pop() {
             let (spans, mut facets) = self.step(&window, self.with_room(&asked, ways)).await?;
             if let Some(rest) = self.into.take((window, &asked), (spans, &mut facets), None).await? {
-                steps.extend(self.cut(&rest, 1).await?.into_iter().map(|window| (window, rest.asked.clone())));
+                let (windows, asked) = self.page_or_cut(rest, (ways, 1)).boxed().await?;
+                steps.extend(windows.into_iter().map(|window| (window, asked.clone())));
             }
         }
         Ok(())
+    }
+
+    /// Returns the windows that are left of a step, with what to ask of them. Its room was one of so many `ways`, and theirs is so many
+    /// times `less`. If they would each have most of its keys again, it first takes pages of those, for as long as they last as foreseen.
+    async fn page_or_cut(&self, mut rest: Rest, (ways, less): (usize, usize)) -> Outcome<(Vec<Window>, Breakdown)> {
+        loop {
+            let windows = self.cut(&rest, less).await?;
+            if windows.len() <= 1 || !rest.may_be_paged() {
+                return Ok((windows, rest.asked));
+            }
+            let sample = self.step(&windows[windows.len() / 2], self.with_room(&rest.asked, ways));
+            let [distinct, _] = key_bytes(&mut sample.await?.1);
+            if distinct < rest.distinct / 2.0 {
+                return Ok((windows, rest.asked));
+            }
+            let mut foreseen = 2.0 * rest.pages;
+            while rest.pages <= foreseen && rest.distinct > 0.0 {
+                let (spans, mut facets) = self.step(&rest.window, self.with_room(&rest.asked, ways)).await?;
+                let next = self.into.take((rest.window, &rest.asked), (spans, &mut facets), None).await?;
+                let Some(next) = next else { return Ok(Default::default()) };
+                (rest, foreseen) = (next, foreseen - 1.0);
+            }
+        }
     }
 
     /// Cuts a window into those whose keys are likely to fit in one of so many `ways` of the room that it had.

@@ -30,8 +30,8 @@ impl Snapshot {
             self.keys_of(query, 0, Breakdown { sightings, ..Breakdown::default() })
         };
         let (firsts, thens) = futures::try_join!(starts(&condition.first, Order::Oldest), starts(then, Order::Newest))?;
-        let (mut firsts, mut thens) = (firsts.sightings.merged()?, thens.sightings.merged()?);
-        let (found, mut run, mut last_trace) = (Spill::new(&self.scratch), Vec::new(), None);
+        let (mut firsts, mut thens) = (firsts.sightings.merged().await?, thens.sightings.merged().await?);
+        let (found, mut run, mut last_trace) = (Spill::new(&self.scratch, self.room()), Vec::new(), None);
         while let Some((first, _)) = firsts.next().await? {
             // Sightings are in order of trace and then of time, so a trace's first one is its earliest.
             if last_trace.replace(first.trace) == Some(first.trace) {
@@ -52,7 +52,7 @@ impl Snapshot {
     /// Those of a few traces that satisfy a condition.
     pub(super) async fn satisfying_among(self: &Arc<Self>, condition: &Condition, few: Traces) -> Outcome<Traces> {
         let condition = condition.map(&|query| Query::And(vec![Query::InTraces(few.clone()), query.clone()]));
-        let (mut traces, mut found) = (self.satisfying(&condition).await?.merged()?, Vec::new());
+        let (mut traces, mut found) = (self.satisfying(&condition).await?.merged().await?, Vec::new());
         while let Some((trace, _)) = traces.next().await? {
             found.push(trace);
         }
@@ -61,7 +61,7 @@ impl Snapshot {
 
     /// The keyed counts of all the spans that match a query without `TRACE(...)`, from a start time on.
     pub(super) async fn keys_of(self: &Arc<Self>, query: &Query, start: u64, asked: Breakdown) -> Outcome<Keyed<'_>> {
-        let keyed = Keyed::new(&self.scratch, &asked);
+        let keyed = Keyed::new(self, &asked);
         let mut search = Search::new(query.clone(), 0);
         search.filter.start = start;
         Scan { snapshot: self, search: &search, into: &keyed }.run(None, &asked).await?;

@@ -1,106 +1,108 @@
 //! Counts by key that may be too many for memory. They are written as sorted runs, and merged as they are read back.
+//!
+//! A merge holds a block and a key of each run. So runs that are many, or have long keys, are first added up into fewer, in passes
+//! that reuse their room. The same is done when the file fills, since runs mostly repeat each other's keys.
+
+mod scratch;
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
-    io::{self, Read, Seek, SeekFrom, Write},
-    path::Path,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    collections::{BinaryHeap, VecDeque},
+    sync::{Arc, OnceLock},
 };
 
-use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
-use tempfile::SpooledTempFile;
 use tidewrack_engine::Charge;
 use tidewrack_index::{Amount, Key, pause};
-use xxhash_rust::xxh3::xxh3_64;
+use tokio::sync::Mutex;
 
-use crate::{
-    Error,
-    base::{
-        fault::{Fault, Outcome},
-        space::Space,
-    },
-};
+use self::scratch::IN_MEMORY;
+pub use self::scratch::{Block, Scratch};
+use super::gathered::{Room, Taken};
+use crate::base::fault::{Fault, Outcome};
 
-/// A search that keeps no more than this touches no disk.
-const IN_MEMORY: usize = 1 << 20;
-/// The most that one search may write, and all of a node's searches together, however much room the disk has.
-const MOST: u64 = 2 << 30;
-const MOST_OF_ALL: u64 = 2 * MOST;
-/// A merge holds one block of each run.
+/// A block ends with the entry that takes it to this length.
 const BLOCK: usize = 8 << 10;
-/// So many blocks take about a millisecond to write or to merge.
-const BLOCKS_A_SLICE: usize = 16;
+/// So many bytes take about a millisecond to write or to merge.
+const SLICE: usize = 16 * BLOCK;
+/// The memory of a merge that a search reads, beside up to some dozens of others, and that of a pass. Only a single run's, or for
+/// a pass two runs', can be more.
+const OPEN_MEMORY: usize = 4 << 20;
+const PASS_MEMORY: usize = 16 << 20;
 
-/// One search's temporary file. It has no name, so it is gone with the search or the process.
-pub struct Scratch {
-    file: Mutex<SpooledTempFile>,
-    /// The length of this file, and that of all the node's.
-    len: AtomicU64,
-    all: Arc<AtomicU64>,
-    space: Arc<Space>,
+/// Entries in order of key.
+#[derive(Clone)]
+struct Written {
+    blocks: Arc<[Block]>,
+    bytes: usize,
+    /// The most that reading it takes.
+    memory: usize,
 }
 
-impl Drop for Scratch {
-    fn drop(&mut self) {
-        self.all.fetch_sub(*self.len.get_mut(), Relaxed);
+#[derive(Default)]
+pub struct Runs {
+    all: VecDeque<Written>,
+    /// Their bytes when they were last added up to make room.
+    summed: usize,
+    /// Whether a pass has failed or was dropped, and has taken some of them with it.
+    is_torn: bool,
+}
+
+impl Runs {
+    fn total(&self, of: fn(&Written) -> usize) -> usize {
+        self.all.iter().map(of).sum()
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct Block {
-    at: u64,
-    len: usize,
-    checksum: u64,
+struct Writer<'a> {
+    scratch: &'a Scratch,
+    blocks: Vec<Block>,
+    open: Vec<u8>,
+    unpaused: usize,
 }
 
-fn disk_fault(cause: io::Error) -> Fault {
-    Fault::elsewhere(format!("a search's temporary file failed: {cause}"))
-}
-
-impl Scratch {
-    pub fn new(folder: &Path, all: &Arc<AtomicU64>, space: &Arc<Space>) -> Self {
-        let file = Mutex::new(tempfile::spooled_tempfile_in(IN_MEMORY, folder));
-        Self { file, len: 0.into(), all: all.clone(), space: space.clone() }
+impl<'a> Writer<'a> {
+    fn new(scratch: &'a Scratch) -> Self {
+        Self { scratch, blocks: Vec::new(), open: Vec::new(), unpaused: 0 }
     }
 
-    pub fn write(&self, bytes: &[u8]) -> Outcome<Block> {
-        let mut file = self.file.lock();
-        let at = file.seek(SeekFrom::End(0)).map_err(disk_fault)?;
-        if at > MOST {
-            let cause = "the values or traces to count take over 2 GiB; narrow the query, or set start and end";
-            return Err(Error::Invalid(cause.into()).into());
+    /// A large amount is written in parts, each of which repeats the key.
+    async fn push(&mut self, key: impl Key + Serialize, amount: impl Amount + Serialize) -> Outcome<()> {
+        let (mut rest, most) = (Some(amount), BLOCK.max(key.heap()));
+        while let Some(part) = rest.as_mut().and_then(|rest| rest.split_off(most)).or_else(|| rest.take()) {
+            postcard::to_io(&(&key, part), &mut self.open).expect("keys are plain data");
+            if self.open.len() >= BLOCK {
+                self.blocks.push(self.scratch.write(&self.open)?);
+                self.unpaused += self.open.len();
+                self.open.clear();
+                pause_if_due(&mut self.unpaused).await;
+            }
         }
-        self.len.fetch_add(bytes.len() as u64, Relaxed);
-        let others = self.all.fetch_add(bytes.len() as u64, Relaxed);
-        if others > MOST_OF_ALL && at > IN_MEMORY as u64 {
-            return Err(Error::BUSY.into());
-        }
-        let len = bytes.len() as u64;
-        let new = if file.is_rolled() { len } else { at + len };
-        if at + len > IN_MEMORY as u64 && !self.space.take_for_search(new, others + len) {
-            return Err(Fault::elsewhere("the disk is too full for a search's temporary file"));
-        }
-        file.write_all(bytes).map_err(disk_fault)?;
-        Ok(Block { at, len: bytes.len(), checksum: xxh3_64(bytes) })
+        Ok(())
     }
 
-    pub fn read(&self, block: Block) -> Outcome<Vec<u8>> {
-        let (mut file, mut bytes) = (self.file.lock(), vec![0; block.len]);
-        file.seek(SeekFrom::Start(block.at)).and_then(|_| file.read_exact(&mut bytes)).map_err(disk_fault)?;
-        if xxh3_64(&bytes) == block.checksum { Ok(bytes) } else { Err(disk_fault(io::ErrorKind::InvalidData.into())) }
+    fn finish(mut self) -> Outcome<Written> {
+        if !self.open.is_empty() {
+            self.blocks.push(self.scratch.write(&self.open)?);
+        }
+        let lengths = || self.blocks.iter().map(|block| block.len);
+        let (bytes, longest) = (lengths().sum(), lengths().max().unwrap_or(0));
+        Ok(Written { blocks: self.blocks.into(), bytes, memory: 2 * longest + 256 })
     }
 }
 
-pub type Runs = Vec<Vec<Block>>;
+async fn pause_if_due(unpaused: &mut usize) {
+    if *unpaused >= SLICE {
+        *unpaused = 0;
+        pause().await;
+    }
+}
 
 /// The sum of any number of pages of counts.
 pub struct Spill<'a, K, V = u64> {
     scratch: &'a Scratch,
+    /// Each merge takes its memory from another like it.
+    room: Room<'a>,
     runs: Mutex<Runs>,
     /// A page that is not among the runs, with the charge for its memory.
     kept: OnceLock<(Page<K, V>, Charge)>,
@@ -109,13 +111,13 @@ pub struct Spill<'a, K, V = u64> {
 type Page<K, V> = Arc<Vec<(K, V)>>;
 
 impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + DeserializeOwned> Spill<'a, K, V> {
-    pub fn new(scratch: &'a Scratch) -> Self {
-        Self::with_runs(scratch, Runs::new())
+    pub fn new(scratch: &'a Scratch, room: Room<'a>) -> Self {
+        Self::with_runs(scratch, room, Runs::default())
     }
 
     /// One that goes on from [`Self::into_runs`] of another in the same file.
-    pub fn with_runs(scratch: &'a Scratch, runs: Runs) -> Self {
-        Self { scratch, runs: Mutex::new(runs), kept: OnceLock::new() }
+    pub fn with_runs(scratch: &'a Scratch, room: Room<'a>, runs: Runs) -> Self {
+        Self { scratch, room, runs: Mutex::new(runs), kept: OnceLock::new() }
     }
 
     /// Those of one that has [kept](Self::keep) nothing.
@@ -134,45 +136,84 @@ impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + Deserial
         self.add(page).await
     }
 
-    /// Adds counts that are in order of key. A large amount is written in parts.
+    /// Adds counts that are in order of key. No merge of it may be open.
     pub async fn add(&self, page: Vec<(K, V)>) -> Outcome<()> {
-        let (mut run, mut block, last) = (Vec::new(), Vec::new(), page.len());
-        for (number, (key, amount)) in (1..).zip(page) {
-            let mut rest = Some(amount);
-            while let Some(part) = rest.as_mut().and_then(|rest| rest.split_off(BLOCK)).or_else(|| rest.take()) {
-                block = postcard::to_io(&(&key, part), block).expect("keys are plain data");
-                if block.len() >= BLOCK || (number == last && rest.is_none()) {
-                    run.push(self.scratch.write(&block)?);
-                    block.clear();
-                    if run.len() % BLOCKS_A_SLICE == 0 {
-                        pause().await;
-                    }
-                }
-            }
+        if page.is_empty() {
+            return Ok(());
         }
-        self.runs.lock().push(run);
+        let mut runs = self.runs.lock().await;
+        let bytes = page.iter().map(|(key, amount)| size_of::<K>() + key.heap() + amount.listed()).sum();
+        if self.scratch.is_crowded_by(bytes) && runs.total(|run| run.bytes) > runs.summed + runs.summed / 8 {
+            self.reduce(&mut runs, 0).await?;
+            runs.summed = runs.total(|run| run.bytes);
+        }
+        let mut run = Writer::new(self.scratch);
+        for (key, amount) in page {
+            run.push(key, amount).await?;
+        }
+        runs.all.push_back(run.finish()?);
         Ok(())
     }
 
     /// Reads all that has been added, from the least key on.
-    pub fn merged(&self) -> Outcome<Merged<'a, K, V>> {
-        let run = |blocks: &Vec<Block>| Run {
-            blocks: blocks.clone().into_iter(),
-            bytes: Vec::new(),
-            page: None,
-            read: 0,
-            amount: V::default(),
-        };
-        let mut runs = Vec::from_iter(self.runs.lock().iter().map(run));
-        runs.extend(self.kept.get().map(|(page, _)| Run { page: Some(page.clone()), ..run(&Vec::new()) }));
-        let mut merged = Merged { scratch: self.scratch, runs, heads: BinaryHeap::new(), unpaused: 0 };
-        (0..merged.runs.len()).try_for_each(|run| merged.advance(run))?;
+    pub async fn merged(&self) -> Outcome<Merged<'a, K, V>> {
+        let mut runs = self.runs.lock().await;
+        self.reduce(&mut runs, OPEN_MEMORY).await?;
+        self.open(runs.all.make_contiguous(), self.kept.get().map(|(page, _)| page.clone()), false).await
+    }
+
+    /// Adds runs up, oldest first, until there is one or all can be read in so much memory.
+    async fn reduce(&self, runs: &mut Runs, goal: usize) -> Outcome<()> {
+        if std::mem::replace(&mut runs.is_torn, true) {
+            return Err(Fault::elsewhere("a search's temporary file was left unfinished"));
+        }
+        let mut memory = runs.total(|run| run.memory);
+        while runs.all.len() > 1 && memory > goal {
+            let (mut inputs, mut taken, mut widest) = (Vec::new(), 0, 0);
+            while let Some(run) = runs.all.pop_front_if(|next| {
+                inputs.len() < 2 || (taken + next.memory <= PASS_MEMORY && memory - taken + widest > goal)
+            }) {
+                (taken, widest) = (taken + run.memory, run.memory.max(widest));
+                inputs.push(run);
+            }
+            let sum = Box::pin(self.pass(&inputs)).await?;
+            memory = memory - taken + sum.memory;
+            runs.all.push_back(sum);
+        }
+        runs.is_torn = false;
+        Ok(())
+    }
+
+    /// Writes the sum of some runs in their place.
+    async fn pass(&self, inputs: &[Written]) -> Outcome<Written> {
+        let (mut merged, mut run) = (self.open(inputs, None, true).await?, Writer::new(self.scratch));
+        while let Some((key, mut sum)) = merged.next_part().await? {
+            while merged.peek() == Some(&key) && sum.listed() <= SLICE.max(key.heap()) {
+                merged.next_part().await?.into_iter().for_each(|(_, amount)| sum.add(amount));
+            }
+            run.push(key, sum).await?;
+        }
+        run.finish()
+    }
+
+    async fn open(&self, runs: &[Written], page: Option<Page<K, V>>, frees: bool) -> Outcome<Merged<'a, K, V>> {
+        let _memory =
+            self.room.take(runs.iter().map(|run| run.memory).sum(), if frees { PASS_MEMORY } else { OPEN_MEMORY })?;
+        let run = |blocks, page| Run { blocks, next: 0, bytes: Vec::new(), page, read: 0, amount: V::default() };
+        let mut runs = Vec::from_iter(runs.iter().map(|written| run(written.blocks.clone(), None)));
+        runs.extend(page.map(|page| run(Arc::default(), Some(page))));
+        let mut merged = Merged { scratch: self.scratch, runs, heads: BinaryHeap::new(), unpaused: 0, frees, _memory };
+        for run in 0..merged.runs.len() {
+            merged.advance(run)?;
+            pause_if_due(&mut merged.unpaused).await;
+        }
         Ok(merged)
     }
 }
 
 struct Run<K, V> {
-    blocks: std::vec::IntoIter<Block>,
+    blocks: Arc<[Block]>,
+    next: usize,
     /// The current block, or else the page that it is, and how much of that has been read.
     bytes: Vec<u8>,
     page: Option<Page<K, V>>,
@@ -189,6 +230,9 @@ pub struct Merged<'a, K, V = u64> {
     heads: BinaryHeap<Reverse<(K, usize)>>,
     /// The bytes that were read since the last pause.
     unpaused: usize,
+    /// Whether it is the last to read its blocks.
+    frees: bool,
+    _memory: Taken,
 }
 
 impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
@@ -200,21 +244,14 @@ impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
     pub async fn next(&mut self) -> Outcome<Option<(K, V)>> {
         let Some((key, mut sum)) = self.next_part().await? else { return Ok(None) };
         while self.peek() == Some(&key) {
-            self.pop()?.into_iter().for_each(|(_, amount)| sum.add(amount));
+            self.next_part().await?.into_iter().for_each(|(_, amount)| sum.add(amount));
         }
         Ok(Some((key, sum)))
     }
 
     /// The next key with only a part of its amount, for amounts that may be too large to add up in memory.
     pub async fn next_part(&mut self) -> Outcome<Option<(K, V)>> {
-        if self.unpaused >= BLOCKS_A_SLICE * BLOCK {
-            self.unpaused = 0;
-            pause().await;
-        }
-        self.pop()
-    }
-
-    fn pop(&mut self) -> Outcome<Option<(K, V)>> {
+        pause_if_due(&mut self.unpaused).await;
         let Some(Reverse((key, run))) = self.heads.pop() else { return Ok(None) };
         let amount = std::mem::take(&mut self.runs[run].amount);
         self.advance(run)?;
@@ -232,14 +269,19 @@ impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
             }
             return Ok(());
         }
-        if run.read == run.bytes.len() {
-            (run.bytes, run.read) = (Vec::new(), 0);
-            let Some(block) = run.blocks.next() else { return Ok(()) };
-            run.bytes = self.scratch.read(block)?;
-            self.unpaused += BLOCK;
+        if run.bytes.is_empty() {
+            let Some(&block) = run.blocks.get(run.next) else { return Ok(()) };
+            (run.bytes, run.read, run.next) = (self.scratch.read(block)?, 0, run.next + 1);
+            self.unpaused += block.len;
+            if self.frees {
+                self.scratch.free(block);
+            }
         }
         let ((key, amount), rest) = postcard::take_from_bytes(&run.bytes[run.read..]).map_err(Fault::elsewhere)?;
         (run.read, run.amount) = (run.bytes.len() - rest.len(), amount);
+        if run.read == run.bytes.len() {
+            run.bytes = Vec::new();
+        }
         self.heads.push(Reverse((key, index)));
         Ok(())
     }
@@ -247,51 +289,84 @@ impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::{
+        collections::BTreeMap,
+        io::{Seek, Write},
+    };
+
+    use futures::FutureExt;
+    use tidewrack_engine::{Class, Engine, Work};
 
     use super::*;
 
-    #[test]
-    fn a_node_whose_files_are_full_refuses_only_large_ones() {
-        let all = Arc::new(AtomicU64::new(MOST_OF_ALL));
-        let scratch = Scratch::new(&std::env::temp_dir(), &all, &Arc::default());
-        assert!(scratch.write(&vec![0; IN_MEMORY + 1]).is_ok());
-        assert_eq!(scratch.write(&[0]).err(), Some(Error::BUSY.into()));
-        drop(scratch);
-        assert_eq!(all.load(Relaxed), MOST_OF_ALL);
+    fn search() -> (Scratch, Work, Engine) {
+        let engine = crate::test_engine();
+        (Scratch::new(&std::env::temp_dir(), &Arc::default(), &Arc::default()), engine.work(1, Class::Search), engine)
     }
 
-    #[test]
-    fn a_file_stops_short_of_the_room_of_the_journal_and_the_ledger() {
-        let written = |free: u64| {
-            let space = Arc::new(Space::default());
-            space.note(free << 20, (100 - free) << 20, 0);
-            let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default(), &space);
-            (0..30).take_while(|_| scratch.write(&vec![0; IN_MEMORY]).is_ok()).count()
-        };
-        // The ledger has 10 MiB of this disk. What fits in memory needs none.
-        assert_eq!([0, 6, 10, 20, 50].map(written), [1, 1, 2, 5, 30]);
+    async fn all(mut merged: Merged<'_, String>) -> Vec<(String, u64)> {
+        let mut found = Vec::new();
+        while let Some(entry) = merged.next().await.unwrap() {
+            found.push(entry);
+        }
+        found
+    }
+
+    fn long(number: usize) -> String {
+        format!("{number:04}{}", "x".repeat(50_000 + number * 7_919 % 50_000))
     }
 
     #[tokio::test]
     async fn runs_on_disk_add_up_and_damage_is_noticed() {
-        let scratch = Scratch::new(&std::env::temp_dir(), &Arc::default(), &Arc::default());
-        let (spill, mut expected) = (Spill::new(&scratch), BTreeMap::<String, u64>::new());
-        let work = crate::test_engine().work(1, tidewrack_engine::Class::Search);
-        for step in 1..=7 {
+        let (scratch, work, engine) = search();
+        let (spill, mut expected) = (Spill::new(&scratch, Room::new(&engine, &work, 0)), BTreeMap::new());
+        for step in 1..=7_u64 {
             let page = Vec::from_iter((0..(step - 1) * 5_000).map(|at| (format!("{:020}", at * step), step)));
             page.iter().for_each(|(key, count)| *expected.entry(key.clone()).or_default() += count);
             if step % 3 == 0 { spill.keep(page, work.charge(0)).await } else { spill.add(page).await }.unwrap();
         }
-        assert!(scratch.file.lock().is_rolled());
-        let (mut merged, mut found) = (spill.merged().unwrap(), Vec::new());
-        while let Some(entry) = merged.next().await.unwrap() {
-            found.push(entry);
-        }
-        assert_eq!(found, Vec::from_iter(expected));
+        assert!(scratch.file.lock().0.is_rolled());
+        assert_eq!(all(spill.merged().await.unwrap()).await, Vec::<(String, u64)>::from_iter(expected));
 
-        scratch.file.lock().rewind().unwrap();
-        scratch.file.lock().write_all(b"\x14x").unwrap();
-        assert!(spill.merged().is_err());
+        scratch.file.lock().0.rewind().unwrap();
+        scratch.file.lock().0.write_all(b"\x14x").unwrap();
+        assert!(spill.merged().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn many_runs_of_long_keys_are_read_in_little_memory() {
+        let (scratch, work, engine) = search();
+        let spill = Spill::new(&scratch, Room::new(&engine, &work, 0));
+        for run in 0..600 {
+            spill.add(vec![(long(run * 7 % 300), 1)]).await.unwrap();
+        }
+        let merged = spill.merged().await.unwrap();
+        let keys = merged.heads.iter().map(|Reverse((key, _))| key.len());
+        assert!(keys.chain(merged.runs.iter().map(|run| run.bytes.len())).sum::<usize>() <= OPEN_MEMORY);
+        assert!(all(merged).await.into_iter().eq((0..300).map(|number| (long(number), 2))));
+    }
+
+    #[tokio::test]
+    async fn only_distinct_keys_count_toward_the_limit_of_the_file() {
+        let (mut scratch, work, engine) = search();
+        scratch.most = 4 << 20;
+        let spill = Spill::new(&scratch, Room::new(&engine, &work, 0));
+        for run in 0..400 {
+            spill.add(vec![(long(run % 20), 1), (long(20 + run % 20), 1)]).await.unwrap();
+        }
+        assert!(all(spill.merged().await.unwrap()).await.into_iter().eq((0..40).map(|number| (long(number), 20))));
+        assert!(scratch.file.lock().1.len < 6 << 20, "the room of runs is used again");
+        assert!(spill.add((40..80).map(|number| (long(number), 1)).collect()).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_pass_that_was_dropped_leaves_no_partial_counts() {
+        let (scratch, work, engine) = search();
+        let spill = Spill::<String>::new(&scratch, Room::new(&engine, &work, 0));
+        for run in 0..60 {
+            spill.add(vec![(long(run), 1)]).await.unwrap();
+        }
+        assert!(tokio::task::unconstrained(spill.merged()).now_or_never().is_none());
+        assert!(spill.merged().await.is_err());
     }
 }

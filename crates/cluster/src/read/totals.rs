@@ -3,6 +3,7 @@
 mod join;
 mod pool;
 mod rank;
+mod shelf;
 mod table;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tidewrack_spans::{TraceId, query::Fields};
 pub use self::pool::Pool;
 use self::{
     pool::without_team,
+    shelf::Shelf,
     table::{Distinct, Spills},
 };
 use super::{gathered::Room, matches::Matches, scan::Keyed, snapshot::Snapshot, spill::Scratch};
@@ -78,10 +80,10 @@ impl Snapshot {
         let trace = (search.by_trace && search.count).then(TraceId::default);
         let groupings = Vec::from_iter(request.groupings(false).iter().flatten().map(without_team));
         let asked = Breakdown { trace, ..Breakdown::of(groupings, 0) };
-        let keyed = Keyed { histogram: request.histogram(), ..Keyed::new(&self.scratch, &asked) };
+        let keyed = Keyed { histogram: request.histogram(), ..Keyed::new(self, &asked) };
         let mut total = matches.tally(&asked, &keyed).await?.0;
         if search.by_trace {
-            let mut traces = keyed.trace.merged()?;
+            let mut traces = keyed.trace.merged().await?;
             total = 0;
             while traces.next().await?.is_some() {
                 total += 1;
@@ -101,7 +103,7 @@ impl Snapshot {
         request: &SearchRequest,
         pool: Option<&Pool>,
     ) -> Outcome<Totals> {
-        let (team, room) = (&self.current.view.settings.name, || Room::new(&self.reading.cx.engine, &self.work, 0));
+        let team = &self.current.view.settings.name;
         let totals = match pool {
             Some(pool) => pool.add(&grouped, team).await.map(|()| Totals::default())?,
             None if request.count_by.fields().into_iter().any(Fields::is_team) => {
@@ -109,7 +111,7 @@ impl Snapshot {
                 pool.add(&grouped, team).await?;
                 pool.totals(request).await?
             }
-            None => grouped.totals(request, &self.scratch, [room(), room()]).await?,
+            None => grouped.totals(request, &self.scratch, [self.room(), self.room()]).await?,
         };
         Ok(Totals { total: grouped.total, ..totals })
     }
@@ -119,21 +121,22 @@ impl Grouped<'_> {
     async fn totals(&self, request: &SearchRequest, scratch: &Scratch, rooms: [Room<'_>; 2]) -> Outcome<Totals> {
         let (by, mut totals) = (&request.count_by, Totals::default());
         if let Some(histogram) = request.histogram() {
-            let mut buckets = self.groups[&histogram].merged()?;
+            let mut buckets = self.groups[&histogram].merged().await?;
             while let Some((key, group)) = buckets.next().await? {
                 totals.time.extend(key.time().zip(Some(group.spans)));
                 check_buckets(totals.time.len())?;
             }
         }
         if let Some(sums) = request.sums()
-            && let Some((_, all)) = self.groups[&sums].merged()?.next().await?
+            && let Some((_, all)) = self.groups[&sums].merged().await?.next().await?
         {
             totals.sums.extend(by.sums.iter().cloned().zip(all.numbers.into_iter().map(|numbers| numbers.sum)));
         }
         let ([mut of_counts, mut of_table], mut held) = (rooms, 0);
         for dimension in &by.values {
             let counting = request.counting_by(dimension, self.is_pooled);
-            let commonest = Commonest::of(dimension, counting, &self.groups, &mut of_counts, &mut held).await?;
+            let commonest =
+                Commonest::of(dimension, counting, (&self.groups, scratch), &mut of_counts, &mut held).await?;
             totals.values.insert(dimension.clone(), commonest);
         }
         if let Some(aggregate) = &by.aggregate {
@@ -149,32 +152,39 @@ impl Commonest {
     async fn of(
         dimension: &Dimension,
         (spans, traces): (Grouping, Option<Grouping>),
-        groups: &Spills<'_>,
+        (groups, scratch): (&Spills<'_>, &Scratch),
         room: &mut Room<'_>,
         held: &mut usize,
     ) -> Outcome<Self> {
-        let mut traces = traces.map(|traces| groups[&traces].merged().map(Distinct)).transpose()?;
-        let (mut commonest, mut counts) = (Self::default(), groups[&spans].merged()?);
+        let mut traces = match traces {
+            Some(traces) => Some(Distinct(groups[&traces].merged().await?)),
+            None => None,
+        };
+        let (mut commonest, mut counts) = (Self::default(), groups[&spans].merged().await?);
+        let shelf = Shelf::new(scratch, room);
+        // Each value with its spans and its traces.
+        let mut leaders = Vec::<(_, u64, _)>::new();
         while let Some((key, group)) = counts.next().await?.filter(|(key, _)| key.ends_with_text()) {
             // Values come in order, so of those with equal counts the earlier stay ahead.
-            let place = commonest.values.partition_point(|&(_, other)| other >= group.spans);
+            let place = leaders.partition_point(|&(_, other, _)| other >= group.spans);
             if place == MAX_COUNTED_VALUES {
                 commonest.other += group.spans;
                 continue;
             }
-            let value = key.parts().next().flatten().unwrap_or_default();
+            let traces = if let Some(traces) = &mut traces { Some(traces.of(&key).await?) } else { None };
+            leaders.insert(place, (shelf.put(key)?, group.spans, traces));
+            commonest.other += leaders.get(MAX_COUNTED_VALUES).map_or(0, |&(_, spans, _)| spans);
+            leaders.truncate(MAX_COUNTED_VALUES);
+            room.cover((*held + shelf.memory()).min(room.most()))?;
+        }
+        drop((counts, traces));
+        for (key, spans, traces) in leaders {
+            let value = key.take().await?.parts().next().flatten().unwrap_or_default();
             let value = if let Dimension::Fields(_) = dimension { Scalar::of_key(value) } else { value };
             *held += value.len();
-            commonest.values.insert(place, (value, group.spans));
-            if let Some(traces) = &mut traces {
-                commonest.traces.insert(place, traces.of(&key).await?);
-                commonest.traces.truncate(MAX_COUNTED_VALUES);
-            }
-            for (value, count) in commonest.values.drain(MAX_COUNTED_VALUES.min(commonest.values.len())..) {
-                *held -= value.len();
-                commonest.other += count;
-            }
             room.cover(*held)?;
+            commonest.values.push((value, spans));
+            commonest.traces.extend(traces);
         }
         Ok(commonest)
     }

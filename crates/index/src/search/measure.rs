@@ -25,6 +25,10 @@ use crate::{Breakdown, Dimension, Error, Group, GroupKey, Grouping, Groups, Io, 
 pub(super) const COLUMN_ROWS: Threshold = Threshold::new(128 << 10, 11);
 /// The most groups that are filled together.
 const OPEN_GROUPS: Threshold = Threshold::new(2048, 2);
+/// A batch that outgrows a smaller reservation before it has its values gets a larger one. Past this it is made smaller.
+const BATCH_MEMORY: usize = 64 << 20;
+/// The groups that are filled together list about so many bytes of numbers at most.
+const OPEN_LISTS: Threshold = Threshold::new(1 << 20, 40);
 
 /// Something that is read of each row.
 type Input = (Dimension, Goal);
@@ -55,19 +59,25 @@ pub(super) async fn measure<R: Reader>(
     let mut pace = Pace::default();
     for (matches, are_calls_kept) in [(matches, true), (unkept, false)] {
         let mut batches = Batches::new(reader, &inputs, notes, are_calls_kept);
-        let (mut first, mut most) = (0, batches.fields.batch().unwrap_or(COLUMN_ROWS.get()));
+        let usual = batches.fields.batch().unwrap_or(COLUMN_ROWS.get());
+        let (mut first, mut most, mut too_much) = (0, usual, 0);
         while let rows = matches.some_from(first, most)
             && let Some(last) = rows.last()
         {
             match batches.read(&rows).await {
                 // Names and values can be of any length.
-                Err(Error::Outgrown(_)) if rows.len() > 1 && batches.has_begun => most = rows.len().div_ceil(8),
+                Err(Error::Outgrown(needed)) if rows.len() > 1 && (batches.has_begun || needed > BATCH_MEMORY) => {
+                    (most, too_much) = (rows.len().div_ceil(8), needed);
+                }
                 read => {
-                    let (values, _claims) = read?;
+                    let (values, claims) = read?;
                     for tally in &mut tallies {
                         tally.add(&values, rows.len(), &mut pace).await?;
                     }
                     first = last + 1;
+                    if 8 * claims.iter().map(Claim::bytes).sum::<usize>() < too_much {
+                        most = usual.min(2 * most);
+                    }
                 }
             }
         }
@@ -212,12 +222,12 @@ impl<'a, I: Io> Tally<'a, I> {
         let (items, size) = self.combinations(values, rows, &mut claim, pace).await?;
         let of_time = |&input: &usize| if let Values::Time(it) = &values[input] { Some(&it.runs[..]) } else { None };
         let all = [(0, rows)];
-        let runs = self.by.iter().find_map(of_time).unwrap_or(&all);
+        let runs = self.stretches(values, self.by.iter().find_map(of_time).unwrap_or(&all));
         let (most, each) = (OPEN_GROUPS.get(), size_of::<Group>() + self.numbers.len() * size_of::<Numbers>());
         let listed = self.numbers.iter().filter(|(_, is_listed)| *is_listed).count();
         claim.grow(8 * size + 2 * size.min(most) * each + (8 * self.numbers.len().min(1) + 16 * listed) * rows)?;
         let (mut spans, mut places, mut next) = (vec![0u32; size], vec![0u32; size], 0);
-        for &(start, count) in runs {
+        for &(start, count) in runs.iter() {
             let (time, end) = (GroupKey::part_for_time(start), next + count);
             while next < end {
                 // The first row of each open group.
@@ -243,6 +253,28 @@ impl<'a, I: Io> Tally<'a, I> {
             }
         }
         Ok(())
+    }
+
+    /// Cuts runs of rows, each with its time and its length, wherever their numbers have filled [`OPEN_LISTS`].
+    fn stretches<'r>(&self, values: &[Values], runs: &'r [(u64, usize)]) -> Cow<'r, [(u64, usize)]> {
+        let listed = self.numbers.iter().filter(|(_, is_listed)| *is_listed).map(|&(input, _)| &values[input]);
+        let fields =
+            Vec::from_iter(listed.filter_map(|it| if let Values::Fields(own) = it { Some(own) } else { None }));
+        if fields.is_empty() {
+            return runs.into();
+        }
+        let (mut stretches, mut first, most) = (Vec::new(), 0, OPEN_LISTS.get());
+        for &(time, count) in runs {
+            let (rows, mut bytes) = (first..first + count, 0);
+            for row in rows.clone() {
+                bytes += fields.iter().flat_map(|it| it.numbers(row)).map(|it| it.list.memory()).sum::<usize>();
+                if bytes > most || row + 1 == rows.end {
+                    stretches.push((time, row + 1 - first));
+                    (first, bytes) = (row + 1, 0);
+                }
+            }
+        }
+        stretches.into()
     }
 
     /// [`Values::items`] for all its keys together.

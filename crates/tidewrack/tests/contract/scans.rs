@@ -163,3 +163,58 @@ fn long_names_keys_and_resources_can_be_read_back() {
         cluster.flush();
     }
 }
+
+#[test]
+fn a_table_by_long_names_stays_inside_the_memory_limit() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, name) = (cluster.team(), |at: u64| format!("{at:03}{}", "-".repeat(300_000)));
+    for first in (1..=500).step_by(10) {
+        save(&team, (first..first + 10).map(|at| Span { name: name(at), ..protobuf_text(at, at, "") }));
+    }
+    let measures = ["traces", "distinct(@span.status)", "distinct(@call.model)", "distinct(service)"];
+    let reply = team.search(json!({"limit": 0, "aggregate": {"by": ["name"], "limit": 1, "measures": measures}}));
+    let table = &reply["aggregate"];
+    assert!(table["groups"] == 500 && table["rows"][0]["by"][0] == name(1));
+    assert_eq!(table["rows"][0]["values"], json!([1, 1, 0, 1]));
+    assert!(cluster.memory("VmHWM") < 1024, "the peak was {} MiB", cluster.memory("VmHWM"));
+}
+
+#[test]
+fn long_groups_that_recur_through_all_time_are_counted() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, prompts) = (cluster.team(), Vec::from_iter((0..900).map(|at| format!("{at:03}{}", "-".repeat(1_950)))));
+    save(&team, (1..=90_000).map(|at| protobuf_text(at, at, &prompts[at as usize % 900])));
+    let distinct = (0..15).map(|field| format!("distinct(@f{field})"));
+    let measures = Vec::from_iter(["spans".to_owned()].into_iter().chain(distinct));
+    let reply =
+        team.search(json!({"limit": 0, "aggregate": {"by": ["@output.value"], "limit": 900, "measures": measures}}));
+    let rows = reply["aggregate"]["rows"].as_array().unwrap().iter();
+    assert!(rows.map(|row| json!([row["by"][0], row["values"][0]])).eq(prompts.iter().map(|text| json!([text, 100]))));
+}
+
+#[test]
+fn a_percentile_of_long_arrays_is_answered() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let team = cluster.team();
+    let array = |at: u64| (0..800).map(move |item| AnyValue { value: Some(Any::IntValue(item + at as i64 % 2)) });
+    for first in (1..=12_000).step_by(500) {
+        let span = |at| protobuf_span(at, at, Any::ArrayValue(ArrayValue { values: array(at).collect() }));
+        save(&team, (first..first + 500).map(span));
+    }
+    let reply = team.search(json!({"limit": 0, "aggregate": {"measures": ["p50(@output.value)"]}}));
+    assert_eq!(reply["aggregate"]["rows"][0]["values"], json!([400]));
+}
+
+#[test]
+fn only_the_rows_that_are_left_at_the_end_count_as_results() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, named) = (cluster.team(), |at, name| Span { name, ..protobuf_text(at, at, "") });
+    // The long names sort first, and lead until the short ones come.
+    save(&team, (1..=1_000).map(|at| named(at, format!("a{at}{}", "-".repeat(70_000)))));
+    save(&team, (2_000..4_000).map(|at| named(at, format!("b{}", at / 2))));
+    let reply = team.search(json!({"limit": 0, "count_by": ["name"], "aggregate": {"by": ["name"], "limit": 1_500}}));
+    assert_eq!(reply["counts"]["name"]["values"][999], json!({"value": "b1999", "count": 2}));
+    assert_eq!(reply["counts"]["name"]["other"], 1_000);
+    let rows = reply["aggregate"]["rows"].as_array().unwrap().iter();
+    assert!(rows.map(|row| row["by"][0].as_str().unwrap().len() > 70_000).eq((0..1_500).map(|at| at >= 1_000)));
+}

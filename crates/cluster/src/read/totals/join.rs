@@ -16,7 +16,6 @@ use crate::{
     Aggregate, By,
     base::fault::{Fault, Outcome},
     read::{
-        gathered::Room,
         snapshot::Snapshot,
         spill::{Merged, Spill},
     },
@@ -34,15 +33,18 @@ impl Snapshot {
     pub(super) async fn joined(self: &Arc<Self>, asked: &Aggregate, by_trace: &Spills<'_>) -> Outcome<Spills<'_>> {
         let of_field = |fields| Grouping::by([Dimension::trace(), Dimension::Fields(fields)]);
         let keys = Vec::from_iter(asked.keys_of_traces().cloned().map(of_field));
-        let among = few_traces(by_trace[&without_team(&asked.grouping())].merged()?).await?;
+        let among = few_traces(by_trace[&without_team(&asked.grouping())].merged().await?).await?;
         let query = Query::And(among.into_iter().map(Query::InTraces).collect());
         // A later page may have expired spans for its verdicts, but must not show their values.
         let values = self.keys_of(&query, self.later_cutoff, Breakdown::of(keys.clone(), 0)).await?.groups;
         let mut joined = Spills::new();
         let by = Vec::from_iter(asked.by.iter().filter(|by| !by.own_fields().is_some_and(Fields::is_team)).cloned());
         for grouping in Vec::from_iter(asked.groupings(false).iter().map(without_team)) {
-            let values = keys.iter().map(|key| values[key].merged()).collect::<Outcome<_>>()?;
-            let groups = self.join(&by, by_trace[&grouping].merged()?, values).await?;
+            let mut of_keys = Vec::new();
+            for key in &keys {
+                of_keys.push(values[key].merged().await?);
+            }
+            let groups = self.join(&by, by_trace[&grouping].merged().await?, of_keys).await?;
             joined.insert(grouping, groups);
         }
         Ok(joined)
@@ -54,7 +56,7 @@ impl Snapshot {
         mut groups: Groups<'_>,
         mut values: Vec<Groups<'_>>,
     ) -> Outcome<Spill<'_, GroupKey, Group>> {
-        let (joined, mut room) = (Spill::new(&self.scratch), Room::new(&self.reading.cx.engine, &self.work, 0));
+        let (joined, mut room) = (Spill::new(&self.scratch, self.room()), self.room());
         let (mut run, mut run_bytes, mut made) = (BTreeMap::<GroupKey, Group>::new(), 0, 0_usize);
         let (mut trace, mut lists, mut list_bytes) = (GroupKey::default(), Vec::new(), 0);
         while let Some((key, group)) = groups.next_part().await? {

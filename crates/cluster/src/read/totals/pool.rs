@@ -45,8 +45,8 @@ struct Sum {
 }
 
 impl Sum {
-    async fn close_run(&mut self, scratch: &Scratch) -> Outcome<()> {
-        let spill = Spill::with_runs(scratch, std::mem::take(&mut self.runs));
+    async fn close_run(&mut self, pool: &Pool) -> Outcome<()> {
+        let spill = Spill::with_runs(&pool.scratch, pool.room(), std::mem::take(&mut self.runs));
         spill.add(std::mem::take(&mut self.open).into_iter().collect()).await?;
         self.runs = spill.into_runs();
         Ok(())
@@ -60,7 +60,13 @@ impl Pool {
             for grouping in groupings {
                 let own = || grouping.by.iter().map(is_team).collect();
                 let places = table.map_or_else(own, |table| table.places_of_team(&grouping));
-                sums.push(Sum { grouping, is_of_table: table.is_some(), places, open: [].into(), runs: Runs::new() });
+                sums.push(Sum {
+                    grouping,
+                    is_of_table: table.is_some(),
+                    places,
+                    open: [].into(),
+                    runs: Runs::default(),
+                });
             }
         }
         Self {
@@ -69,6 +75,10 @@ impl Pool {
             scratch: Scratch::new(&reading.cx.config.scratch, &reading.spilled, &reading.cx.space),
             sums: Mutex::new(Ok((sums, work.charge(0)))),
         }
+    }
+
+    fn room(&self) -> Room<'_> {
+        Room::new(&self.engine, &self.work, 0)
     }
 
     pub(super) async fn add(&self, grouped: &Grouped<'_>, team: &str) -> Outcome<()> {
@@ -80,7 +90,7 @@ impl Pool {
     async fn add_to(&self, sums: &mut [Sum], memory: &Charge, grouped: &Grouped<'_>, team: &str) -> Outcome<()> {
         for at in 0..sums.len() {
             let spills = grouped.table.as_ref().filter(|_| sums[at].is_of_table).unwrap_or(&grouped.groups);
-            let mut groups = spills[&without_team(&sums[at].grouping)].merged()?;
+            let mut groups = spills[&without_team(&sums[at].grouping)].merged().await?;
             while let Some((mut key, group)) = groups.next_part().await? {
                 let Sum { places, open, .. } = &mut sums[at];
                 if places.contains(&true) {
@@ -91,7 +101,7 @@ impl Pool {
                 open.entry(key).or_default().add(group);
                 if memory.bytes() > self.engine.shares().search / 10 {
                     for sum in &mut *sums {
-                        sum.close_run(&self.scratch).await?;
+                        sum.close_run(self).await?;
                     }
                     memory.set(0);
                 }
@@ -105,12 +115,13 @@ impl Pool {
         let (sums, _memory) = std::mem::replace(&mut *self.sums.lock().await, Err(Fault::garbled()))?;
         let mut spills = [Spills::new(), Spills::new()];
         for mut sum in sums {
-            sum.close_run(&self.scratch).await?;
-            spills[usize::from(sum.is_of_table)].insert(sum.grouping, Spill::with_runs(&self.scratch, sum.runs));
+            sum.close_run(self).await?;
+            spills[usize::from(sum.is_of_table)]
+                .insert(sum.grouping, Spill::with_runs(&self.scratch, self.room(), sum.runs));
         }
-        let ([groups, table], room) = (spills, || Room::new(&self.engine, &self.work, 0));
+        let [groups, table] = spills;
         let grouped = Grouped { total: 0, groups, table: Some(table), is_pooled: true };
-        grouped.totals(request, &self.scratch, [room(), room()]).await
+        grouped.totals(request, &self.scratch, [self.room(), self.room()]).await
     }
 }
 

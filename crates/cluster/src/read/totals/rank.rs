@@ -19,6 +19,12 @@ pub struct Ranked<'a> {
     rest: NumberList,
 }
 
+impl Drop for Ranked<'_> {
+    fn drop(&mut self) {
+        self.written.iter().for_each(|&block| self.scratch.free(block));
+    }
+}
+
 impl<'a> Ranked<'a> {
     pub fn new(scratch: &'a Scratch) -> Self {
         Self { scratch, written: Vec::new(), rest: NumberList::default() }

@@ -7,6 +7,7 @@ use tidewrack_spans::query::Fields;
 
 use super::{
     rank::{self, Ranked},
+    shelf::{Shelf, Shelved},
     with_traces,
 };
 use crate::{
@@ -20,6 +21,9 @@ use crate::{
 
 /// The groups of some groupings.
 pub type Spills<'a> = BTreeMap<Grouping, Spill<'a, GroupKey, Group>>;
+
+/// A group that may become a row.
+type Leader<'a> = (Shelved<'a>, Vec<Option<Measured>>);
 
 /// Counts the distinct values of each group. It has a grouping with those values as one more key.
 pub struct Distinct<'a>(pub Merged<'a, GroupKey, Group>);
@@ -87,26 +91,32 @@ impl Aggregate {
         room: &mut Room<'_>,
     ) -> Outcome<Aggregated> {
         let grouping = self.grouping();
-        let distinct =
-            |measure| self.grouping_for(measure, is_pooled).map(|it| spills[&it].merged().map(Distinct)).transpose();
-        let mut distinct = self.measures.iter().map(distinct).collect::<Outcome<Vec<_>>>()?;
-        let (mut groups, mut table) = (spills[&grouping].merged()?, Aggregated::default());
+        let mut distinct = Vec::new();
+        for measure in &self.measures {
+            distinct.push(match self.grouping_for(measure, is_pooled) {
+                Some(grouping) => Some(Distinct(spills[&grouping].merged().await?)),
+                None => None,
+            });
+        }
+        let (mut groups, mut table) = (spills[&grouping].merged().await?, Aggregated::default());
+        let shelf = Shelf::new(scratch, room);
+        let each = size_of::<Leader>() + self.measures.len() * size_of::<Option<Measured>>();
         // Once there are enough rows, the first measure of the last.
-        let (mut least, mut held) = (None, 0);
+        let (mut least, mut leaders) = (None, Vec::<Leader>::new());
         while let Some(key) = groups.peek().cloned() {
             let mut group = Group::default();
             let (mut lists, mut listed) = (Vec::from_iter(grouping.numbers.iter().map(|_| Ranked::new(scratch))), 0);
             while groups.peek() == Some(&key) {
                 let (_, mut part) = groups.next_part().await?.ok_or_else(Fault::garbled)?;
                 listed = (listed + part.listed()).min(lists.len() * rank::IN_MEMORY);
-                room.cover(held + 3 * listed)?;
+                room.cover((shelf.memory() + leaders.len() * each + 3 * listed).min(room.most()))?;
                 for (list, numbers) in lists.iter_mut().zip(&mut part.numbers) {
                     list.add(&std::mem::take(&mut numbers.list))?;
                 }
                 group.add(part);
             }
             table.groups += 1;
-            let mut values = Vec::new();
+            let mut values = Vec::with_capacity(self.measures.len());
             for (measure, distinct) in self.measures.iter().zip(&mut distinct) {
                 let value = match (measure, distinct) {
                     (Measure::Of(fields, statistic), _) => {
@@ -123,18 +133,23 @@ impl Aggregate {
                 values.push(value);
             }
             if !values.is_empty() {
-                let row = self.row(&key, values);
-                held += memory(&row);
-                table.rows.push(row);
+                leaders.push((shelf.put(key)?, values));
             }
-            if table.rows.len() > 2 * self.limit || groups.peek().is_none() {
-                table.rows.sort_by(|a, b| compare(&b.values[0], &a.values[0]));
-                table.rows.truncate(self.limit);
-                (least, held) =
-                    (table.rows.last().map(|row| row.values[0].clone()), table.rows.iter().map(memory).sum());
+            if leaders.len() > self.limit + self.limit / 4 || groups.peek().is_none() {
+                leaders.sort_by(|(_, a), (_, b)| compare(&b[0], &a[0]));
+                leaders.truncate(self.limit);
+                least = leaders.last().map(|(_, values)| values[0].clone());
             }
         }
-        room.cover(held).map(|()| table)
+        drop((groups, distinct));
+        let mut held = 0;
+        for (key, values) in leaders {
+            let row = self.row(&key.take().await?, values);
+            held += memory(&row);
+            room.cover(held)?;
+            table.rows.push(row);
+        }
+        Ok(table)
     }
 
     fn row(&self, key: &GroupKey, values: Vec<Option<Measured>>) -> AggregatedRow {
