@@ -3,14 +3,16 @@
 //! A voter looks at its own copy of the ledger, once a tick for all who wait. Any other node asks a voter, which holds its answer back.
 //! So a quiet team costs no barrier. No answer rests on any of this: it only says when to search again. See `journal/following.md`.
 
+mod across;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{Notify, watch},
-    time::{Instant, sleep, timeout},
+    sync::{Notify, OnceCell, watch},
+    time::{sleep, timeout},
 };
 
 use super::Reading;
@@ -28,8 +30,6 @@ const TICK: Duration = Duration::from_millis(50);
 const PAUSE: Duration = Duration::from_millis(500);
 /// Calls in progress share a bounded room, which other calls need too. Past so many, the callers have to keep asking.
 const MOST_HELD: usize = 4_096;
-/// A search that waits asks the ledger so often, and for no more than one part in so many of the time.
-const POLL: (Duration, u32) = (Duration::from_millis(200), 20);
 
 /// The sequence numbers of the teams that somebody waits for, by group.
 #[derive(Default)]
@@ -38,10 +38,15 @@ pub struct Awaited {
     has_any: Notify,
     /// Each call that is held back has a copy.
     held: Arc<()>,
+    /// Those who wait for the same thing share one call, which any of them makes. Each has their number.
+    shared: Mutex<BTreeMap<Changed, Shared>>,
+    across: across::Watched,
 }
 
+type Shared = (usize, Arc<OnceCell<()>>);
+
 /// Is answered once the team's sequence number is past this.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Changed(TeamId, u64);
 
 impl Call for Changed {
@@ -52,7 +57,7 @@ impl Call for Changed {
     async fn serve(self, reading: Arc<Reading>, _: Bytes) -> Outcome<((), Vec<u8>)> {
         let held = reading.awaited.held.clone();
         let patience = if Arc::strong_count(&held) > MOST_HELD { TICK } else { Duration::MAX };
-        Ok((timeout(patience, reading.changed_here(self)).await.map_err(Fault::elsewhere)??, Vec::new()))
+        Ok((timeout(patience, reading.changed_here(self)).await.map_err(|_| Error::BUSY)??, Vec::new()))
     }
 }
 
@@ -63,24 +68,34 @@ impl Reading {
             return Box::pin(self.changed_across(caller, snapshot)).await;
         }
         let call = Changed(caller.team, self.tokens(caller.team).read("after", snapshot)?);
-        while self.changed_here(call).await.is_err() && self.changed_elsewhere(call).await.is_none() {
-            sleep(PAUSE).await;
+        let answer = {
+            let mut shared = self.awaited.shared.lock();
+            let (count, answer) = shared.entry(call).or_default();
+            *count += 1;
+            if answer.initialized() {
+                *answer = Arc::default();
+            }
+            answer.clone()
+        };
+        scopeguard::defer! {
+            let mut shared = self.awaited.shared.lock();
+            let left = shared.remove(&call).filter(|(count, _)| *count > 1);
+            shared.extend(left.map(|(count, answer)| (call, (count - 1, answer))));
         }
+        answer.get_or_init(|| Box::pin(self.changed_or_unknown(call))).await;
         Ok(())
     }
 
-    /// Returns once any of a snapshot's teams has saved something since, or one that it would have had. One query to each group
-    /// costs less than a call that is held for each team.
-    async fn changed_across(&self, caller: &Caller, snapshot: &str) -> Result<()> {
-        let (sequences, is_whole) = self.sequences_in(snapshot)?;
-        let known = |team| sequences.get(&team).copied().unwrap_or(if is_whole { 0 } else { u64::MAX });
-        loop {
-            let began = Instant::now();
-            match self.views.covered(caller, None).await.map_err(Error::from) {
-                Ok(covered) if covered.teams.iter().any(|team| team.sequence > known(team.number)) => return Ok(()),
-                Err(refusal @ Error::Unauthorized(_)) => return Err(refusal),
-                _ => sleep(POLL.0.max(POLL.1 * began.elapsed().min(POLL.0))).await,
+    /// Also returns if no voter can tell. The search that follows then passes a barrier, or is refused.
+    async fn changed_or_unknown(&self, call: Changed) {
+        let mut has_failed = false;
+        while self.changed_here(call).await.is_err() {
+            match self.changed_elsewhere(call).await {
+                Err(Fault::Final(Error::Overloaded(_))) => has_failed = false,
+                Err(_) if !has_failed => has_failed = true,
+                _ => return,
             }
+            sleep(PAUSE).await;
         }
     }
 
@@ -95,18 +110,23 @@ impl Reading {
         sequence.wait_for(|&sequence| sequence > since).await.map(drop).map_err(|_| behind())
     }
 
-    async fn changed_elsewhere(&self, call: Changed) -> Option<()> {
+    async fn changed_elsewhere(&self, call: Changed) -> Outcome<()> {
         let voter = {
             let placement = self.members.placement();
-            let voters = placement.roster.voters.get(self.views.ledger.group_of(call.0) as usize)?;
-            let fit = voters.iter().filter(|&node| *node != self.cx.me && self.members.fit(&placement, node));
-            fit.max_by_key(|_| self.cx.random.number())?.clone()
+            let voters = placement.roster.voters.get(self.views.ledger.group_of(call.0) as usize);
+            let fit =
+                voters.into_iter().flatten().filter(|&node| *node != self.cx.me && self.members.fit(&placement, node));
+            fit.max_by_key(|_| self.cx.random.number()).ok_or_else(|| Fault::elsewhere("no voter answers"))?.clone()
         };
-        self.cx.call(&voter, &call).await.ok()
+        self.cx.call(&voter, &call).await
     }
 }
 
 pub async fn watch(reading: Arc<Reading>) {
+    futures::join!(watch_own_groups(&reading), across::watch(&reading));
+}
+
+async fn watch_own_groups(reading: &Reading) {
     let (awaited, groups) = (&reading.awaited, &reading.views.ledger.groups);
     loop {
         if awaited.groups.lock().is_empty() {

@@ -12,8 +12,24 @@ pub struct Crowd<const CROWD: usize, const EACH: usize, const MOST: usize>(
 
 /// Those whose keys are being looked up in the ledger, by the team that each names.
 pub type KeyLookups = Crowd<1024, 64, 2048>;
-/// The searches that wait for a match. Each may have a connection, and so one of the node's files.
-pub type Followers = Crowd<3072, 64, 4096>;
+
+/// The searches that wait for a match.
+#[derive(Default)]
+pub struct Followers {
+    /// Each may have a connection, and so one of the node's files.
+    searches: Crowd<3072, 64, 4096>,
+    /// The KiB that large ones keep beyond the usual.
+    excess: Crowd<{ 96 << 10 }, { 2 << 10 }, { 128 << 10 }>,
+}
+
+impl Followers {
+    /// Counts one with so many bytes beyond the usual until the result is dropped, if there is room.
+    pub fn enter(&self, account: u32, excess: usize) -> Option<impl Sized> {
+        let large =
+            if excess > 0 { Some(self.excess.enter_as(Some(account), excess.div_ceil(1 << 10))?) } else { None };
+        Some((self.searches.enter(Some(account))?, large))
+    }
+}
 
 impl<const CROWD: usize, const EACH: usize, const MOST: usize> Crowd<CROWD, EACH, MOST> {
     /// Counts one until the result is dropped, if there is room.
@@ -22,7 +38,7 @@ impl<const CROWD: usize, const EACH: usize, const MOST: usize> Crowd<CROWD, EACH
     }
 
     /// The same for one that counts as so many.
-    pub fn enter_as(&self, team: Option<u32>, weight: usize) -> Option<impl Sized> {
+    fn enter_as(&self, team: Option<u32>, weight: usize) -> Option<impl Sized> {
         let (all, teams) = &mut *self.0.lock();
         if *all >= MOST || (*all >= CROWD && teams.get(&team).is_some_and(|own| *own >= EACH)) {
             return None;

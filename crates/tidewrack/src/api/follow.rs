@@ -1,6 +1,6 @@
 //! `wait_ms`: a search that found nothing is made again whenever its team has saved something. In between it holds no place at the door.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use axum::http::StatusCode;
 use tidewrack_engine::{Class, Share, Work};
@@ -19,6 +19,20 @@ pub const MAX_WAIT_MS: u64 = 30_000;
 const PACE: (Duration, u32) = (Duration::from_millis(100), 10);
 /// About what a search takes while it waits, with its connection's buffers.
 const MEMORY: usize = 32 << 10;
+/// The part of that which is for what it has [`kept`].
+const USUALLY_KEPT: usize = 8 << 10;
+
+tokio::task_local! {
+    /// The bytes of the head and the arguments of the request whose handler is running.
+    pub static RECEIVED: Cell<usize>;
+}
+
+/// About what a search keeps of its request and its last answer while it waits. Buffers double as they grow, and a snapshot is decoded.
+fn kept(team: &Team, search: &Search, results: &SearchResults) -> usize {
+    let names = |names: &[String]| names.iter().map(|name| size_of_val(name) + name.len()).sum::<usize>();
+    let texts = RECEIVED.try_with(Cell::get).unwrap_or(0) + json_len(search) + results.query.len();
+    2 * texts + 8 * results.snapshot.len() + names(&team.notes.edit().teams) + search.teams.as_deref().map_or(0, names)
+}
 
 /// Answers once there is a match, or the time is up, or the server stops.
 pub async fn run(team: &Team, mut search: Search, wait: Duration) -> Result<(Work, SearchResults)> {
@@ -36,10 +50,10 @@ pub async fn run(team: &Team, mut search: Search, wait: Duration) -> Result<(Wor
         return Ok((work, results));
     }
     drop(work);
-    let weight = 1 + 4 * json_len(&search) / MEMORY;
-    let seat = team.api.followers.enter_as(Some(team.caller.account()), weight);
+    let excess = kept(team, &search, &results).saturating_sub(USUALLY_KEPT);
+    let seat = team.api.followers.enter(team.caller.account(), excess);
     let _held =
-        (seat.ok_or_else(|| Error::overloaded(Duration::from_secs(1)))?, engine.charge(Share::Calls, weight * MEMORY));
+        (seat.ok_or_else(|| Error::overloaded(Duration::from_secs(1)))?, engine.charge(Share::Calls, MEMORY + excess));
     let afresh = || engine.work(team.caller.account(), Class::Search);
     let pause = |results: &SearchResults| PACE.0.max(PACE.1 * Duration::from_millis(results.stats.cpu_ms));
     let (mut team, mut next) = (team.clone(), arrived + pause(&results));

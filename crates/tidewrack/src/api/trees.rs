@@ -2,7 +2,7 @@
 //!
 //! A body of arguments is short, but as a tree of small objects it takes a hundred times its length, and milliseconds to make.
 
-use super::{error::Result, extract::Team};
+use super::{error::Result, extract::Team, follow::RECEIVED};
 
 /// Trees up to this size take less to make than to ask for, and the connection's own allowance covers them.
 const SMALL_TREES: usize = 64 << 10;
@@ -25,6 +25,7 @@ impl Team {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        _ = RECEIVED.try_with(|bytes| bytes.set(bytes.get() + body.len()));
         let memory = memory_for(&body);
         if memory <= SMALL_TREES {
             return read(body).await;

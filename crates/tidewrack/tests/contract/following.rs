@@ -4,7 +4,10 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 
-use crate::{client::*, cluster::SHARED};
+use crate::{
+    client::*,
+    cluster::{Cluster, SHARED, eventually},
+};
 
 pub fn snapshot(team: &Client) -> Value {
     team.search(json!({"limit": 0}))["snapshot"].clone()
@@ -111,4 +114,39 @@ fn wrong_tokens_and_waits_are_refused() {
     team.save([span(1, 1, ""), span(1, 2, "")]);
     let cursor = &team.search(json!({"after": ours, "limit": 1}))["next_cursor"];
     team.post("/v1/search", json!({"limit": 1, "cursor": cursor})).refused(400, "cursor");
+}
+
+/// Starts a request, and returns once the node counts so many more bytes for the searches that wait.
+fn start_waiting(cluster: &Cluster, team: &Client, (path, head): (&str, &str), body: &Value, bytes: usize) -> Raw {
+    let charged = || cluster.metric(r#"tidewrack_budget_used{budget="call_bytes"}"#) as usize;
+    let (before, body) = (charged(), body.to_string());
+    let mut raw = team.on(0).raw(&format!("POST {path}"), &format!("{head}content-length: {}\r\n", body.len()));
+    raw.send(body);
+    eventually("a charge for the search", || (charged() >= before + bytes).then_some(()));
+    raw
+}
+
+#[test]
+fn a_waiting_search_is_charged_for_all_that_it_keeps_of_its_request() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let team = cluster.team();
+    let search = json!({"after": snapshot(&team), "wait_ms": 30_000});
+    let params = json!({"name": "search", "arguments": search});
+    let call = json!({"jsonrpc": "2.0", "id": "x".repeat(100_000), "method": "tools/call", "params": params});
+    let of_mcp = "content-type: application/json\r\naccept: application/json, text/event-stream\r\n";
+    let _long_id = start_waiting(&cluster, &team, ("/mcp", of_mcp), &call, 100_000);
+    start_waiting(&cluster, &team, ("/v1/search", &format!("cookie: {}\r\n", "c".repeat(60_000))), &search, 60_000);
+}
+
+#[test]
+fn a_waiting_search_is_refused_once_its_node_has_no_majority() {
+    let cluster = Cluster::start(&[]);
+    let team = cluster.team();
+    let key = cluster.admin().post("/v1/admin/keys", json!({"name": "all", "teams": "*"})).ok();
+    let waiting = [team, cluster.client(key["api_key"].as_str().unwrap())].map(|client| {
+        let search = json!({"after": snapshot(&client.on(0)), "wait_ms": 30_000});
+        start_waiting(&cluster, &client, ("/v1/search", ""), &search, 32 << 10)
+    });
+    (1..3).for_each(|node| cluster.kill(node));
+    assert_eq!(waiting.map(|mut raw| raw.status()), [503; 2]);
 }

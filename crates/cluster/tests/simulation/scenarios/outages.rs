@@ -34,7 +34,7 @@ impl World {
     }
 
     /// Counts a service's calls and replies from now on.
-    fn count_messages(&self, service: Service) -> Arc<AtomicU64> {
+    pub(super) fn count_messages(&self, service: Service) -> Arc<AtomicU64> {
         let messages = Arc::new(AtomicU64::new(0));
         let counter = messages.clone();
         self.sim.intercept(move |message| {
@@ -376,4 +376,37 @@ fn a_flush_is_refused_in_time_by_a_bucket_that_takes_no_writes() {
             assert!(matches!(&flushed, Ok(Some(Err(error))) if error.to_string().contains("no writes")), "{flushed:?}");
         });
     }
+}
+
+/// Teams fill their allowances one after another. The first node's share of the ledger is 85,792 spans.
+#[test]
+fn a_backlog_is_bounded_by_the_smallest_voter_however_many_groups_there_are() {
+    const SHARE: u64 = 85_792;
+    let config = Config { ledger_groups: 24, ..Config::new(String::new(), Vec::new(), SECRET.into(), 2) };
+    play(3, config, async |world| {
+        world.machines().iter().zip([128 << 20, 1 << 30, 1 << 30]).for_each(|(it, bytes)| it.memory.set(bytes));
+        world.restart_all().await;
+        while world.clients.teams() < 41 {
+            world.add_team().await;
+        }
+        world.bucket.hold(|verb, _| verb == Verb::Put);
+        let (via, mut held) = (&world.machines()[1], 0);
+        for team in 1..41 {
+            loop {
+                let spans = Vec::from_iter((held..held + 1_000).map(|id| span(id + 1).span(&Arc::default())));
+                let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+                if world.request((team, via), Class::Ingest, save).await != Some(Ok(0)) {
+                    break;
+                }
+                held += 1_000;
+                assert!(held <= 3 * SHARE, "team {team} took the backlog to {held}");
+                wait(200).await;
+            }
+            assert!(held >= SHARE, "a team that is alone has the whole share, but got {held}");
+        }
+        assert!(world.write_new().await, "a bystander has room");
+        let charged = world.machines()[0].metric("budget_used{budget=\"ledger_bytes\"}");
+        assert!((1..64 << 20).contains(&charged), "the ledger is charged {charged} bytes");
+        world.bucket.release();
+    });
 }

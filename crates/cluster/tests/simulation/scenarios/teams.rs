@@ -1,7 +1,10 @@
 //! A deleted team's keys stop at once, its data leaves, its number stays taken and its name is free.
 
-use futures::FutureExt;
-use tidewrack_cluster::Error;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::{FutureExt, future::select_all};
+use tidewrack_cluster::{Error, Node, Scope};
+use tokio::time::timeout;
 
 use super::*;
 use crate::{
@@ -129,5 +132,37 @@ fn the_gauges_count_the_nodes_that_are_up() {
         assert_eq!(counts(), (3, 3));
         world.sim.power_loss(&machines[1].addr);
         world.until("one is missed", async || (counts() == (2, 3)).then_some(())).await;
+    });
+}
+
+#[test]
+fn searches_that_wait_across_teams_share_their_queries_and_hear_of_a_new_team() {
+    play(3, calm(), async |world| {
+        let make = async |node: Node| node.create_across_key("all", None, seconds(3_600), None).await;
+        let (key, via) = (world.admin("a key is made", make).await.1, world.add_machine());
+        world.start_all().await;
+        wait(20_000).await;
+        let search = async move |node: Node| {
+            let caller = node.authenticate(&key, Scope::Read).await?;
+            let work = node.admit_read(&caller, false).await?;
+            let teams = node.covered(&caller, &work, None).await?;
+            let (reply, _) = node.search_across(&teams, &work, Question::everything().request()).await?;
+            Ok::<_, Error>((caller, reply.snapshot))
+        };
+        let (caller, snapshot) = via.ask(search).await.unwrap().unwrap();
+        let follow = |_| {
+            let snapshot = snapshot.clone();
+            via.ask(async move |node| node.changed_since(&caller, &snapshot).await)
+        };
+        let mut costs = Vec::new();
+        for followers in [1, 100] {
+            let messages = world.count_messages(Service::TeamGroups);
+            assert!(timeout(seconds(5), select_all((0..followers).map(follow).map(Box::pin))).await.is_err());
+            costs.push(messages.load(Relaxed));
+        }
+        assert!(costs[1] < 2 * costs[0], "{costs:?}");
+        let key = create(world).await;
+        world.until("a span is saved", async || send(&world.any(), &key, 1).await?.ok()).await;
+        assert_eq!(timeout(seconds(2), follow(0)).await, Ok(Some(Ok(()))));
     });
 }

@@ -6,7 +6,7 @@ use std::{
     pin::{Pin, pin},
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     task::Poll,
     time::Duration,
@@ -34,7 +34,7 @@ use super::{
     lobby::Client,
     socket::{Outflow, Socket, Stream},
 };
-use crate::api::{bouncer::Verdict, extract::ARRIVED};
+use crate::api::{bouncer::Verdict, extract::ARRIVED, follow::RECEIVED};
 
 /// Longer than clients keep idle connections, so that they are the ones to close.
 const IDLE_LIMIT: Duration = Duration::from_secs(15 * 60);
@@ -133,6 +133,7 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
 /// Returns the socket once it is between requests.
 async fn serve_http1(socket: Socket, server: Arc<Server>, arrived: Instant) -> Option<Socket> {
     let (client, outflow) = (Arc::new(Client::default()), socket.outflow.clone());
+    socket.taken.store(0, Ordering::Relaxed);
     let routes = Routes { first_arrived: Mutex::new(Some(arrived)), ..Routes::new(&server, &client, &socket) };
     let mut connection = http1::Builder::new()
         .header_read_timeout(None)
@@ -244,6 +245,7 @@ pub struct Routes {
     client: Arc<Client>,
     unframed: Arc<AtomicBool>,
     writes: Arc<tidewrack_cluster::Connection>,
+    taken: Arc<AtomicUsize>,
     /// When its first request arrived, if that has had to wait for a turn.
     first_arrived: Mutex<Option<Instant>>,
 }
@@ -255,6 +257,7 @@ impl Routes {
             client: client.clone(),
             unframed: socket.unframed.clone(),
             writes: socket.writes.clone(),
+            taken: socket.taken.clone(),
             first_arrived: Mutex::default(),
         }
     }
@@ -277,11 +280,19 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
         let authorization = request.headers().get(header::AUTHORIZATION);
         self.client.set_team(self.server.bouncer.as_ref().and_then(|bouncer| bouncer.team(authorization?)));
         let unframed = (request.version() == Version::HTTP_10).then(|| self.unframed.clone());
+        // Hyper keeps the buffer that a head came in, with whatever else is there.
+        let head = match request.version() {
+            Version::HTTP_2 => {
+                let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 64);
+                fields.sum::<usize>() + request.uri().query().map_or(0, str::len)
+            }
+            _ => self.taken.load(Ordering::Relaxed).min(2 * QUANTUM),
+        };
         let request = request
             .map(|body| Upload::new(axum::body::Body::new(body), self.client.busy(), unread, self.server.clone()));
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
         Box::pin(async move {
-            let response = ARRIVED.scope(arrived, response).await?;
+            let response = ARRIVED.scope(arrived, RECEIVED.scope(head.into(), response)).await?;
             if let Some(unframed) = unframed {
                 unframed.store(response.body().size_hint().exact().is_none(), Ordering::Relaxed);
             }

@@ -7,7 +7,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -69,6 +69,8 @@ pub struct Socket {
     /// socket then resets it, also when the process is killed.
     pub unframed: Arc<AtomicBool>,
     pub writes: Arc<Connection>,
+    /// Counts the bytes that are read from it.
+    pub taken: Arc<AtomicUsize>,
     resets: bool,
 }
 
@@ -84,6 +86,7 @@ impl Socket {
             outflow: Arc::default(),
             unframed: Arc::default(),
             writes: Arc::default(),
+            taken: Arc::default(),
             resets: false,
         }
     }
@@ -134,12 +137,15 @@ impl Socket {
 
 impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let room = buf.remaining();
         if self.unread.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(cx, buf);
+            ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
+        } else {
+            let len = self.unread.len().min(room);
+            buf.put_slice(&self.unread[..len]);
+            self.unread.advance(len);
         }
-        let len = self.unread.len().min(buf.remaining());
-        buf.put_slice(&self.unread[..len]);
-        self.unread.advance(len);
+        self.taken.fetch_add(room - buf.remaining(), Ordering::Relaxed);
         Poll::Ready(Ok(()))
     }
 }
