@@ -39,7 +39,7 @@ impl Growth {
     /// Waits for the turn to index so many bytes of a write.
     pub async fn turn(&self, work: &Work, text: usize) -> Result<Turn, Overloaded> {
         match self.is_giant(text) {
-            true => work.turn(self.sure_turn(text)).await,
+            true => Ok(self.charge(text, self.engine.shares().largest, work.turn(self.alone(text)).await?)),
             false => work.reserve_from(Share::Indexing, text * Tail::GROWTH).await.map(Turn::Reserved),
         }
     }
@@ -49,13 +49,9 @@ impl Growth {
         if self.is_giant(text) { self.giant.clone().acquire_owned().await.ok() } else { None }
     }
 
-    /// Waits for the turn to index text that can't be refused. Only a giant one waits.
-    pub async fn sure_turn(&self, text: usize) -> Turn {
-        let alone = self.alone(text).await;
-        Turn::Charged(
-            self.engine.charge(Share::Indexing, (text * Tail::GROWTH).min(self.engine.shares().largest)),
-            alone,
-        )
+    /// A turn for text that can't be refused, which is charged up to `most`.
+    pub fn charge(&self, text: usize, most: usize, alone: Option<OwnedSemaphorePermit>) -> Turn {
+        Turn::Charged(self.engine.charge(Share::Indexing, (text * Tail::GROWTH).min(most)), alone)
     }
 }
 

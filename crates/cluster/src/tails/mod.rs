@@ -4,6 +4,7 @@
 //! tails are a cache, and are dropped when memory is short.
 
 mod copy;
+mod giants;
 mod growth;
 mod pinned;
 mod replays;
@@ -16,7 +17,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize},
     },
     time::Duration,
 };
@@ -34,7 +35,7 @@ pub use standby::succession;
 use tidewrack_engine::{Charge, Engine, Overloaded, Share, Work};
 use tidewrack_index::Tail;
 use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, RwLock},
+    sync::{Notify, RwLock},
     time::{Instant, sleep, timeout},
 };
 
@@ -44,8 +45,6 @@ use crate::ledger::TeamId;
 const SPARE_POLL: Duration = Duration::from_millis(100);
 /// When no seal has ended for this long, sealing is stuck, and retired tails may be dropped from memory.
 pub const SEAL_PATIENCE: Duration = Duration::from_secs(20);
-/// How long a giant text waits for another to go. By then that has been sealed, or has become spare.
-const GIANT_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A busy writer is often full until the seal that is under way ends. One that stays so for this long is stalled.
 const STALLED: Duration = Duration::from_millis(600);
@@ -191,21 +190,16 @@ impl Tails {
         self.entries.lock().keys().copied().collect()
     }
 
-    /// One that waits for a giant to go doesn't count, or two could wait for each other.
-    fn has_giant(&self) -> bool {
-        self.entries.lock().values().any(|entry| self.is_giant(entry) && !entry.held.waiting.load(Ordering::Relaxed))
-    }
-
     fn is_giant(&self, entry: &Entry) -> bool {
         entry.held.memory.bytes() > self.growth.giant_memory()
     }
 
-    /// Drops spare tails while over budget, least lately used first. Returns the memory of each team's tails.
-    fn drop_spare(&self) -> BTreeMap<TeamId, usize> {
+    /// Drops spare tails while all take over `most`, least lately used first. Returns the memory of each team's tails.
+    fn drop_spare(&self, most: usize) -> BTreeMap<TeamId, usize> {
         let (mut entries, now) = (self.entries.lock(), Instant::now());
         let memory = |entry: &Entry| entry.held.memory.bytes();
         let mut total: usize = entries.values().map(memory).sum();
-        while total > self.budget {
+        while total > most {
             let unused = |held: &Arc<SharedTail>| Arc::strong_count(held) == 1 && Arc::strong_count(&held.tail) == 1;
             let spare =
                 entries.iter().filter(|(_, entry)| entry.spare_from.is_some_and(|at| at <= now) && unused(&entry.held));
@@ -227,7 +221,7 @@ impl Tails {
     }
 
     pub fn trim(&self) -> BTreeMap<TeamId, usize> {
-        let teams = self.drop_spare();
+        let teams = self.drop_spare(self.budget);
         self.gauge.set(self.memory() as i64);
         teams
     }
@@ -286,19 +280,6 @@ impl Tails {
         let turn = self.growth.turn(work, bytes).await?;
         work.turn(self.below_ceiling(|| self.is_bystander(work.team(), bytes))).await?;
         Ok(turn)
-    }
-
-    /// Makes room for a job to index a giant text in memory of its own. Spare giant tails go as soon as their present readers
-    /// are done, and none is built while the result is held.
-    pub async fn make_way_for(&self, text: usize) -> Option<OwnedSemaphorePermit> {
-        let (alone, began) = (self.growth.alone(text).await?, Instant::now());
-        while self.memory() > self.ceiling() && began.elapsed() < GIANT_PATIENCE {
-            let is_spare = |entry: &Entry| entry.spare_from.is_some_and(|at| at <= Instant::now());
-            let is_built = |entry: &Entry| !entry.held.waiting.load(Ordering::Relaxed);
-            self.entries.lock().retain(|_, entry| !(self.is_giant(entry) && is_spare(entry) && is_built(entry)));
-            sleep(SPARE_POLL).await;
-        }
-        Some(alone)
     }
 
     /// A tail that is in use can't be dropped, and one search may use all of a team's. Open ones stop short of this.

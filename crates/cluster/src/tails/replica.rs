@@ -2,6 +2,7 @@
 
 use std::{
     future::poll_fn,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     task::Poll,
 };
@@ -13,10 +14,10 @@ use scopeguard::ScopeGuard;
 use tidewrack_engine::{Class, Share, Work};
 use tidewrack_index::Tail;
 use tidewrack_mesh::Journal;
-use tokio::{sync::OwnedRwLockWriteGuard, time::timeout};
+use tokio::sync::OwnedRwLockWriteGuard;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{GIANT_PATIENCE, InUse, NAMES_PER_BYTE, Pinned, SharedTail, Tails, Turn, stream};
+use super::{InUse, NAMES_PER_BYTE, Pinned, SharedTail, Tails, Turn, replays::Size, stream};
 use crate::base::{
     Context,
     fault::{Fault, Outcome},
@@ -86,7 +87,15 @@ impl Replica {
         while tail.indexed_batches() < batches {
             if turn.is_none() {
                 held.waiting.store(true, Ordering::Relaxed);
-                turn = Some(self.tails.turn_to_rebuild(work.team(), size).await);
+                let mut asked = pin!(self.tails.turn_to_rebuild(work.team(), size));
+                turn = asked.as_mut().now_or_never();
+                if turn.is_none() {
+                    // What a dropped replay left would stay in memory beside the giant that has the turn.
+                    if size == Size::Giant && held.memory.bytes() > self.tails.growth.giant_memory() {
+                        self.tails.empty(&held, &mut tail);
+                    }
+                    turn = Some(asked.await);
+                }
                 held.waiting.store(false, Ordering::Relaxed);
             }
             if tail.is_indexed() && read.is_empty() {
@@ -102,7 +111,7 @@ impl Replica {
             }
             text += more;
             held.round_text.store(more, Ordering::Relaxed);
-            let growth = self.turn_to_replay(&held, more).await;
+            let growth = self.tails.turn_to_replay(&held, more).await?;
             let round = self.tails.clone().add_round(held.clone(), (tail, growth), records, batches);
             tail = self.at_due_priority(&work, &held, round.boxed()).await?;
         }
@@ -160,19 +169,15 @@ impl Replica {
         }
         (read.drain(..count).collect(), text)
     }
-
-    async fn turn_to_replay(&self, held: &SharedTail, text: usize) -> Turn {
-        held.waiting.store(self.tails.growth.is_giant(text), Ordering::Relaxed);
-        let turn = self.tails.growth.sure_turn(text).await;
-        if self.tails.growth.is_giant(text) {
-            timeout(GIANT_PATIENCE, self.tails.below_ceiling(|| !self.tails.has_giant())).await.ok();
-            held.waiting.store(false, Ordering::Relaxed);
-        }
-        turn
-    }
 }
 
 impl Tails {
+    fn empty(&self, held: &SharedTail, tail: &mut Tail) {
+        *tail = Tail::new();
+        held.emptied.fetch_add(1, Ordering::Relaxed);
+        self.weigh(held, tail);
+    }
+
     /// Adds records to a tail, and indexes all that it has. Only its first `batches` are needed.
     async fn add_round(
         self: Arc<Self>,
@@ -187,8 +192,7 @@ impl Tails {
                 if tail.batches() >= batches {
                     break;
                 }
-                **tail = Tail::new();
-                held.emptied.fetch_add(1, Ordering::Relaxed);
+                self.empty(&held, &mut tail);
                 return Err(Fault::elsewhere(error));
             }
         }

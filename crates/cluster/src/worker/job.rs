@@ -353,6 +353,7 @@ impl RunningJob {
                 let rest = Source::Tail { tail: &*tail, saved }.begin_rewrite(&*io, keep, memory, &mut out).await?;
                 drop(tail);
                 let alone = replica.tails.make_way_for(rest.bytes_left()).await;
+                let alone = alone.map_err(|fault| index::Error::Unavailable(fault.to_string()))?;
                 let written = rest.finish(&mut out).await?;
                 drop(alone);
                 out.stored().await.map(|()| written)

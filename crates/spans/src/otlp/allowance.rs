@@ -10,6 +10,8 @@ pub const FREE_RESOURCE_BYTES: usize = 1024;
 pub const REPEATS: usize = 4;
 /// What a node of the least memory limit can spare for one request. See `journal/bug-34-names-of-one-span.md`.
 const MEMORY: u64 = 880 << 20;
+/// What indexing takes for each key, beside its name. See `journal/bug-376-span-that-can-never-be-indexed.md`.
+const KEY_BYTES: u64 = 36;
 
 /// What is left of the limits. Spans that were saved have none, nor has a file, which is sent in parts.
 pub struct Allowance {
@@ -39,10 +41,11 @@ impl Allowance {
         self.expand(resource.len().saturating_sub(FREE_RESOURCE_BYTES) as u64)
     }
 
-    /// A span and its resource are indexed in one go, which holds their names twice.
-    pub fn admit(&self, span: &Span) -> Result<(), Invalid> {
+    /// A span and its resource are indexed in one go, which holds their names twice. `keys` are those of the span itself.
+    pub fn admit(&self, span: &Span, keys: u32) -> Result<(), Invalid> {
         let own = span.body.len() + span.origin.resource.len();
-        let beside = (3 * own + 2 * self.request) as u64;
+        let alone = 5 * own as u64 + KEY_BYTES * (u64::from(keys) + u64::from(span.origin.keys));
+        let beside = alone.max((3 * own + 2 * self.request) as u64);
         let most = FREE_NAMES.max(MEMORY.saturating_sub(beside) / 2);
         let names = u64::from(span.names) + u64::from(span.origin.names);
         if names > most { Err(Invalid::TooManyNames(most >> 20)) } else { Ok(()) }

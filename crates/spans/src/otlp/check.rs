@@ -17,6 +17,8 @@ pub struct Report {
     pub expansion: u64,
     /// The same for the names that the index would store, once they are repaired.
     pub names: u64,
+    /// How many keys with values it has, at any depth.
+    pub keys: u32,
 }
 
 pub fn check(message: Message, bytes: &[u8]) -> Result<Report, Invalid> {
@@ -103,6 +105,8 @@ impl Report {
             }
         }
         if message == Message::KeyValue {
+            let has_value = seen & 1 << 2 != 0;
+            self.keys = self.keys.saturating_add(u32::from(has_value));
             let weight = nested.entries * ENTRY_WEIGHT + nested.elements;
             let each = if repaired_len > LONG_KEY { 2 * repaired_len } else { repaired_len };
             self.names = self.names.saturating_add(each.saturating_mul(nested.entries));

@@ -56,6 +56,6 @@ impl Origin {
             message
         };
         let attribute = [field(1, b"service.name"), field(2, &field(1, name.as_bytes()))].concat();
-        Origin::checked(Normal { bytes: field(1, &field(1, &attribute)).into(), names: 0 }, Bytes::new())
+        Origin::checked(Normal { bytes: field(1, &field(1, &attribute)).into(), ..Normal::default() }, Bytes::new())
     }
 }

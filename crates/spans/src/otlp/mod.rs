@@ -86,7 +86,7 @@ pub enum Invalid {
     /// No node of the least memory could index one of the spans beside the rest of its request.
     #[error(
         "the field names of one span and its resource (outer.inner for each nested value) come to more than {0} MiB, \
-         which is the most for a span and a request of these sizes"
+         which is the most for so many keys in a span and a request of these sizes"
     )]
     TooManyNames(u64),
     /// A span that OTLP partial success would count.

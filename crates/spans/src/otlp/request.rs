@@ -315,11 +315,12 @@ impl Parser {
 
     /// Returns whether it was valid.
     fn add(&mut self, body: Usable<Normal>) -> Result<bool, Invalid> {
+        let keys = body.as_ref().map_or(0, |body| body.keys);
         let span = body.and_then(|body| Span::checked(self.origin.clone()?, body).map_err(Flaw::Ids));
         let is_forged = |span: &Span| crate::note::is_refused(&span.key, span.end) && self.source != Source::Node;
         match span.and_then(|span| if is_forged(&span) { Err(Flaw::Reserved) } else { Ok(span) }) {
             Ok(mut span) => {
-                self.allow(|allowance| allowance.admit(&span))?;
+                self.allow(|allowance| allowance.admit(&span, keys))?;
                 if self.source == Source::Client && span.is_lookalike() {
                     self.note_lookalike(&mut span);
                 }

@@ -27,6 +27,7 @@ pub struct Origin {
     pub scope: Bytes,
     /// Like [`Span::names`].
     pub names: u32,
+    pub(super) keys: u32,
     service: Range<usize>,
     digest: OnceLock<u128>,
 }
@@ -41,14 +42,14 @@ impl Origin {
     /// An origin to read values from, which was checked when it was saved. Checking a large one again would be one long step.
     /// Invalid bytes give wrong values, and do no other harm.
     pub fn saved(resource: Bytes) -> Origin {
-        Origin::checked(Normal { bytes: resource, names: 0 }, Bytes::new())
+        Origin::checked(Normal { bytes: resource, ..Normal::default() }, Bytes::new())
     }
 
-    pub(super) fn checked(Normal { bytes: resource, names }: Normal, scope: Bytes) -> Origin {
+    pub(super) fn checked(Normal { bytes: resource, names, keys }: Normal, scope: Bytes) -> Origin {
         let services = children(child(&resource, 1), 1).map(key_value).filter(|(key, _)| *key == "service.name");
         let name = services.filter_map(|(_, value)| children(value, 1).next()).next();
         let service = name.map_or(0..0, |name| offset(&resource, name)..offset(&resource, name) + name.len());
-        Origin { resource, scope, names, service, digest: OnceLock::new() }
+        Origin { resource, scope, names, keys, service, digest: OnceLock::new() }
     }
 
     /// The resource's first `service.name` that is a string; empty without one.
@@ -122,11 +123,15 @@ impl Span {
 
     /// A span to read values from, like [`Origin::saved`]. It has no origin.
     pub fn saved(body: Bytes) -> Result<Span, Invalid> {
-        Span::checked(Arc::default(), Normal { bytes: body, names: 0 }).map_err(|cause| Invalid::Span(cause.into()))
+        Span::checked(Arc::default(), Normal { bytes: body, ..Normal::default() })
+            .map_err(|cause| Invalid::Span(cause.into()))
     }
 
     /// The error is the cause for OTLP partial success.
-    pub(super) fn checked(origin: Arc<Origin>, Normal { bytes: body, names }: Normal) -> Result<Span, &'static str> {
+    pub(super) fn checked(
+        origin: Arc<Origin>,
+        Normal { bytes: body, names, .. }: Normal,
+    ) -> Result<Span, &'static str> {
         let (mut trace, mut span, mut parent): (&[u8], &[u8], &[u8]) = (&[], &[], &[]);
         let (mut start, mut end, mut code) = (0, 0, 0);
         for field in Fields(&body) {
@@ -207,11 +212,12 @@ pub(super) struct Normal {
     pub bytes: Bytes,
     /// See [`Span::names`].
     pub names: u32,
+    pub keys: u32,
 }
 
 impl Normal {
     pub fn new(bytes: Bytes, report: &Report) -> Normal {
-        Normal { bytes, names: report.names.try_into().unwrap_or(u32::MAX) }
+        Normal { bytes, names: report.names.try_into().unwrap_or(u32::MAX), keys: report.keys }
     }
 
     fn of(message: Message, bytes: Bytes) -> Result<Normal, Invalid> {

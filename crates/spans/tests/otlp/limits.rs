@@ -114,6 +114,16 @@ fn a_span_borrows_no_more_names_from_its_request_than_a_node_can_hold() {
 }
 
 #[test]
+fn a_span_with_millions_of_keys_has_less_room_for_their_names() {
+    let parsed = |keys| {
+        let entries = field(1, &attribute("abcd", Value::IntValue(1)).encode_to_vec()).repeat(keys);
+        let list = [field(1, &[b'k'; 45]), field(2, &field(6, &entries))].concat();
+        parse(wrap(&[[span_with(vec![]).encode_to_vec(), field(9, &list)].concat()])).map(drop)
+    };
+    assert!(matches!([4_500_000, 5_550_000].map(parsed), [Ok(()), Err(Invalid::TooManyNames(_))]));
+}
+
+#[test]
 fn spans_that_were_let_in_are_read_again_however_they_are_grouped() {
     let alone = wrap(&[[span_with(vec![]).encode_to_vec(), field(9, &names(&[b'k'; 2000], 10))].concat()]);
     let spans = vec![parse(alone).unwrap().spans.remove(0); 5];
