@@ -7,6 +7,7 @@
 mod meter;
 mod nodes;
 mod requests;
+mod stretched;
 
 use std::{
     sync::{Mutex, PoisonError, atomic::Ordering::Relaxed},
