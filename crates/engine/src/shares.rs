@@ -124,6 +124,13 @@ impl Shares {
         }
     }
 
+    /// Those of a node that has so many bytes for [merging](Self::merging).
+    pub fn with_merging(bytes: usize) -> Self {
+        let raise =
+            |below: usize, bit: u32| if Self::of(below | 1 << bit).merging < bytes { below | 1 << bit } else { below };
+        Self::of((0..usize::BITS - 1).rev().fold(0, raise) + 1)
+    }
+
     pub(crate) fn size(&self, share: Share) -> Size {
         let (main, headroom) = match share {
             Share::Ingest => (self.ingest, self.ingest / 21),

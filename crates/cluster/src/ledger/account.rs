@@ -153,6 +153,15 @@ impl Account {
         };
     }
 
+    /// Whether it is deleted, and the tick that it has just had leaves nothing for later ones to do.
+    pub fn is_past_change(&self) -> bool {
+        self.view.settings.deleted
+            && self.applied.iter().all(|generation| generation.is_empty())
+            && self.view.settings.originals.all.is_empty()
+            && self.floors.is_empty()
+            && self.horizons.is_empty()
+    }
+
     pub fn change(&mut self, change: Change) {
         if let Change::Swap(swap) = &change {
             self.dead_bytes.take();

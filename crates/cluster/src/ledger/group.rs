@@ -11,6 +11,8 @@ use tidewrack_mesh::{Addr, raft::Machine};
 use super::{
     Answer, Change, Command, Done, ExtentSummary, Holdings, Query, Refusal, TeamCommand, TeamId, Tick, View,
     account::{Account, Deleted, Resends, Revoked},
+    accounts::Accounts,
+    allowance::Terms,
     commit::Context,
     common::Common,
     epoch::{self, Epoch},
@@ -23,7 +25,7 @@ use crate::TeamStatus;
 /// How long the names of replaced objects are kept for the collector. What it misses, a sweep of the bucket finds.
 pub const RETIRED_MS: u64 = 5 * 60_000;
 /// So many ids of deleted traces take the memory of one identity.
-const DELETED_PER_IDENTITY: u64 = 6;
+pub(super) const DELETED_PER_IDENTITY: u64 = 6;
 /// In logs of format 2, which set no room, a group's deleted ids may be so many times its allowance.
 const DELETED_WITHOUT_ROOM: u64 = 8;
 
@@ -44,7 +46,7 @@ pub struct Ledger {
     /// How many identities and marks a team may hold.
     pub allowance: u64,
     pub(super) names: Arc<BTreeMap<String, (TeamId, u64)>>,
-    pub(super) accounts: BTreeMap<TeamId, Arc<Account>>,
+    pub(super) accounts: Accounts,
     /// The bound on its lasting records, once a leader has set one.
     #[serde(with = "tidewrack_index::stored::since_3")]
     pub room: Option<Records>,
@@ -65,6 +67,8 @@ pub struct Ledger {
     pub forgone: Epoch,
     #[serde(with = "tidewrack_index::stored::since_5")]
     pub(super) common: Common,
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub terms: Option<Terms>,
 }
 
 /// What a cluster can be rebuilt from.
@@ -115,6 +119,7 @@ impl Ledger {
                 self.accounts.insert(account.view.team, Arc::new(account));
             }
         }
+        self.accounts.recall();
         self.take_in(holdings);
         self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap(epoch));
         self.epoch = epoch;
@@ -123,7 +128,7 @@ impl Ledger {
     }
 
     pub fn checkpoint(&self) -> Checkpoint {
-        let teams = self.accounts.values().map(|account| (account.view.clone(), account.deleted.clone()));
+        let teams = self.accounts.every().map(|(_, account)| (account.view.clone(), account.deleted.clone()));
         let revoked = self.accounts.iter().map(|(&team, account)| (team, account.revoked.clone()));
         let revoked = revoked.filter(|(_, keys)| keys.len() > 0).collect();
         let resends = self.accounts.iter().map(|(&team, account)| (team, account.resends()));
@@ -139,12 +144,12 @@ impl Ledger {
 
     /// A team's last sequence number. That of a deleted team is past all.
     pub fn sequence_of(&self, team: TeamId) -> u64 {
-        self.accounts.get(&team).map_or(0, |it| if it.view.settings.deleted { u64::MAX } else { it.view.sequence })
+        self.accounts.find(team).map_or(0, |it| if it.view.settings.deleted { u64::MAX } else { it.view.sequence })
     }
 
     /// Whether the bucket may have objects of this group.
     pub fn has_had_teams(&self) -> bool {
-        !self.accounts.is_empty() || self.epoch > 0
+        self.accounts.last().is_some() || self.epoch > 0
     }
 
     pub(super) fn living(&self, team: TeamId) -> Result<&Account, Refusal> {
@@ -164,7 +169,7 @@ impl Ledger {
         self.views().map(|(_, held)| held).sum()
     }
 
-    fn deleted(&self) -> u64 {
+    pub(super) fn deleted(&self) -> u64 {
         self.accounts.values().map(|account| account.deleted.len() as u64).sum()
     }
 
@@ -177,7 +182,7 @@ impl Ledger {
         if self.accounts.values().any(|account| account.view.settings.deleted && account.was_applied(nonce)) {
             return Err(Refusal::Taken);
         }
-        let last = self.accounts.keys().next_back().copied();
+        let last = self.accounts.last();
         let team = epoch::next_team(last, (self.group, self.groups), self.epoch);
         let team = team.filter(|_| self.has_room_for_a_team()).ok_or(Refusal::TooManyTeams)?;
         Arc::make_mut(&mut self.names).insert(name.clone(), (team, nonce));
@@ -208,11 +213,8 @@ impl Ledger {
             Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
         }
         self.forget_leftovers();
-        let budget = tick.budget - (self.deleted() / DELETED_PER_IDENTITY).min(tick.budget / 2);
-        let held = Vec::from_iter(self.views().map(|(_, held)| held));
-        // Released formats have no ceiling.
-        let ceiling = self.room_for_extents().map_or(u64::MAX, |_| ceiling(&held, budget));
-        self.allowance = fair_allowance(held, budget).min(ceiling);
+        self.accounts.retire();
+        self.allowance = self.allowances()(tick.budget);
         let (held, allowance) = (self.held(), self.allowance);
         if held > allowance {
             self.edit_all(|account| account.shed(held, allowance));
@@ -253,6 +255,7 @@ impl Ledger {
             self.admit(replicas, *roster)?;
         }
         let (held, is_full) = match command {
+            _ if self.overflows(team, &command) => return Err(Refusal::Backlog),
             TeamCommand::Stage { spans, .. } if spans > self.allowance => (self.held(), false),
             TeamCommand::Delete { .. } if self.room.is_none() => {
                 (0, self.deleted() >= self.allowance.saturating_mul(DELETED_WITHOUT_ROOM))
@@ -340,7 +343,8 @@ impl Ledger {
 
     /// An extent that this log has not reached is not sealed: a checkpoint may list it once a loss is accepted.
     fn is_sealed(&self, team: TeamId, extent: u64) -> bool {
-        let view = self.accounts.get(&team).map(|account| &account.view);
+        let account = self.accounts.find(team);
+        let view = account.as_ref().map(|account| &account.view);
         let needs =
             |view: &View| view.extents.contains_key(&extent) || view.settings.originals.all.contains_key(&extent);
         view.is_none_or(|view| !view.may_issue(extent) && !needs(view))
@@ -356,7 +360,7 @@ impl Ledger {
         let (team, job) = object_maker(object);
         let claimed = epoch::of(job).saturating_add(1);
         let is_forgone = job == epoch::job_before(claimed) && claimed <= self.forgone;
-        match self.accounts.get(&team).map(|account| &account.view) {
+        match self.accounts.find(team).as_ref().map(|account| &account.view) {
             Some(view) => !view.may_need(object) || (is_forgone && !view.found.contains_key(&object)),
             None => self.is_lost(team) || (is_forgone && team % self.groups == self.group),
         }
@@ -413,16 +417,20 @@ impl Machine for Ledger {
             Command::Secured(durable) => self.secure(durable),
             Command::Forgo(epoch) => (self.forgone, self.abandoned) = (self.forgone.max(epoch), self.abandoned + 1),
             Command::Count => self.durable += 1,
-            Command::Compact => self.edit_all(|account| {
-                let sealed = account.view.sealed_through();
-                account.change_settings(|settings| settings.compact_through = sealed);
-            }),
+            Command::Terms(terms) => self.terms = Some(terms),
+            Command::Compact => {
+                self.accounts.recall();
+                self.edit_all(|account| {
+                    let sealed = account.view.sealed_through();
+                    account.change_settings(|settings| settings.compact_through = sealed);
+                });
+            }
         }
         Ok(Done::Plain)
     }
 
     fn answer(&self, query: &Query) -> Self::Answer {
-        let account = |team| self.accounts.get(team).ok_or(Refusal::NoTeam);
+        let account = |team: &TeamId| self.accounts.find(*team).ok_or(Refusal::NoTeam);
         Ok(match query {
             Query::View { team, since } => Answer::View(account(team)?.update_from(*since)),
             Query::Key { team, key } if account(team)?.revoked.contains(key) => Answer::Key(None),
@@ -462,31 +470,10 @@ impl Machine for Ledger {
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),
+            Query::Load => Answer::Load(self.load()),
             Query::Durable => Answer::Durable(self.durable),
         })
     }
-}
-
-/// The max-min fair share of the budget: what the largest holder may have once all smaller ones are served.
-fn fair_allowance(mut held: Vec<u64>, mut budget: u64) -> u64 {
-    held.sort_unstable();
-    let mut share = budget;
-    for (&held, rest) in held.iter().zip((1..=held.len() as u64).rev()) {
-        share = budget / rest;
-        if held > share {
-            break;
-        }
-        budget -= held;
-    }
-    share
-}
-
-/// Teams keep what they took while the fair share was larger, until that is sealed. So in a long outage the shares add up to
-/// several budgets, unless each is also no more than what is left of two. An equal share of one is never taken away.
-fn ceiling(held: &[u64], budget: u64) -> u64 {
-    // A request that overdraws has a bound of its own.
-    let taken: u64 = held.iter().map(|&held| held.min(budget)).sum();
-    budget.saturating_mul(2).saturating_sub(taken).max(budget / held.len().max(1) as u64)
 }
 
 /// Whether its extents' and segments' records may count copies that are replaced, deleted or expired.

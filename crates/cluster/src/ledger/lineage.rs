@@ -19,7 +19,7 @@ impl Ledger {
         }
         // Commits of spans raise that number only after a while.
         let versions = checkpoint.teams.iter().map(|(view, _)| (view.team, view.version));
-        let own = self.accounts.values().map(|account| (account.view.team, account.view.version));
+        let own = self.accounts.every().map(|(team, account)| (team, account.view.version));
         if committed { own.ge(versions) } else { own.eq(versions) && self.checkpoint().teams == checkpoint.teams }
     }
 }

@@ -6,6 +6,8 @@
 //! given out again, a version, or a [`revision`]. The few that don't are hints, which can only cost time.
 
 mod account;
+mod accounts;
+pub mod allowance;
 pub mod archive;
 pub mod assignment;
 mod burial;

@@ -43,7 +43,7 @@ pub enum Command {
     Compact,
     /// Drops a team's keys, data and name. It goes by number, so a late one spares the name's next team.
     DeleteTeam(TeamId),
-    /// Says how much memory the leader's node has for the group's lasting records.
+    /// Says how much memory the voters have for the group's lasting records.
     Room(super::room::Records),
     /// Says which holders are enough from now on, unless the group has a later rule.
     Rule(Arc<super::rule::Rule>),
@@ -70,6 +70,8 @@ pub enum Command {
     /// Does what [`Self::Rule`] does, with only the changes.
     Amend(Box<super::rule::Amendment>),
     Common(CommonCommand),
+    /// From format 6 on.
+    Terms(super::allowance::Terms),
 }
 
 /// A command about one team.
@@ -451,6 +453,8 @@ pub enum Query {
         team: TeamId,
         traces: Vec<TraceId>,
     },
+    /// From format 6 on.
+    Load,
 }
 
 /// The answer to the query of the same name.
@@ -492,6 +496,7 @@ pub enum Answer {
     ToArchive(Vec<TraceId>),
     Inherited(u64),
     Deleted(Vec<TraceId>, Arc<Vec<super::archive::Leaf>>),
+    Load(super::allowance::Load),
 }
 
 /// An extent, in brief.

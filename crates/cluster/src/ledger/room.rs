@@ -61,7 +61,18 @@ impl Account {
 impl Ledger {
     /// What all teams have of one kind.
     pub fn records(&self, kind: Kind) -> u64 {
-        self.accounts.values().map(|account| kind(account.records())).sum()
+        let counts_deleted = self.terms.is_none();
+        let catalog = if counts_deleted { TEAM_BYTES * self.accounts.retired() as u64 } else { 0 };
+        let counted = self.accounts.values().filter(|account| counts_deleted || !account.view.settings.deleted);
+        kind(Records { catalog, ..Records::default() }) + counted.map(|account| kind(account.records())).sum::<u64>()
+    }
+
+    pub(super) fn records_in_memory(&self) -> Records {
+        self.accounts.values().map(|account| account.records()).fold(Records::default(), |all, own| Records {
+            catalog: all.catalog + own.catalog,
+            deleted: all.deleted + own.deleted,
+            extents: all.extents + own.extents,
+        })
     }
 
     /// Whether the group is full of one kind, and the team has its share of that.

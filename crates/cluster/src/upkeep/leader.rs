@@ -7,8 +7,8 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Upkeep, collector, expiry, homes, old_cursors, planner, purge};
-use crate::ledger::{Command, Tick, View};
+use super::{Upkeep, budgets::Budgeting, collector, expiry, homes, old_cursors, planner, purge};
+use crate::ledger::{Command, Tick, View, allowance::Terms};
 
 const TICK: Duration = Duration::from_secs(1);
 
@@ -58,6 +58,7 @@ async fn count_commits(upkeep: Arc<Upkeep>, group: u32) {
 }
 
 async fn tick(upkeep: Arc<Upkeep>, group: u32) {
+    let mut budgeting = Budgeting::new(&upkeep, group);
     loop {
         let expires = |(view, _): (&View, _)| {
             view.settings.retention.is_some() || view.settings.retain_from > 0 || view.settings.probation.len() > 0
@@ -67,19 +68,27 @@ async fn tick(upkeep: Arc<Upkeep>, group: u32) {
             sleep(TICK).await;
             continue;
         };
-        let room = upkeep.ledger.room(group);
+        let room = budgeting.bounds().room;
         if upkeep.ledger.groups.leading(group).is_some_and(|ledger| ledger.room != Some(room)) {
             upkeep.ledger.groups.propose(group, Command::Room(room)).await.ok();
         }
         let began = Instant::now();
-        let (now, ()) =
-            futures::join!(async { if needs_time { upkeep.members.now().await } else { None } }, sleep(TICK));
+        let now = async { if needs_time { upkeep.members.now().await } else { None } };
+        let (now, (), ()) = futures::join!(now, budgeting.ask_other_groups(TICK), sleep(TICK));
+        let bounds = budgeting.bounds();
+        let state =
+            upkeep.ledger.groups.local(group).map(|it| (it.budget_within(bounds.budget, bounds.allowance), it.terms));
+        let Some((budget, before)) = state else { continue };
+        let terms = Terms { is_full: bounds.is_full };
+        if tidewrack_format::current() >= 6 && before != Some(terms) {
+            upkeep.ledger.groups.propose(group, Command::Terms(terms)).await.ok();
+        }
         let tick = Tick {
             from,
             // A leader that was paused, or whose clock jumped, must not age everything at once.
             elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
             now,
-            budget: upkeep.ledger.budget(group),
+            budget,
             writer_rate: upkeep.writing.writer_rate(),
             trims: true,
         };

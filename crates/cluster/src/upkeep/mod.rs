@@ -5,6 +5,7 @@
 
 mod assign;
 mod backups;
+mod budgets;
 mod checkpoints;
 mod collector;
 mod damage;

@@ -18,6 +18,7 @@ use crate::{
 impl From<&old::Ledger> for Ledger {
     fn from(old: &old::Ledger) -> Self {
         Self {
+            terms: None,
             group: old.group,
             groups: old.groups,
             epoch: 0,
