@@ -59,6 +59,11 @@ impl<'a> Room<'a> {
         Ok((own.permit, self.work.charge(bytes.saturating_sub(divisible))))
     }
 
+    /// Charges the request for what two rooms cover, and for the copy that its reply is made from.
+    pub fn keep_with(self, other: Self) {
+        self.work.keep_results(2 * self.permit.iter().chain(&other.permit).map(Permit::bytes).sum::<usize>());
+    }
+
     /// The most that it can cover.
     pub fn most(&self) -> usize {
         self.most

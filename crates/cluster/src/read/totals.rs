@@ -143,6 +143,7 @@ impl Grouped<'_> {
             let groups = (self.table.as_ref().unwrap_or(&self.groups), self.is_pooled);
             totals.aggregated = aggregate.table(groups, scratch, &mut of_table).boxed().await?;
         }
+        of_counts.keep_with(of_table);
         Ok(totals)
     }
 }

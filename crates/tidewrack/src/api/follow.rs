@@ -27,11 +27,11 @@ tokio::task_local! {
     pub static RECEIVED: Cell<usize>;
 }
 
-/// About what a search keeps of its request and its last answer while it waits. Buffers double as they grow, and a snapshot is decoded.
+/// About what a search keeps of its request and its last answer while it waits. A text has its copy and a buffer that may have doubled, and a snapshot is decoded.
 fn kept(team: &Team, search: &Search, results: &SearchResults) -> usize {
     let names = |names: &[String]| names.iter().map(|name| size_of_val(name) + name.len()).sum::<usize>();
     let texts = RECEIVED.try_with(Cell::get).unwrap_or(0) + json_len(search) + results.query.len();
-    2 * texts + 8 * results.snapshot.len() + names(&team.notes.edit().teams) + search.teams.as_deref().map_or(0, names)
+    3 * texts + 8 * results.snapshot.len() + names(&team.notes.edit().teams) + search.teams.as_deref().map_or(0, names)
 }
 
 /// Answers once there is a match, or the time is up, or the server stops.

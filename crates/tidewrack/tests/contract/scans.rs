@@ -171,7 +171,7 @@ fn a_table_by_long_names_stays_inside_the_memory_limit() {
     for first in (1..=500).step_by(10) {
         save(&team, (first..first + 10).map(|at| Span { name: name(at), ..protobuf_text(at, at, "") }));
     }
-    let measures = ["traces", "distinct(@span.status)", "distinct(@call.model)", "distinct(service)"];
+    let measures = ["traces", "distinct(@span.status)", "distinct(@call.model)", "distinct(@output.value)"];
     let reply = team.search(json!({"limit": 0, "aggregate": {"by": ["name"], "limit": 1, "measures": measures}}));
     let table = &reply["aggregate"];
     assert!(table["groups"] == 500 && table["rows"][0]["by"][0] == name(1));

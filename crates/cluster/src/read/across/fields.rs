@@ -12,6 +12,7 @@ use crate::{
     read::{
         Reading,
         fields::{FieldPages, Next},
+        gathered::Room,
         spill::Spill,
     },
 };
@@ -40,7 +41,7 @@ impl Reading {
         first: &str,
     ) -> Outcome<FieldPages> {
         let scratch = self.scratch();
-        let all = &Spill::<String>::new(&scratch);
+        let all = &Spill::<String>::new(&scratch, Room::new(&self.cx.engine, work, 0));
         let add = async move |mut pages: FieldPages| {
             while let Some(names) = pages.pop()? {
                 all.add(names.into_iter().map(|name| (name, 1)).collect()).await?;
@@ -57,7 +58,7 @@ impl Reading {
         fan_out(costs, ask, |_, added| added.unwrap_or(Ok(()))).await?;
         self.views.across_key(&covered.caller).await?;
 
-        let (mut merged, mut pages) = (all.merged()?, FieldPages::new(self));
+        let (mut merged, mut pages) = (all.merged().await?, FieldPages::new(self));
         let (mut page, mut bytes) = (Vec::new(), 0);
         while let Some((name, _)) = merged.next().await? {
             if bytes >= PAGE {
