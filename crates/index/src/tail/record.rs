@@ -159,11 +159,17 @@ impl Tail {
 
     /// Reads the next batch, and checks every number that could make the tail panic later.
     pub(super) async fn read_record(&self, record: &[u8]) -> Result<Batch> {
-        let (mut record, number, pace) = (Cursor(record), self.batches(), &mut Pace::default());
-        let version = read_version(&mut record)?;
-        if record.u32()? != number {
-            return Err(corrupt("a log record is out of order"));
-        }
+        let known = [self.fields.len(), self.texts.len() as u32, self.origins() as u32];
+        let batch = Batch::read(record, known).await?;
+        if batch.number == self.batches() { Ok(batch) } else { Err(corrupt("a log record is out of order")) }
+    }
+}
+
+impl Batch {
+    /// Reads one that follows so many fields, texts and origins.
+    pub(super) async fn read(record: &[u8], [old_fields, old_texts, old_origins]: [u32; 3]) -> Result<Batch> {
+        let (mut record, pace) = (Cursor(record), &mut Pace::default());
+        let (version, number) = (read_version(&mut record)?, record.u32()?);
         let entries = unpack(&mut record, pace).await?;
         let bytes = &mut Cursor(&entries);
         let (fields, labels) = (NameList::read_paced(bytes, pace).await?, NameList::read_paced(bytes, pace).await?);
@@ -181,15 +187,15 @@ impl Tail {
             batch.texts.push(Text { chunk: number, at, len, form });
             pace.spent(20).await;
         }
-        let fields = self.fields.len() + batch.fields.len();
-        let texts = (self.texts.len() + batch.texts.len()) as u32;
+        let fields = old_fields + batch.fields.len();
+        let texts = old_texts + batch.texts.len() as u32;
         for _ in 0..bytes.count()? {
             batch.services.push(bytes.u32()?);
             read_values(bytes, fields, texts, &mut batch.origin_values, pace).await?;
         }
         for _ in 0..bytes.count()? {
             let span = read_span(bytes, number, version)?;
-            if span.origin as usize >= self.origins() + batch.services.len() {
+            if span.origin as usize >= old_origins as usize + batch.services.len() {
                 return Err(corrupt("a span has an unknown origin"));
             }
             batch.spans.push(span);
