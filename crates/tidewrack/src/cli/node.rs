@@ -120,7 +120,7 @@ pub async fn run(args: Args) -> Result<()> {
     let ip = args.listen_ip().await?;
     if tls.is_none() && !ip.to_canonical().is_loopback() {
         anyhow::ensure!(
-            args.allow_plaintext == Some(true) || args.is_network_trusted(ip).await,
+            args.allow_plaintext == Some(true),
             "API keys and spans would reach {ip} unencrypted: give --tls-cert and --tls-key, or on a network that you \
              trust --allow-plaintext"
         );
@@ -186,11 +186,6 @@ impl Args {
 
     async fn listen_ip(&self) -> Result<IpAddr> {
         if let Some(ip) = self.bind { Ok(ip) } else { self.host_ip().await }
-    }
-
-    async fn is_network_trusted(&self, listen: IpAddr) -> bool {
-        let own = if listen.is_unspecified() { self.host_ip().await.ok() } else { Some(listen) };
-        own.is_some_and(|own| plaintext::is_network_trusted(own, &self.bucket.store_url))
     }
 
     async fn host_ip(&self) -> Result<IpAddr> {

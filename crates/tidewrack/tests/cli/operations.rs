@@ -146,4 +146,5 @@ fn a_node_serves_other_machines_without_tls_only_when_told_to() {
         assert!(!is_refused(&format!("{options} --allow-plaintext"), &store), "{options}");
     }
     assert!(!is_refused("--host 192.0.2.1 --bind 127.0.0.1", &store));
+    assert!(is_refused("--host 10.0.0.1", "http://store.invalid/bucket"), "a bucket in clear is taken for consent");
 }
