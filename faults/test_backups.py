@@ -142,7 +142,7 @@ def test_a_restore_revives_no_revoked_key_and_leaves_no_lost_team_in_the_bucket(
     def keys(containing):
         return set(site.objects(containing=containing))
 
-    site.admin("POST", "/teams/acme/keys", {})
+    site.admin("POST", "/teams/acme/keys", {"scope": "full"})
     checkpoints = keys("checkpoints")
     wait(lambda: keys("checkpoints") - checkpoints, 10)
     before = keys("data/")

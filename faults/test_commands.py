@@ -91,7 +91,7 @@ def test_a_rotation_that_fails_leaves_the_old_key_working(rig):
         site.team(f"t{node}")
         others = {0, 1, 2} - {node}
         for _ in range(40):
-            old = site.at(node).admin("POST", f"/teams/t{node}/keys", {})
+            old = site.at(node).admin("POST", f"/teams/t{node}/keys", {"scope": "full"})
             rotation = background(site.cli, "key", "rotate", f"t{node}", old["id"], "--url", site.urls(node))
             time.sleep(random.uniform(0.004, 0.03))
             site.pause(*others)

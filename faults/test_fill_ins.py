@@ -41,7 +41,7 @@ def test_an_acknowledged_request_survives_the_loss_of_a_fill_in_that_had_its_rec
     node.put(key, [span(2, 2)])
     site.flush()
     time.sleep(1)
-    site.admin("POST", "/teams/acme/keys", {})
+    site.admin("POST", "/teams/acme/keys", {"scope": "full"})
     site.flush()
     # No checkpoint is to list the extent.
     site.outage(True)

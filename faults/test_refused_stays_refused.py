@@ -60,7 +60,7 @@ def test_a_holder_that_lacks_a_refusal_does_not_save_its_request(rig):
 def test_an_import_of_all_leaves_out_what_got_a_412_or_a_401(rig):
     """The revocation is lost too."""
     site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)
-    key, leaked = site.team("acme"), site.admin("POST", "/teams/acme/keys", {})
+    key, leaked = site.team("acme"), site.admin("POST", "/teams/acme/keys", {"scope": "full"})
     site.flush()
     site.outage(True)
     site.put(leaked["api_key"], [version(1, "right"), version(2, "right")])

@@ -312,7 +312,8 @@ impl Client {
     pub async fn team(&self, admin_token: &str, name: &str) -> anyhow::Result<Team> {
         let made = match self.json(&Call::post("/v1/admin/teams", admin_token, &json!({ "name": name }))).await {
             Err(Failure::Rejected { status: 409, .. }) => {
-                self.json(&Call::post(format!("/v1/admin/teams/{name}/keys"), admin_token, &json!({}))).await
+                self.json(&Call::post(format!("/v1/admin/teams/{name}/keys"), admin_token, &json!({"scope": "full"})))
+                    .await
             }
             made => made,
         };

@@ -55,7 +55,9 @@ fn the_operator_waits_for_no_turn_among_those_who_have_no_key() {
     let turns = || turns_of("thread") + turns_of("loop");
     for (client, status, takes_turns) in [(cluster.admin(), 404, false), (cluster.client("no key"), 401, true)] {
         let before = turns();
-        (0..200).for_each(|_| assert_eq!(client.post("/v1/admin/teams/absent/keys", json!({})).status, status));
+        (0..200).for_each(|_| {
+            assert_eq!(client.post("/v1/admin/teams/absent/keys", json!({"scope": "full"})).status, status)
+        });
         assert_eq!(turns() >= before + 100.0, takes_turns);
     }
 }

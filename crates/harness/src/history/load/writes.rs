@@ -157,7 +157,8 @@ impl Load {
             nap(&mut rng, 2_000).await;
             let team = rng.below(self.teams.len());
             let keys = format!("/v1/admin/teams/{}/keys", self.teams[team].name);
-            let (_, body) = self.insist(&Call::post(&keys, &self.admin_token, &json!({})), &mut rng).await;
+            let (_, body) =
+                self.insist(&Call::post(&keys, &self.admin_token, &json!({"scope": "full"})), &mut rng).await;
             let made: Value = serde_json::from_slice(&body).unwrap_or_default();
             let (Some(id), Some(api_key)) = (made["id"].as_str(), made["api_key"].as_str()) else { continue };
             let search = Call::post("/v1/search", api_key, &Search { limit: 1, ..Search::new("c0") });
