@@ -67,6 +67,7 @@ pub enum Service {
     Reweighed,
     Uploaded,
     Rescuing,
+    Detour,
 }
 
 impl Service {
@@ -138,7 +139,7 @@ fn framed(header: &impl Serialize, mut payload: Vec<u8>) -> Vec<u8> {
     message
 }
 
-fn outcome_of<C: Call>(reply: &Bytes) -> Outcome<(C::Reply, Bytes)> {
+pub fn outcome_of<C: Call>(reply: &Bytes) -> Outcome<(C::Reply, Bytes)> {
     let (outcome, payload) = unframe::<Outcome<C::Reply>>(reply)?;
     Ok((outcome?, payload))
 }

@@ -2,7 +2,10 @@
 //!
 //! One team group keeps it, and not the root group, so that checkpoints and backups have it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +47,23 @@ pub struct Controls {
     /// Oldest first.
     pub log: Vec<LogChange>,
     changes: u64,
+    /// The teams of the changes that `log` no longer has.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    former_log_teams: BTreeSet<TeamId>,
+}
+
+impl Common {
+    /// It changes whenever a key is revoked.
+    pub(super) fn digest_of_ended(&self) -> u64 {
+        self.ended.keys().fold(0, |digest, hash| digest ^ xxhash_rust::xxh3::xxh3_64(hash))
+    }
+}
+
+impl Controls {
+    /// Whether the log goes to this team or ever has, so that it may hold other teams' queries.
+    pub fn has_logged_in(&self, team: TeamId) -> bool {
+        self.former_log_teams.contains(&team) || self.log.iter().any(|change| change.team == Some(team))
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -69,6 +89,8 @@ pub enum CommonCommand {
     Log {
         team: Option<TeamId>,
         time: u64,
+        #[serde(with = "tidewrack_index::stored::since_6")]
+        keeps_former: bool,
     },
 }
 
@@ -115,9 +137,10 @@ impl Ledger {
                 Arc::make_mut(ended).extend(Arc::make_mut(keys).remove(&hash).map(|key| (hash, key.expires)))
             }
             CommonCommand::Limit(team, limits) => _ = controls.limits.insert(team, (revision, limits)),
-            CommonCommand::Log { team, time } => {
+            CommonCommand::Log { team, time, keeps_former } => {
                 controls.log.push(LogChange { revision, team, time, clock: self.clock });
-                controls.log.drain(..controls.log.len().saturating_sub(LOG_CHANGES));
+                let dropped = controls.log.drain(..controls.log.len().saturating_sub(LOG_CHANGES));
+                controls.former_log_teams.extend(dropped.filter_map(|change| change.team).filter(|_| keeps_former));
             }
         }
         Ok(Done::Id(revision))

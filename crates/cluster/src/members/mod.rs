@@ -2,6 +2,7 @@
 
 mod clocks;
 mod contacts;
+mod detour;
 mod discovery;
 mod dozing;
 mod draining;
@@ -28,6 +29,7 @@ use std::{
 };
 
 pub use clocks::{AgreedTime, Clocks, Reading, too_few_clocks};
+pub use detour::Detour;
 pub use founding::{find_cluster, is_other_release};
 pub use heartbeat::HEARTBEAT;
 pub use homes::Demand;

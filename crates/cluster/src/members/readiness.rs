@@ -14,7 +14,10 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::epoch::{self, Epoch},
+    ledger::{
+        Query,
+        epoch::{self, Epoch},
+    },
 };
 
 /// How long a voter has to answer. Probes of `/readyz` often give up after a second.
@@ -61,9 +64,9 @@ impl Members {
         *self.starting.lock() = Some(step);
     }
 
-    fn ledger_waits_for(&self) -> Option<String> {
+    fn ledger_waits_for(&self, reached: &[u32]) -> Option<String> {
         let taken = self.seats_taken.lock().clone();
-        let counts = |group| taken.as_ref().is_none_or(|taken| taken.contains(&group));
+        let counts = |group| !reached.contains(&group) && taken.as_ref().is_none_or(|taken| taken.contains(&group));
         let root = self.ledger.root.waiting_for(|_| counts(self.ledger.group_count));
         root.or_else(|| self.ledger.groups.waiting_for(counts))
     }
@@ -71,7 +74,7 @@ impl Members {
     /// What an operator can do while a ledger group lacks its majority. The roster can't say who is down then, so this asks.
     pub async fn advice(&self) -> Option<String> {
         let is_joining = *self.formed.borrow() && !self.is_listed();
-        if self.ledger_waits_for().is_none() && !is_joining {
+        if self.ledger_waits_for(&[]).is_none() && !is_joining {
             return None;
         }
         let placement = self.placement();
@@ -99,10 +102,41 @@ impl Members {
     }
 
     pub fn readiness(&self) -> Result<(), String> {
+        self.readiness_with(&[])
+    }
+
+    /// Whether the node lacks only its links to some leaders, which it reaches through other nodes. It then serves, though those
+    /// groups can't count on its vote.
+    pub async fn serves_around_links(&self) -> bool {
+        let (ledger, root) = (&self.ledger, self.ledger.group_count);
+        let mut unheard = Vec::from_iter(self.seats_taken.lock().iter().flatten().copied());
+        unheard.retain(|&group| matches!(self.seat_in(group), (false, true)));
+        let answers = |group| async move {
+            match group == root {
+                true => ledger.root.query(0, ()).await.is_ok(),
+                false => ledger.query(group, Query::Durable).await.is_ok(),
+            }
+        };
+        let asked = join_all(Vec::from_iter(unheard.iter().copied().map(answers)));
+        self.readiness_with(&unheard).is_ok() && timeout(PATIENCE, asked).await.is_ok_and(|all| !all.contains(&false))
+    }
+
+    /// Whether this node has caught up with a group, and whether it has a vote there. A newcomer has the state before the vote.
+    fn seat_in(&self, group: u32) -> (bool, bool) {
+        let (caught_up, voters) = if group == self.ledger.group_count {
+            (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
+        } else {
+            (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
+        };
+        (caught_up, voters.is_some_and(|voters| voters.contains(&self.cx.me)))
+    }
+
+    /// The node need not hear from the leaders of the groups that it has `reached`.
+    fn readiness_with(&self, reached: &[u32]) -> Result<(), String> {
         if let Some(cause) = self.health.sickness().or_else(|| self.starvation()) {
             return Err(cause);
         }
-        if let Some(cause) = self.ledger_waits_for() {
+        if let Some(cause) = self.ledger_waits_for(reached) {
             return Err(cause);
         }
         if let Some(step) = self.starting.lock().clone() {
@@ -116,11 +150,11 @@ impl Members {
             return Err("waiting for the roster to list this node as healthy".into());
         }
         self.check_growth().map_err(|fault| fault.to_string())?;
-        self.check_seats(&placement)
+        self.check_seats(&placement, reached)
     }
 
     /// A node that arrives waits for all its seats. One that is ready stays so while it is given more, which takes the bucket.
-    fn check_seats(&self, placement: &Placement) -> Result<(), String> {
+    fn check_seats(&self, placement: &Placement, reached: &[u32]) -> Result<(), String> {
         let (taken_before, mut taken) = (self.seats_taken.lock().clone(), BTreeSet::new());
         let serving = placement.roster.members.get(&self.cx.me).is_some_and(|member| member.takes_work());
         for (group, voters) in (0..).zip(placement.roster.voters.iter()) {
@@ -130,13 +164,7 @@ impl Members {
                 }
                 continue;
             }
-            let (caught_up, actual) = if group == self.ledger.group_count {
-                (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
-            } else {
-                (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
-            };
-            // A newcomer has the group's state before it has a vote.
-            if caught_up && actual.is_some_and(|actual| actual.contains(&self.cx.me)) {
+            if reached.contains(&group) || self.seat_in(group) == (true, true) {
                 taken.insert(group);
             } else if taken_before.as_ref().is_none_or(|taken| taken.contains(&group)) {
                 return Err(format!("catching up with group {group}"));

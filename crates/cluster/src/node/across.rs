@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewrack_engine::Work;
+use tokio::time::Instant;
 
 use super::admin::{check_name, key_id};
 use crate::{
@@ -12,7 +13,7 @@ use crate::{
         Command, Refusal,
         common::{AcrossKey, CommonCommand, GROUP, MOST_KEYS},
     },
-    views::{ACROSS, hash},
+    views::hash,
 };
 
 /// `teams` has at least the key's own.
@@ -45,7 +46,7 @@ impl Node {
         let (born, now) = parts.views.expiry.clocks.time_for_key().await?;
         let expires = u64::try_from(u128::from(born.now()) + life.as_nanos()).unwrap_or(u64::MAX);
         let key = Arc::new(AcrossKey { name: name.into(), teams: teams.map(|_| numbers), expires });
-        let api_key = format!("{ACROSS}{}", parts.new_secret(0, &format!("across {name:?} {:?}", key.teams), request));
+        let api_key = parts.new_api_key(None, &format!("across {name:?} {:?}", key.teams), request).await?;
         let hash = hash(&api_key);
         let add = Command::Common(CommonCommand::AddKey { hash, key: key.clone(), now });
         if ledger.groups.propose(GROUP, add).await.map_err(Fault::from)? == Err(Refusal::Full) {
@@ -72,12 +73,13 @@ impl Node {
     #[crate::boxed]
     pub async fn revoke_across_key(&self, id: &str) -> Result<()> {
         self.0.has_formed()?;
+        let began = Instant::now();
         let found = self.0.ledger.stored_keys(None).await?.into_iter().find(|(hash, _)| key_id(hash) == id);
         if let Some((hash, _)) = &found {
             let revoke = self.0.ledger.groups.propose(GROUP, Command::Common(CommonCommand::RevokeKey(*hash)));
             revoke.await.map_err(Fault::from)?.map_err(Fault::from)?;
         }
-        self.0.checkpoint_revocation(GROUP).await?;
+        self.0.secure_removals(GROUP, began, found.is_some()).await?;
         found.map(drop).ok_or_else(|| Error::NotFound("no key across teams has that id".into()))
     }
 

@@ -114,10 +114,10 @@ impl Node {
             other => Err(other.err().unwrap_or_else(Fault::garbled)),
         };
         let created = match team {
-            Ok(team) => parts
-                .add_key(team, parts.new_key(team, Scope::Full, "first", request), None, true)
-                .await
-                .map(|key| (team, key)),
+            Ok(team) => {
+                let key = parts.new_key(team, Scope::Full, "first", request).await?;
+                parts.add_key(team, key, None, true).await.map(|key| (team, key))
+            }
             Err(fault) => Err(fault),
         };
         match created {
@@ -130,6 +130,7 @@ impl Node {
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     #[crate::boxed]
     pub async fn delete_team(&self, name: &str) -> Result<()> {
+        let began = Instant::now();
         self.0.lease.may_acknowledge().await?;
         let (group, found) = (self.0.group_of_name(name), self.0.find_team(name).await);
         // After a refusal, a client whose first reply was lost would go on to delete the name's next team.
@@ -146,7 +147,7 @@ impl Node {
             Err(Fault::Final(Error::NotFound(_))) => {}
             Err(fault) => return Err(fault.into()),
         }
-        self.0.checkpoint_revocation(group).await?;
+        self.0.secure_removals(group, began, found.is_ok()).await?;
         found?;
         Ok(self.0.lease.may_acknowledge().await?)
     }
@@ -229,7 +230,7 @@ impl Node {
     pub async fn create_key_once(&self, team: &str, scope: Scope, request: Option<&[u8]>) -> Result<NewKey> {
         let team = self.0.find_team(team).await?;
         self.1.check(&team)?;
-        let key = self.0.new_key(team, scope, &format!("{scope:?}"), request);
+        let key = self.0.new_key(team, scope, &format!("{scope:?}"), request).await?;
         self.0.has_room_for_key(team, &key).await?;
         let key = self.0.add_key(team, key, None, false).await?;
         self.0.unless_revoked(team, key, request).await
@@ -238,14 +239,14 @@ impl Node {
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
     #[crate::boxed]
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
+        let began = Instant::now();
         let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
         let found = find_key(&view, id);
         if let Some((hash, _)) = found {
             let revoke = TeamCommand::Keys { add: None, revoke: Some(hash), first: false };
             self.0.ledger.propose(view.team, revoke).await.map_err(no_such_team)?;
         }
-        // Also if it is gone: an earlier try may have got no further, and its client takes that for a success.
-        self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await?;
+        self.0.secure_removals(self.0.ledger.group_of(view.team), began, found.is_some()).await?;
         found.map(drop).ok_or_else(no_such_key)
     }
 
@@ -257,17 +258,20 @@ impl Node {
     /// The same, and the same key again for a `request` that is repeated.
     #[crate::boxed]
     pub async fn rotate_key_once(&self, team: &str, id: &str, request: Option<&[u8]>) -> Result<NewKey> {
+        let began = Instant::now();
         let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
-        let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request);
-        if let Some((_, scope)) = find_key(&view, &new.id) {
-            self.0.checkpoint_revocation(self.0.ledger.group_of(view.team)).await?;
-            return Ok(NewKey { scope, ..new });
-        }
-        let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
-        match self.0.add_key(view.team, NewKey { scope, ..new }, Some(old), false).await {
-            Err(Fault::Ledger(Refusal::NoKey)) => Err(no_such_key()),
-            outcome => Ok(outcome?),
-        }
+        let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request).await?;
+        let new = if let Some((_, scope)) = find_key(&view, &new.id) {
+            NewKey { scope, ..new }
+        } else {
+            let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
+            match self.0.add_key(view.team, NewKey { scope, ..new }, Some(old), false).await {
+                Err(Fault::Ledger(Refusal::NoKey)) => return Err(no_such_key()),
+                outcome => outcome?,
+            }
+        };
+        self.0.secure_removals(self.0.ledger.group_of(view.team), began, true).await?;
+        Ok(new)
     }
 
     /// The cluster's nodes and teams.
@@ -277,7 +281,7 @@ impl Node {
         let deadline = Instant::now() + if parts.bucket.answers() { COUNTING.0 } else { COUNTING.1 };
         let roster = parts.ledger.root.query(0, ()).map(|roster| Ok(roster?));
         let answers = parts.ledger.query_all(Query::Teams(parts.upkeep.merge_caps()));
-        let (roster, answers, ()) = futures::try_join!(roster, answers, parts.fetch_controls())?;
+        let (roster, answers, _) = futures::try_join!(roster, answers, parts.views.fetch_controls())?;
         let mut teams = Vec::new();
         for answer in answers {
             let Answer::Teams(more) = answer else { return Err(Fault::garbled().into()) };
@@ -295,7 +299,7 @@ impl Node {
         };
         let teams = stream::iter(teams).map(counted).buffer_unordered(COUNTED_AT_ONCE).collect::<Vec<_>>().boxed();
         let (mut teams, figures) = futures::join!(teams, parts.census(&roster));
-        teams.iter_mut().for_each(|team| team.limits = parts.controls.limits(team.number));
+        teams.iter_mut().for_each(|team| team.limits = parts.views.controls.limits(team.number));
         teams.sort_by(|a, b| a.name.cmp(&b.name));
         teams.iter_mut().for_each(|team| team.demand = figures.teams.get(&team.number).cloned().unwrap_or_default());
         let members = roster.members.iter().filter(|(_, member)| member.standing != Standing::Left);
@@ -344,6 +348,17 @@ impl Parts {
     /// Proposes a command for its subject as that is now, and again if a rival gets in between, unless the request
     /// has `named` a revision.
     pub(super) async fn amend(&self, group: u32, subject: Subject, named: Seen, command: Command) -> Outcome<Done> {
+        self.amend_with(group, subject, named, || std::future::ready(Ok(command.clone()))).await
+    }
+
+    /// The same for a command that depends on its subject, and so is made anew for each try.
+    pub(super) async fn amend_with<F: Future<Output = Outcome<Command>>>(
+        &self,
+        group: u32,
+        subject: Subject,
+        named: Seen,
+        command: impl Fn() -> F,
+    ) -> Outcome<Done> {
         let mut first_try = None;
         loop {
             let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {
@@ -353,7 +368,7 @@ impl Parts {
             if first_try.get_or_insert_with(Instant::now).elapsed() > RIVALRY {
                 return Err(Fault::unavailable("other requests are changing the same thing"));
             }
-            let command = Command::At { subject, seen, command: Box::new(command.clone()) };
+            let command = Command::At { subject, seen, command: Box::new(command().await?) };
             match self.ledger.groups.propose(group, command).await? {
                 Err(Refusal::Stale) => {}
                 outcome => return Ok(outcome?),
@@ -373,23 +388,10 @@ impl Parts {
             .map_err(no_such_team)
     }
 
-    /// No secret is stored, so that of a request which may be repeated is derived, alike on any node.
-    pub(super) fn new_secret(&self, team: TeamId, purpose: &str, request: Option<&[u8]>) -> String {
-        match request {
-            None => hex::encode(self.cx.random.bytes::<24>()),
-            Some(request) => {
-                let key =
-                    blake3::derive_key("tidewrack API keys of repeatable requests", self.cx.config.secret.as_bytes());
-                let subject = format!("{team} {purpose:?} {}", hex::encode(request));
-                hex::encode(&blake3::keyed_hash(&key, subject.as_bytes()).as_bytes()[..24])
-            }
-        }
-    }
-
     /// A key that is not yet added.
-    fn new_key(&self, team: TeamId, scope: Scope, purpose: &str, request: Option<&[u8]>) -> NewKey {
-        let api_key = format!("tw_{team}_{}", self.new_secret(team, purpose, request));
-        NewKey { id: key_id(&hash(&api_key)), api_key, scope }
+    async fn new_key(&self, team: TeamId, scope: Scope, purpose: &str, request: Option<&[u8]>) -> Outcome<NewKey> {
+        let api_key = self.new_api_key(Some(team), purpose, request).await?;
+        Ok(NewKey { id: key_id(&hash(&api_key)), api_key, scope })
     }
 
     /// The ledger passes over a key that it has revoked, as that of a repeated request may be.
@@ -417,9 +419,6 @@ impl Parts {
     async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {
         let add = Some((hash(&key.api_key), key.scope));
         self.amend_team(team, Subject::Keys, Seen::default(), TeamCommand::Keys { add, revoke, first }).await?;
-        if revoke.is_some() {
-            self.checkpoint_revocation(self.ledger.group_of(team)).await?;
-        }
         Ok(key)
     }
 }

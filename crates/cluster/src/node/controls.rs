@@ -1,65 +1,30 @@
-//! Sets the teams' limits and the request log, and keeps this node's copy of both.
+//! Sets the teams' limits and the request log.
 //!
-//! A node that takes requests asks the ledger for news every few seconds, and an idle one asks nothing. A new limit is also sent to
-//! every node at once. The log needs no such call, since a node decides afterwards [where](super::log) each request belongs.
+//! A new limit is sent to every node's [copy](KnownControls) at once. The log needs no such call, since a node decides afterwards
+//! [where](super::log) each request belongs.
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::Parts;
 use crate::{
     Node, Result, TeamLimits,
     base::{
-        fault::{Fault, Outcome},
+        fault::Outcome,
         peer::{Call, Service},
     },
     ledger::{
-        Answer, Command, Done, Query, TeamId,
-        common::{CommonCommand, CommonQuery, Controls, GROUP},
+        Command, TeamId,
+        common::{CommonCommand, GROUP},
         revision::Subject,
+        root::Standing,
     },
+    views::KnownControls,
 };
-
-/// How long a request waits for nodes to hear of limits. Those that take longer hear at their next look.
-const PATIENCE: Duration = Duration::from_millis(500);
-
-#[derive(Default)]
-pub(super) struct KnownControls {
-    pub fetched: RwLock<Option<Fetched>>,
-    /// The limits that this node was sent since, with their revisions.
-    sent: RwLock<BTreeMap<TeamId, (u64, TeamLimits)>>,
-    was_used: AtomicBool,
-    first_fetch: tokio::sync::Mutex<()>,
-}
-
-pub(super) struct Fetched {
-    pub controls: Arc<Controls>,
-    revision: u64,
-    /// The group's clock, and a time by which it had got there.
-    pub clock: (u64, Instant),
-}
-
-impl KnownControls {
-    pub fn limits(&self, team: TeamId) -> TeamLimits {
-        self.was_used.store(true, Relaxed);
-        let fetched = self.fetched.read();
-        let is_news = |(revision, _): &(u64, _)| fetched.as_ref().is_none_or(|it| it.revision < *revision);
-        let sent = self.sent.read().get(&team).copied().filter(is_news);
-        sent.or_else(|| fetched.as_ref()?.controls.limits.get(&team).copied()).unwrap_or_default().1
-    }
-}
 
 /// Tells a node of a team's new limits, and their revision.
 #[derive(Serialize, Deserialize)]
@@ -71,43 +36,46 @@ impl Call for Limited {
     type Reply = ();
 
     async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<((), Vec<u8>)> {
-        let (Self(team, new), mut sent) = (self, parts.controls.sent.write());
-        let known = sent.entry(team).or_default();
-        *known = std::cmp::max_by_key(*known, new, |(revision, _)| *revision);
+        parts.views.controls.hear(self.0, self.1);
         Ok(((), Vec::new()))
     }
 }
 
 impl Parts {
-    pub(super) async fn fetch_controls(&self) -> Outcome<()> {
-        let known = self.controls.fetched.read().as_ref().map(|it| (it.revision, it.controls.clone()));
-        let (known, before) = known.unzip();
-        let answer = self.ledger.query(GROUP, Query::Common(CommonQuery::Controls(known))).await?;
-        let Answer::Controls { revision, clock, news } = answer else { return Err(Fault::garbled()) };
-        let mut fetched = self.controls.fetched.write();
-        if fetched.as_ref().is_none_or(|it| it.revision <= revision) {
-            let controls = news.or(before).ok_or_else(Fault::garbled)?;
-            *fetched = Some(Fetched { controls, revision, clock: (clock, Instant::now()) });
-            self.controls.sent.write().retain(|_, (sent, _)| *sent > revision);
+    async fn stored_limits(&self, team: TeamId) -> Outcome<(u64, TeamLimits)> {
+        Ok(self.views.fetch_controls().await?.limits.get(&team).copied().unwrap_or_default())
+    }
+
+    /// Returns once no node trusts a copy that lacks the news.
+    async fn spread(&self, news: Limited) {
+        let (lapse, placement) = (Instant::now() + KnownControls::TRUSTED_FOR, self.members.placement());
+        let members =
+            placement.roster.members.iter().filter(|(_, member)| member.up || member.standing != Standing::Left);
+        let (up, down): (Vec<_>, Vec<_>) = members.partition(|(_, member)| member.up);
+        let calls = Vec::from_iter(up.into_iter().map(|(node, _)| self.cx.call(node, &news)));
+        let heard = timeout_at(lapse, join_all(calls)).await;
+        if !down.is_empty() || heard.iter().flatten().any(Outcome::is_err) {
+            sleep_until(lapse).await;
         }
-        Ok(())
     }
 }
 
 impl Node {
-    /// Sets both of a team's limits.
+    /// Changes a team's limits from what they are, and returns them.
     #[crate::boxed]
-    pub async fn set_limits(&self, team: &str, limits: TeamLimits) -> Result<()> {
+    pub async fn change_limits(
+        &self,
+        team: &str,
+        change: &(dyn Fn(TeamLimits) -> TeamLimits + Sync),
+    ) -> Result<TeamLimits> {
         let team = self.0.find_team(team).await?;
-        let set = Command::Common(CommonCommand::Limit(team, limits));
-        let Done::Id(revision) = self.0.amend(GROUP, Subject::Limits(team), self.1, set).await? else {
-            return Err(Fault::garbled().into());
+        let set = || async move {
+            Ok(Command::Common(CommonCommand::Limit(team, change(self.0.stored_limits(team).await?.1))))
         };
-        let (news, placement) = (Limited(team, (revision, limits)), self.0.members.placement());
-        let nodes = placement.roster.members.iter().filter(|(_, member)| member.up);
-        let calls = Vec::from_iter(nodes.map(|(node, _)| self.0.cx.call(node, &news)));
-        timeout(PATIENCE, join_all(calls)).await.ok();
-        Ok(())
+        self.0.amend_with(GROUP, Subject::Limits(team), self.1, set).await?;
+        let stored = self.0.stored_limits(team).await?;
+        self.0.spread(Limited(team, stored)).await;
+        Ok(stored.1)
     }
 
     /// Has requests logged in a team from now on, or nowhere.
@@ -118,29 +86,19 @@ impl Node {
             Some(name) => Some(self.0.find_team(name).await?),
             None => None,
         };
-        let set = Command::Common(CommonCommand::Log { team, time: self.0.views.expiry.clocks.time().await?.now() });
+        let time = self.0.views.expiry.clocks.time().await?.now();
+        let set = Command::Common(CommonCommand::Log { team, time, keeps_former: true });
         Ok(self.0.amend(GROUP, Subject::Log, self.1, set).await.map(drop)?)
     }
 
-    /// Learns the limits, unless the node has since it started. It comes before the first request of each key.
-    #[crate::boxed]
+    /// Learns the limits, unless the node has lately. It comes before each of a team's requests.
     pub async fn learn_controls(&self) {
-        let learn = async {
-            let _alone = self.0.controls.first_fetch.lock().await;
-            if self.0.controls.fetched.read().is_none() {
-                self.0.fetch_controls().await.ok();
-            }
-        };
-        timeout(PATIENCE, learn).await.ok();
+        self.0.views.controls.until_current().await;
     }
 
-    /// Brings the node's copy up to date, if it `has_entries` for the log or has had another use for it since the last time.
-    /// Returns whether it has a copy.
+    /// Brings the node's copy up to date.
     #[crate::boxed]
-    pub async fn refresh_controls(&self, has_entries: bool) -> bool {
-        if self.0.controls.was_used.swap(false, Relaxed) || has_entries || self.0.ledger.groups.leads(GROUP) {
-            self.0.fetch_controls().await.ok();
-        }
-        self.0.controls.fetched.read().is_some()
+    pub async fn refresh_controls(&self) -> Result<()> {
+        Ok(self.0.views.fetch_controls().await.map(drop)?)
     }
 }

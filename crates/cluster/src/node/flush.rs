@@ -1,12 +1,9 @@
 //! Getting all that is saved into the bucket, and from there into a backup.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::time::Duration;
 
-use futures::{
-    FutureExt, StreamExt,
-    future::try_join_all,
-    stream::{self, FuturesUnordered},
-};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
@@ -30,7 +27,8 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(400);
 const WRITE_PATIENCE: Duration = Duration::from_millis(4_700);
 /// When a seal or a checkpoint has taken this long, its nodes are asked whether the bucket refuses it.
 const SLOW: Duration = Duration::from_millis(2_500);
-const REVOCATION_PATIENCE: Duration = Duration::from_secs(10);
+/// Leaves time to refuse within five seconds.
+const REMOVAL_PATIENCE: Duration = Duration::from_millis(4_400);
 
 impl Node {
     /// Returns once everything saved before the call is sealed, and can be restored from the bucket alone. That then has
@@ -139,7 +137,7 @@ impl Parts {
     }
 
     /// Has a node checkpoint its group, unless the bucket keeps refusing that.
-    async fn checkpoint_at(&self, node: &Addr, asked: Checkpointed) -> Outcome<Vec<Needed>> {
+    async fn checkpoint_at(&self, node: &Addr, asked: Bytes) -> Outcome<Vec<Needed>> {
         let refused = async {
             sleep(SLOW).await;
             loop {
@@ -149,7 +147,7 @@ impl Parts {
         };
         tokio::select! {
             biased;
-            outcome = self.cx.call(node, &asked) => outcome,
+            outcome = self.members.send_around::<Checkpointed>(node, asked) => outcome,
             refusal = refused => refusal,
         }
     }
@@ -184,58 +182,41 @@ impl Parts {
 
     /// Returns once the bucket has the group's state. No loss then takes back a commit whose spans remain.
     pub(super) async fn checkpoint(&self, group: u32) -> Outcome<()> {
-        self.while_writable(self.wait_for_checkpoint(group)).await.map(drop)
+        self.while_writable(self.wait_for_checkpoint(group, Checkpointed::whole)).await.map(drop)
     }
 
-    /// Keeps a loss from bringing back keys that the group has revoked. They must be revocable in an outage of the bucket
-    /// too, so it also succeeds then: the group stores its checkpoint once it can.
-    pub(super) async fn checkpoint_revocation(&self, group: u32) -> Outcome<()> {
-        let mut cause = Fault::unavailable("the checkpoint is taking long");
+    /// Returns once no loss can bring back the keys and teams that the group has removed, or fails within five seconds of when its
+    /// request `began`. That also waits if it has not `found` its subject, since an earlier try may have got no further.
+    pub(super) async fn secure_removals(&self, group: u32, began: Instant, found: bool) -> Outcome<()> {
+        let mut cause = Fault::unavailable("the bucket has not taken the change yet");
         let stored = async {
-            while let Err(fault) = self.wait_for_checkpoint(group).await {
+            while let Err(fault) = self.wait_for_checkpoint(group, Checkpointed::only_removals).await {
                 cause = fault;
                 sleep(BETWEEN_WRITES).await;
             }
         };
-        tokio::select! {
-            biased;
-            () = stored.boxed() => {}
-            () = self.outage(group).boxed() => {
-                tracing::warn!(group, "the bucket has not heard of a revocation yet, so a restore would undo it")
-            }
-            () = sleep(REVOCATION_PATIENCE) => {
-                let state = "what was revoked or deleted is out of use, but a restore could still bring it back";
-                return Err(Fault::unavailable(format!("{state}; repeat the request: {cause}")));
-            }
+        if timeout_at(began + REMOVAL_PATIENCE, stored.boxed()).await.is_ok() {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    /// Returns, within 5 s, once the bucket takes no writes from this node or from any of the group's voters.
-    async fn outage(&self, group: u32) {
-        let writes = async |node| {
-            sleep(BETWEEN_WRITES).await;
-            while self.cx.call(&node, &Checkpointed::Possible).await.is_err() {
-                sleep(BETWEEN_WRITES).await;
+        let state = match found {
+            true => "what was revoked or deleted is out of use, but a restore could still bring it back",
+            false => {
+                "there is no such key or team; if an earlier try removed it, it is out of use, but a restore could still bring it back"
             }
         };
-        loop {
-            let voters = self.members.placement().roster.voters.get(group as usize).cloned().unwrap_or_default();
-            let nodes = BTreeSet::from_iter(voters.into_iter().chain([self.cx.me.clone()]));
-            let mut tries = FuturesUnordered::from_iter(nodes.into_iter().map(writes));
-            if timeout(WRITE_PATIENCE, tries.next()).await.is_err() {
-                return;
-            }
-        }
+        Err(Fault::unavailable(format!("{state}; repeat the request: {cause}")))
     }
 
     async fn checkpoint_all(&self) -> Outcome<(Vec<u64>, Vec<Needed>)> {
-        let groups = try_join_all((0..self.ledger.group_count).map(|group| self.wait_for_checkpoint(group))).await?;
+        let groups = try_join_all(
+            (0..self.ledger.group_count).map(|group| self.wait_for_checkpoint(group, Checkpointed::whole)),
+        )
+        .await?;
         let (numbers, needed): (_, Vec<_>) = groups.into_iter().unzip();
         Ok((numbers, needed.into_iter().flatten().collect()))
     }
 
-    async fn wait_for_checkpoint(&self, group: u32) -> Outcome<(u64, Vec<Needed>)> {
+    async fn wait_for_checkpoint(&self, group: u32, call: fn(u32, u64) -> Bytes) -> Outcome<(u64, Vec<Needed>)> {
         let Answer::Durable(durable) = self.ledger.query(group, Query::Durable).await? else {
             return Err(Fault::garbled());
         };
@@ -243,7 +224,7 @@ impl Parts {
         for _ in 0..20 {
             let placement = self.members.placement();
             for voter in self.members.healthy_first(&placement, placement.roster.voters[group as usize].clone()) {
-                match self.checkpoint_at(&voter, Checkpointed::Through { group, durable }).await {
+                match self.checkpoint_at(&voter, call(group, durable)).await {
                     Err(passing @ Fault::Elsewhere(_)) => fault = passing,
                     outcome => return Ok((durable, outcome?)),
                 }

@@ -11,10 +11,11 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Work;
+use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::Span;
 use tokio::{
     runtime::Handle,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use self::tokens::{Spending, TokenBucket};
@@ -23,7 +24,7 @@ use crate::{
     Caller, Error, Limit, Node, Result,
     base::{
         fault::Outcome,
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     ledger::TeamId,
     members::{Placement, mix},
@@ -32,6 +33,10 @@ use crate::{
 /// A coordinator that takes longer is passed over. So many are tried before a node goes by a bucket of its own.
 const PATIENCE: Duration = Duration::from_millis(800);
 const TRIES: usize = 3;
+/// A stream pays once it owes a tenth of a second's limit, within these milliseconds.
+const INSTALMENT: (f64, f64) = (1.0, 50.0);
+/// A stream that is slowed sends a part so often, so that no client or proxy gives up on it.
+const TRICKLE: Duration = Duration::from_secs(5);
 
 /// One limit of a team. A new rate starts with a new bucket.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,7 +77,7 @@ impl Parts {
     /// The caller's limit, if it has one that is not known to be used up.
     fn rate(&self, caller: &Caller, limit: Limit) -> Result<Option<Rate>> {
         let team = caller.account();
-        let Some(per_second) = self.controls.limits(team).rate(limit) else { return Ok(None) };
+        let Some(per_second) = self.views.controls.limits(team).rate(limit) else { return Ok(None) };
         let rate = Rate { team, limit, per_second };
         match self.limiter.refused.lock().get(&rate).and_then(|until| until.checked_duration_since(Instant::now())) {
             Some(wait) => Err(Error::Limited(limit, wait)),
@@ -83,10 +88,12 @@ impl Parts {
     async fn spend(&self, rate: Rate, spending: Spending) -> Result<f64> {
         let (call, placement) = (Spend(rate, spending), self.members.placement());
         let (mut answer, mut nodes) = (None, placement.coordinators(rate.team));
-        // Their own order follows their weights, and so changes more often.
-        nodes.sort_by_cached_key(|node| mix(Placement::hash(node), rate.team.into()));
-        for node in self.members.healthy_first(&placement, nodes).into_iter().take(TRIES) {
-            answer = timeout(PATIENCE, self.cx.call(&node, &call)).await.ok().and_then(Outcome::ok);
+        // Their own order follows their weights, and so changes more often. It must not depend on whom this node can reach.
+        let is_down = |node: &Addr| !placement.roster.members.get(node).is_some_and(|member| member.up);
+        nodes.sort_by_cached_key(|node| (is_down(node), mix(Placement::hash(node), rate.team.into())));
+        for node in nodes.into_iter().take(TRIES) {
+            let sent = self.members.send_around::<Spend>(&node, frame(&call, Vec::new()));
+            answer = timeout(PATIENCE, sent).await.ok().and_then(Outcome::ok);
             if answer.is_some() {
                 break;
             }
@@ -97,12 +104,19 @@ impl Parts {
         })
     }
 
+    /// A key that has been revoked must cost its team nothing.
+    #[crate::boxed]
+    async fn spend_for(&self, caller: &Caller, rate: Rate, spending: Spending) -> Result<f64> {
+        self.views.confirm(caller).await?;
+        self.spend(rate, spending).await
+    }
+
     pub(super) async fn pay_for_spans(&self, caller: &Caller, work: &Work, spans: &[Span]) -> Result<()> {
         let Some(rate) = self.rate(caller, Limit::Ingest)? else { return Ok(()) };
         let origins = spans.chunk_by(|a, b| Arc::ptr_eq(&a.origin, &b.origin)).map(|run| &run[0].origin);
         let bytes: usize =
             origins.map(|it| it.resource.len() + it.scope.len()).chain(spans.iter().map(|it| it.body.len())).sum();
-        work.within(Box::pin(self.spend(rate, Spending::Whole(bytes as f64)))).await?.map(drop)
+        work.within(self.spend_for(caller, rate, Spending::Whole(bytes as f64))).await?.map(drop)
     }
 }
 
@@ -110,25 +124,67 @@ impl Parts {
 pub struct Advance {
     parts: Arc<Parts>,
     rate: Rate,
+    /// Tells it from the team's other reads.
+    read: u64,
     amount: Mutex<Option<f64>>,
+    /// The CPU time that a stream has paid for, and whether it is being slowed.
+    stream: Mutex<Option<(Duration, bool)>>,
+}
+
+fn millis(cpu: Duration) -> f64 {
+    cpu.as_secs_f64() * 1e3
 }
 
 impl Advance {
-    /// Pays for a search that is about to be answered. It fails if searches that were let in with it have cost far more than expected.
+    /// Pays for a read that is about to be answered. It fails if reads that were let in with it have cost far more than expected.
     #[crate::boxed]
     pub async fn settle(&self, cpu: Duration) -> Result<()> {
         self.end(cpu, true).await
     }
 
+    /// Has a read that was settled at this CPU time pay for the rest too.
+    pub fn stream_from(&self, cpu: Duration) {
+        *self.stream.lock() = Some((cpu, false));
+    }
+
+    /// Pays for a stream whose work has taken so much by now, and returns when it may send its next part.
+    #[crate::boxed]
+    pub async fn pace(&self, cpu: Duration) {
+        let least = (self.rate.per_second as f64 / 10.0).clamp(INSTALMENT.0, INSTALMENT.1);
+        if self.pay_more(cpu, least).await.is_err() {
+            *self.stream.lock() = Some((cpu, true));
+            sleep(TRICKLE).await;
+        }
+    }
+
+    async fn pay_more(&self, cpu: Duration, least: f64) -> Result<()> {
+        let Some((paid, is_slowed)) = *self.stream.lock() else { return Ok(()) };
+        let cost = millis(cpu.saturating_sub(paid));
+        if cost <= least && !is_slowed {
+            return Ok(());
+        }
+        self.stream_from(cpu);
+        let spending = match tidewrack_format::current() {
+            6.. => Spending::More { read: self.read, cost },
+            _ => Spending::End { advance: 0.0, cost, is_answer: false },
+        };
+        self.parts.spend(self.rate, spending).await.map(drop)
+    }
+
     async fn end(&self, cpu: Duration, is_answer: bool) -> Result<()> {
-        let Some(advance) = self.amount.lock().take() else { return Ok(()) };
-        // Whole milliseconds, as a reply has them, but no read is free.
-        let cost = Some(cpu.as_millis() as f64).filter(|&ms| ms > 0.0).unwrap_or(cpu.as_secs_f64() * 1e3);
-        self.parts.spend(self.rate, Spending::End { advance, cost, is_answer }).await.map(drop)
+        let advance = self.amount.lock().take();
+        let Some(advance) = advance else { return self.pay_more(cpu, 0.0).await };
+        self.parts.spend(self.rate, Spending::End { advance, cost: millis(cpu), is_answer }).await.map(drop)
     }
 }
 
 impl Node {
+    /// Has a key looked up again soon, after a request that may have ended before the ledger saw it. A revoked key could otherwise
+    /// go on taking its team's turns.
+    pub fn doubt_key(&self, api_key: &str) {
+        self.0.views.doubt(api_key);
+    }
+
     /// Refuses a request at no cost, if this node knows that its team has used up a limit.
     pub fn check_limit(&self, caller: &Caller, limit: Limit) -> Result<()> {
         self.0.rate(caller, limit).map(drop)
@@ -138,8 +194,14 @@ impl Node {
     #[crate::boxed]
     pub async fn pay_for_read(&self, caller: &Caller, work: &Work) -> Result<Option<Arc<Advance>>> {
         let Some(rate) = self.0.rate(caller, Limit::Search)? else { return Ok(None) };
-        let amount = Mutex::new(Some(work.within(Box::pin(self.0.spend(rate, Spending::Begin))).await??));
-        let advance = Arc::new(Advance { parts: self.0.clone(), rate, amount });
+        let amount = Mutex::new(Some(work.within(self.0.spend_for(caller, rate, Spending::Begin)).await??));
+        let advance = Arc::new(Advance {
+            parts: self.0.clone(),
+            rate,
+            read: self.0.cx.random.number(),
+            amount,
+            stream: Mutex::default(),
+        });
         let (unsettled, runtime) = (advance.clone(), Handle::current());
         work.when_ended(move |cost| drop(runtime.spawn(async move { unsettled.end(cost.cpu, false).await })));
         Ok(Some(advance))

@@ -31,7 +31,7 @@ impl Node {
 
     /// Whether the log is on or has been, as far as this node has heard.
     pub fn was_log_on(&self) -> bool {
-        self.0.controls.fetched.read().iter().flat_map(|it| &it.controls.log).any(|it| it.team.is_some())
+        self.0.views.controls.last().iter().flat_map(|it| &it.controls.log).any(|it| it.team.is_some())
     }
 
     /// Dates the entries of a stopping node, by its own clock if no other answers.
@@ -55,7 +55,7 @@ impl Node {
 
     /// The team that the log went to at a time before this node started.
     pub fn former_log_team(&self, time: u64) -> Option<u32> {
-        self.0.controls.fetched.read().as_ref()?.controls.log.iter().rfind(|change| change.time <= time)?.team
+        self.0.views.controls.last()?.controls.log.iter().rfind(|change| change.time <= time)?.team
     }
 
     /// The team that the log went to at some instant.
@@ -65,8 +65,7 @@ impl Node {
 
     /// The time of day decides only within seconds of a change, so a wrong one can't keep a node from logging.
     fn log_team_at(&self, time: u64, instant: Instant) -> Option<u32> {
-        let fetched = self.0.controls.fetched.read();
-        let (controls, (clock, asked)) = fetched.as_ref().map(|it| (&it.controls, it.clock))?;
+        let (controls, (clock, asked)) = self.0.views.controls.last().map(|it| (it.controls, it.clock))?;
         let is_earlier = |change: &&LogChange| {
             let age = Duration::from_millis(clock.abs_diff(change.clock));
             change.time <= time || age > asked.saturating_duration_since(instant) + TICKS
@@ -77,7 +76,7 @@ impl Node {
     /// The name of the team that it goes to now.
     #[crate::boxed]
     pub async fn log_setting(&self) -> Result<Option<String>> {
-        self.0.fetch_controls().await?;
+        self.refresh_controls().await?;
         let Some(team) = self.log_team_at(u64::MAX, Instant::now()) else { return Ok(None) };
         Ok(self.team_names(&[team]).await?.remove(&team))
     }
@@ -85,6 +84,11 @@ impl Node {
     /// Whether this is the node that logs the teams' usage. For a moment two may think so.
     pub fn logs_usage(&self) -> bool {
         self.0.ledger.groups.leads(GROUP)
+    }
+
+    /// The name of a team whose key this node has seen, even if it has been deleted since.
+    pub fn known_name(&self, team: u32) -> Option<String> {
+        self.0.views.keys.name_of(team)
     }
 
     /// The names of these teams, as far as they exist, and of some others.

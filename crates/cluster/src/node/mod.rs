@@ -12,6 +12,7 @@ mod limits;
 mod log;
 mod requests;
 mod rescue;
+mod secrets;
 mod stops;
 mod upgrade;
 
@@ -61,7 +62,6 @@ struct Parts {
     reading: Arc<Reading>,
     upkeep: Arc<Upkeep>,
     rescuing: rescue::Rescuing,
-    controls: controls::KnownControls,
     limiter: limits::Limiter,
 }
 
@@ -106,7 +106,6 @@ impl Node {
             reading,
             upkeep,
             rescuing: Default::default(),
-            controls: Default::default(),
             limiter: Default::default(),
         });
 
@@ -117,6 +116,7 @@ impl Node {
         parts.cx.serve::<census::Census>(&parts);
         parts.cx.serve::<controls::Limited>(&parts);
         parts.cx.serve::<limits::Spend>(&parts);
+        parts.cx.serve::<members::Detour>(&parts.members);
         parts.cx.serve::<Records>(&parts.replica);
         parts.cx.serve::<Notes>(&parts.replica);
         parts.cx.serve::<Keep>(&parts.replica);
@@ -133,6 +133,8 @@ impl Node {
         parts.cx.tasks.keep_running(parts.lease.clone().bridge_outages(voters));
         parts.cx.tasks.keep_running(parts.replica.clone().share_disk());
         parts.cx.tasks.keep_running(upgrade::follow(parts.clone()));
+        parts.cx.tasks.keep_running(parts.views.clone().renew_controls());
+        parts.cx.tasks.keep_running(parts.views.clone().check_doubted_keys());
         parts.writing.start();
         parts.reading.start();
         parts.upkeep.start();
@@ -162,13 +164,24 @@ impl Node {
 
     /// Whether the node is caught up and whatever its disk lost is safe elsewhere again; if not, why.
     pub fn ready(&self) -> Result<(), String> {
+        self.is_in_order().and_then(|()| self.0.members.readiness())
+    }
+
+    /// The same for a load balancer, to which a node at the end of a broken link is as good as any.
+    #[crate::boxed]
+    pub async fn serving(&self) -> Result<(), String> {
+        let ready = self.ready();
+        if ready.is_err() && self.0.members.serves_around_links().await { self.is_in_order() } else { ready }
+    }
+
+    fn is_in_order(&self) -> Result<(), String> {
         if self.0.cx.stopping.load(Ordering::Relaxed) {
             return Err("shutting down".into());
         }
         if let Some(loss) = self.0.bucket.loss() {
             return Err(loss.to_string());
         }
-        self.0.cx.tasks.failure().map_or_else(|| self.0.members.readiness(), Err)
+        self.0.cx.tasks.failure().map_or(Ok(()), Err)
     }
 
     /// What an operator can do, if the node is not ready for want of a majority.

@@ -171,7 +171,7 @@ impl Node {
     pub async fn pass_on(&self, caller: &Caller, work: &Work, packed: Packed) -> Result<Option<u64>, Error> {
         Writing::received(work);
         // A limit counts the spans' own bytes, and what is to be kept goes by their keys.
-        if caller.keeps.is_some() || self.0.controls.limits(caller.team).ingest_bytes_per_s.is_some() {
+        if caller.keeps.is_some() || self.0.views.controls.limits(caller.team).ingest_bytes_per_s.is_some() {
             return Ok(None);
         }
         self.while_kept(work, self.0.writing.pass_on(caller, work, packed)).await

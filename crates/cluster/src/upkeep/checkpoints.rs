@@ -7,17 +7,20 @@ use futures::{FutureExt, TryFutureExt, future::OptionFuture};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, StoreError};
 use tidewrack_index::Object;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Mutex, watch},
+    time::Instant,
+};
 
 use super::{Upkeep, successors};
 use crate::{
     Error,
     base::{
         fault::{Fault, Outcome},
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     bucket::{self, progress},
-    ledger::{Checkpoint, Command, Ledger},
+    ledger::{Checkpoint, Command, Ledger, revision::Removals},
     members::Uploaded,
 };
 
@@ -27,8 +30,17 @@ const TRUSTED_FOR: Duration = Duration::from_secs(60);
 /// A checkpoint's segments, and its other objects that can't be made again.
 type Objects = Arc<BTreeSet<u128>>;
 
+/// This node's checkpoints of one group.
+#[derive(Default)]
+pub struct OfGroup {
+    /// Whoever stores the next holds the lock.
+    stored: Arc<Mutex<Option<Stored>>>,
+    /// Those that the last one has.
+    removals: watch::Sender<Option<Removals>>,
+}
+
 /// The last checkpoint that this node stored.
-pub struct Stored {
+struct Stored {
     durable: u64,
     seen: Instant,
     objects: Objects,
@@ -39,7 +51,7 @@ pub struct Stored {
 pub enum Checkpointed {
     /// As the group's leader, it answers once it has seen a whole checkpoint with at least this number in the bucket.
     Through { group: u32, durable: u64 },
-    /// It answers, with no segments, if the bucket would take one from it now.
+    /// It answers, with no segments, if the bucket would take one from it now. Only release 0.3.0 asks.
     Possible,
     /// It answers, with no segments, unless the bucket keeps refusing one of its writes while it allows others.
     Unhindered,
@@ -53,13 +65,28 @@ pub struct Needed {
     pub was_damaged: bool,
 }
 
+impl Checkpointed {
+    /// Like [`Self::Through`], but it is answered, with no segments, once any checkpoint has the group's revocations and deletions of
+    /// teams. That is said in a payload, so a leader of format 5 does all that `Through` asks.
+    pub fn only_removals(group: u32, durable: u64) -> Bytes {
+        frame(&Self::Through { group, durable }, vec![1])
+    }
+
+    pub fn whole(group: u32, durable: u64) -> Bytes {
+        frame(&Self::Through { group, durable }, Vec::new())
+    }
+}
+
 impl Call for Checkpointed {
     const SERVICE: Service = Service::Checkpoint;
     type Server = Upkeep;
     type Reply = Vec<Needed>;
 
-    async fn serve(self, upkeep: Arc<Upkeep>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+    async fn serve(self, upkeep: Arc<Upkeep>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let needed = match self {
+            Self::Through { group, durable } if !payload.is_empty() => {
+                upkeep.checkpoint_removals(group, durable).await.map(|()| Vec::new())?
+            }
             Self::Through { group, durable } => {
                 upkeep.members.health.needing_bucket(upkeep.checkpoint_through(group, durable)).await?
             }
@@ -80,11 +107,37 @@ impl Call for Checkpointed {
 }
 
 impl Upkeep {
+    fn led_state(&self, group: u32, durable: u64) -> Outcome<Ledger> {
+        let ledger = self.ledger.groups.leading(group).filter(|ledger| ledger.durable >= durable);
+        ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))
+    }
+
+    /// A checkpoint that this begins outlives its caller, so with a slow bucket a later try finds it.
+    async fn checkpoint_removals(self: &Arc<Self>, group: u32, durable: u64) -> Outcome<()> {
+        let own = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?;
+        let (wanted, mut secured) = (Some(self.led_state(group, durable)?.removals()), own.removals.subscribe());
+        let store = async {
+            let mut stored = own.stored.clone().lock_owned().await;
+            if stored.as_ref().is_some_and(|stored| stored.durable >= durable) {
+                return Ok(());
+            }
+            let (upkeep, ledger) = (self.clone(), self.led_state(group, durable)?);
+            let secure =
+                async move { upkeep.members.health.needing_bucket(upkeep.secure(group, &ledger, &mut stored)).await };
+            tokio::spawn(secure).await.map_err(Fault::elsewhere)?
+        };
+        tokio::select! {
+            biased;
+            () = secured.wait_for(|removals| *removals == wanted).map(drop) => {}
+            stored = self.members.health.needing_bucket(store) => stored?,
+        }
+        self.bucket.is_kept()
+    }
+
     async fn checkpoint_through(&self, group: u32, durable: u64) -> Outcome<Vec<Needed>> {
         let arrived = Instant::now();
-        let mut stored = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.lock().await;
-        let ledger = self.ledger.groups.leading(group).filter(|ledger| ledger.durable >= durable);
-        let ledger = ledger.ok_or_else(|| Fault::elsewhere("not the group's leader"))?;
+        let mut stored = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?.stored.lock().await;
+        let ledger = self.led_state(group, durable)?;
         // Flushes that waited together share one look at the bucket.
         if !stored.as_ref().is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
             self.secure(group, &ledger, &mut stored).await?;
@@ -95,7 +148,8 @@ impl Upkeep {
 
     /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
     pub(super) async fn report_checkpoint(&self, group: u32) {
-        let stored = self.checkpoints[group as usize].try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
+        let stored =
+            self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
         let is_news = |&stored: &u64| self.ledger.groups.leading(group).is_some_and(|it| it.secured < Some(stored));
         if let Some(durable) = stored.filter(is_news) {
             self.ledger.groups.propose(group, Command::Secured(durable)).await.ok();
@@ -105,7 +159,7 @@ impl Upkeep {
     /// Returns once the bucket's newest checkpoint needs no object that this state doesn't. `afresh` is for a caller that will
     /// delete such objects: the store may have gone back to an older one since the last look.
     pub(super) async fn checkpoint(&self, group: u32, ledger: &Ledger, afresh: bool) -> Outcome<()> {
-        let mut stored = self.checkpoints[group as usize].lock().await;
+        let mut stored = self.checkpoints[group as usize].stored.lock().await;
         match &*stored {
             Some(last) if last.durable > ledger.durable => Ok(()),
             Some(last) if last.durable == ledger.durable && last.seen.elapsed() < TRUSTED_FOR && !afresh => Ok(()),
@@ -147,6 +201,7 @@ impl Upkeep {
             store.delete_named(&charter.checkpoint_name(group, older)).await?;
         }
         *stored = Some(Stored { durable: ledger.durable, seen, objects });
+        self.checkpoints[group as usize].removals.send_replace(Some(ledger.removals()));
         Ok(())
     }
 

@@ -52,7 +52,7 @@ pub struct Upkeep {
     section: Arc<inventory::Section>,
     backups: backups::Backups,
     /// One for each group.
-    checkpoints: Vec<tokio::sync::Mutex<Option<checkpoints::Stored>>>,
+    checkpoints: Vec<checkpoints::OfGroup>,
     /// The groups whose checkpoints a fence has stopped, each with its epoch.
     pub fences: tokio::sync::watch::Sender<BTreeSet<(u32, Epoch)>>,
 }
@@ -81,7 +81,7 @@ impl Upkeep {
             section: Arc::default(),
             backups: Default::default(),
             fences: Default::default(),
-            checkpoints: (0..ledger.group_count).map(|_| tokio::sync::Mutex::default()).collect(),
+            checkpoints: (0..ledger.group_count).map(|_| Default::default()).collect(),
         }
     }
 

@@ -71,7 +71,12 @@ impl Views {
             (None, None) => (0..self.ledger.group_count).collect(),
         };
         let mut teams = self.ledger.names(groups).await?;
-        teams.retain(|team| key.teams.as_ref().is_none_or(|listed| listed.binary_search(&team.number).is_ok()));
+        if let Some(listed) = &key.teams {
+            teams.retain(|team| listed.binary_search(&team.number).is_ok());
+        } else {
+            let controls = self.fetch_controls().await?;
+            teams.retain(|team| !controls.has_logged_in(team.number));
+        }
         if let Some(names) = wanted {
             teams = NamedTeam::select(&teams, names).map_err(not_covered)?;
         }

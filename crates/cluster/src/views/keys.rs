@@ -1,11 +1,14 @@
 //! Checks API keys against the ledger.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Past, Work};
-use tokio::time::Instant;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{Current, Views};
 use crate::{
@@ -14,17 +17,32 @@ use crate::{
     ledger::{Answer, Query, Refusal, TeamId, common::OPERATOR},
 };
 
-/// The keys that this node has found in the ledger, each with its scope unless it no longer worked. It only saves asking twice:
-/// every use is checked there.
+/// A key whose requests keep failing is looked up so often, with so many others at once.
+const DOUBTS: (Duration, usize) = (Duration::from_millis(500), 16);
+/// How long the first request of a team waits for its name.
+const NAME_PATIENCE: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
-pub struct KnownKeys(Mutex<BTreeMap<[u8; 32], Option<Scope>>>);
+pub struct KnownKeys {
+    /// The keys that this node has found in the ledger, each with its scope unless it no longer worked. It only saves asking
+    /// twice: every read and write is checked there.
+    scopes: Mutex<BTreeMap<[u8; 32], Option<Scope>>>,
+    /// Their teams' names, which the ledger forgets when a team is deleted. A team's number is never given to another.
+    names: Mutex<BTreeMap<TeamId, String>>,
+    doubted: Mutex<BTreeMap<[u8; 32], Caller>>,
+    has_doubts: Notify,
+}
 
 impl KnownKeys {
+    pub fn name_of(&self, team: TeamId) -> Option<String> {
+        self.names.lock().get(&team).cloned()
+    }
+
     pub fn revoked(&self, caller: &Caller) -> Fault {
         if let Access::Through(_) | Access::Part(_) = caller.access {
             return Error::NotFound("the team has just been deleted".into()).into();
         }
-        self.0.lock().entry(caller.key).and_modify(|scope| *scope = None);
+        self.scopes.lock().entry(caller.key).and_modify(|scope| *scope = None);
         Refusal::NoKey.into()
     }
 
@@ -104,13 +122,14 @@ impl Caller {
 impl Views {
     /// Like [`Self::authenticate`], but `None` if the ledger would have to be asked.
     pub fn recognize(&self, api_key: &str, needs: Scope) -> Option<Result<Caller, Error>> {
-        let known = |caller: Caller| self.keys.0.lock().get(&caller.key)?.map(|scope| caller.allowed(scope, needs));
+        let known =
+            |caller: Caller| self.keys.scopes.lock().get(&caller.key)?.map(|scope| caller.allowed(scope, needs));
         Caller::claimed_by(api_key).map_or_else(|refusal| Some(Err(refusal)), known)
     }
 
     /// See [`Node::identify`](crate::Node::identify).
     pub fn identify(&self, api_key: &str) -> Option<Caller> {
-        Caller::claimed_by(api_key).ok().filter(|caller| self.keys.0.lock().contains_key(&caller.key))
+        Caller::claimed_by(api_key).ok().filter(|caller| self.keys.scopes.lock().contains_key(&caller.key))
     }
 
     /// Finds whose key this is, and checks that its scope covers the request.
@@ -118,15 +137,59 @@ impl Views {
         if let Some(known) = self.recognize(api_key, needs) {
             return known;
         }
-        let (caller @ Caller { team, key, .. }, began) = (Caller::claimed_by(api_key)?, Instant::now());
+        let (caller, began) = (Caller::claimed_by(api_key)?, Instant::now());
+        let scope = self.look_up(&caller).await?;
+        if !caller.is_across()
+            && self.keys.name_of(caller.team).is_none()
+            && let Ok(Ok(teams)) =
+                timeout(NAME_PATIENCE, self.ledger.names([self.ledger.group_of(caller.team)].into()).boxed()).await
+        {
+            self.keys.names.lock().extend(teams.into_iter().map(|team| (team.number, team.name)));
+        }
+        self.keys.scopes.lock().insert(caller.key, scope);
+        let scope = scope.ok_or_else(ended)?;
+        Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope, needs)
+    }
+
+    /// The key's scope, unless it no longer works.
+    async fn look_up(&self, caller: &Caller) -> Outcome<Option<Scope>> {
+        let Caller { team, key, .. } = *caller;
         let answer = match caller.is_across() {
             true => self.look_up_across(key).boxed().await,
             false => self.ledger.query(self.ledger.group_of(team), Query::Key { team, key }).await,
         };
-        let Answer::Key(scope) = answer? else { return Err(Fault::garbled().into()) };
-        self.keys.0.lock().insert(key, scope);
-        let scope = scope.ok_or_else(ended)?;
-        Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope, needs)
+        let Answer::Key(scope) = answer? else { return Err(Fault::garbled()) };
+        Ok(scope)
+    }
+
+    /// Asks the ledger whether a key still works.
+    pub async fn confirm(&self, caller: &Caller) -> Outcome<()> {
+        if caller.key == OPERATOR {
+            return Ok(());
+        }
+        match self.look_up(caller).await {
+            Ok(None) | Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => Err(self.keys.revoked(caller)),
+            scope => scope.map(drop),
+        }
+    }
+
+    /// See [`Node::doubt_key`](crate::Node::doubt_key).
+    pub fn doubt(&self, api_key: &str) {
+        let is_accepted = |caller: &Caller| matches!(self.keys.scopes.lock().get(&caller.key), Some(Some(_)));
+        if let Some(caller) = Caller::claimed_by(api_key).ok().filter(is_accepted) {
+            self.keys.doubted.lock().insert(caller.key, caller);
+            self.keys.has_doubts.notify_one();
+        }
+    }
+
+    pub async fn check_doubted_keys(self: Arc<Self>) {
+        loop {
+            self.keys.has_doubts.notified().await;
+            let (views, doubted) = (&self, std::mem::take(&mut *self.keys.doubted.lock()));
+            let check = |caller: Caller| async move { _ = views.confirm(&caller).await };
+            stream::iter(doubted.into_values()).for_each_concurrent(DOUBTS.1, check).await;
+            sleep(DOUBTS.0).await;
+        }
     }
 
     /// The newest view of the caller's team, if the caller's key is still valid in it.

@@ -2,6 +2,7 @@
 
 mod across;
 mod catalog;
+mod controls;
 mod expiry;
 mod keys;
 mod owners;
@@ -17,6 +18,7 @@ use std::{
 
 use catalog::LazyCatalog;
 pub use catalog::{Catalog, Outlines};
+pub use controls::KnownControls;
 pub use expiry::{Expiry, LAG};
 pub use keys::{ACROSS, hash};
 pub use owners::Searchers;
@@ -61,6 +63,7 @@ pub struct Views {
     pub ledger: Arc<LedgerClient>,
     pub expiry: Arc<Expiry>,
     pub keys: keys::KnownKeys,
+    pub controls: KnownControls,
     slots: Mutex<BTreeMap<TeamId, (Arc<Slot>, Instant)>>,
 }
 
@@ -77,7 +80,13 @@ struct Slot {
 
 impl Views {
     pub fn new(ledger: Arc<LedgerClient>, expiry: Expiry) -> Self {
-        Self { ledger, expiry: Arc::new(expiry), keys: Default::default(), slots: Mutex::default() }
+        Self {
+            ledger,
+            expiry: Arc::new(expiry),
+            keys: Default::default(),
+            controls: Default::default(),
+            slots: Mutex::default(),
+        }
     }
 
     fn slot(&self, team: TeamId) -> Arc<Slot> {

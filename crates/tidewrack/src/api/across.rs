@@ -26,11 +26,11 @@ const LONGEST_LIFE: u64 = 36_500 * DAY;
 pub enum KeyTeams {
     /// These. One that is deleted and made again is not covered.
     Listed(Vec<String>),
-    /// All, later ones too.
+    /// All, later ones too, but none that the request log has gone to.
     All(AllTeams),
 }
 
-/// All teams, later ones too.
+/// All teams, later ones too, but none that the request log has gone to.
 #[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
 pub enum AllTeams {
     /// `"*"`

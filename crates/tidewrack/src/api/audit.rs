@@ -5,7 +5,7 @@
 use scopeguard::{ScopeGuard, guard};
 use tidewrack_cluster::{Caller, Error, Result};
 
-use super::log::{Notes, clipped};
+use super::log::{Notes, Redactor, clipped};
 
 /// The query is left out, since it may quote text that is later deleted.
 pub fn export(caller: &Caller) {
@@ -23,6 +23,8 @@ pub async fn logged_with<T>(
     change: impl Future<Output = Result<T>>,
     made: impl FnOnce(&T) -> String,
 ) -> Result<T> {
+    // An operator may give a key in place of its id.
+    let action = Redactor::default().clean(&action);
     Notes::current().edit().action = Some(clipped(&action));
     // The request is dropped if its client hangs up, and the change may be made all the same.
     let action = guard(action, |action| tracing::warn!(target: "audit", outcome = "unknown", "{action}"));

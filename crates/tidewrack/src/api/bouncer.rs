@@ -41,6 +41,7 @@ impl Bouncer {
         let (error, meter) = (Error::from(refusal), self.api.node.engine().meters().of(team));
         meter.searched();
         meter.refused();
+        self.api.node.doubt_key(token(authorization)?);
         self.api.log_refusal(authorization, search::PATH, error.status);
         self.timings.observe(search::PATH.into(), error.status, start);
         let (status, seconds, body) =

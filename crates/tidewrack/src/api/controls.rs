@@ -1,7 +1,7 @@
 //! `/v1/admin`: a team's limits, and where requests are logged.
 
 use axum::Json;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use tidewrack_cluster::TeamLimits;
 use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -13,7 +13,7 @@ use super::{
     extract::{Admin, InPath, JsonBody},
 };
 
-/// What a team may use of the whole cluster, on average over a minute. Null or absent is no limit, and 0 refuses everything.
+/// What a team may use of the whole cluster, on average over a minute. Null is no limit, and 0 refuses everything.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
@@ -21,6 +21,24 @@ pub struct Limits {
     pub ingest_bytes_per_s: Option<u64>,
     /// CPU time counts as in `stats.cpu_ms`. Reads beyond it get a 429.
     pub search_cpu_ms_per_s: Option<u64>,
+}
+
+/// New limits. One that is absent stays as it is, null lifts it, and 0 refuses everything.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewLimits {
+    /// Bytes count as in `ingested_bytes`. Spans beyond it get a 503.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub ingest_bytes_per_s: Option<Option<u64>>,
+    /// CPU time counts as in `stats.cpu_ms`. Reads beyond it get a 429.
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<u64>)]
+    pub search_cpu_ms_per_s: Option<Option<u64>>,
+}
+
+fn present<'de, D: Deserializer<'de>>(member: D) -> std::result::Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(member).map(Some)
 }
 
 /// Where requests are logged.
@@ -38,23 +56,27 @@ pub(super) fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(set_limits)).routes(routes!(show_log, set_log))
 }
 
-/// Sets both of a team's limits.
+/// Sets the limits that it names, and returns both.
 #[utoipa::path(
     put,
     path = "/v1/admin/teams/{team}/limits",
     params(("team" = String, Path)),
-    request_body = Limits,
+    request_body = NewLimits,
     responses((status = OK, body = Limits))
 )]
 async fn set_limits(
     Admin(node): Admin,
     InPath(team): InPath<String>,
-    JsonBody(limits): JsonBody<Limits>,
+    JsonBody(new): JsonBody<NewLimits>,
 ) -> Result<Json<Limits>> {
-    let Limits { ingest_bytes_per_s, search_cpu_ms_per_s } = limits;
-    let set = node.set_limits(&team, TeamLimits { ingest_bytes_per_s, search_cpu_ms_per_s });
-    logged(format!("set limits of team {team:?} to {}", serde_json::json!(limits)), set).await?;
-    Ok(Json(limits))
+    let change = |old: TeamLimits| TeamLimits {
+        ingest_bytes_per_s: new.ingest_bytes_per_s.unwrap_or(old.ingest_bytes_per_s),
+        search_cpu_ms_per_s: new.search_cpu_ms_per_s.unwrap_or(old.search_cpu_ms_per_s),
+    };
+    let action = format!("set limits of team {team:?} to {}", serde_json::json!(new));
+    let TeamLimits { ingest_bytes_per_s, search_cpu_ms_per_s } =
+        logged(action, node.change_limits(&team, &change)).await?;
+    Ok(Json(Limits { ingest_bytes_per_s, search_cpu_ms_per_s }))
 }
 
 /// Says which team requests are logged in.

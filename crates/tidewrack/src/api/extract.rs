@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{
     Api,
+    billing::Bill,
     error::{Error, Result},
     log::{Notes, clipped},
     server::SMALL_BODY,
@@ -60,13 +61,17 @@ pub struct Team {
     /// The teams of a key across teams, once the request has [found](Self::cover) them.
     pub covered: Option<Arc<Covered>>,
     pub notes: Notes,
+    pub bill: Bill,
 }
 
 impl Team {
     pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
         let (key, arrived) = (bearer(headers)?, ARRIVED.try_get().unwrap_or_else(|_| Instant::now()));
         let mut caller = match api.node.recognize(key, needs) {
-            Some(caller) => caller?,
+            Some(caller) => {
+                api.node.learn_controls().await;
+                caller?
+            }
             None => {
                 let turn = api.key_lookups.enter(Caller::team_named_by(key));
                 let _turn = turn.ok_or_else(|| Error::overloaded(Duration::from_secs(1)))?;
@@ -75,7 +80,7 @@ impl Team {
         };
         caller.arrived = Some(arrived);
         caller.rescuing = headers.contains_key(RESCUE_HEADER);
-        Ok(Team { api: api.clone(), caller, covered: None, notes: Notes::current() })
+        Ok(Team { api: api.clone(), caller, covered: None, notes: Notes::current(), bill: Bill::current() })
     }
 
     pub fn node(&self) -> &Node {
@@ -88,7 +93,11 @@ impl Team {
 
     /// A `scan` is a read that can't stop early.
     pub async fn admit_read(&self, scan: bool) -> Result<Work> {
-        Ok(self.admit_search(scan).await?.0)
+        let (work, advance) = self.admit_search(scan).await?;
+        if let Some(advance) = advance {
+            self.bill.open(advance, &work);
+        }
+        Ok(work)
     }
 
     /// The same for a search. If its team has a limit, it must settle the advance before it is answered.

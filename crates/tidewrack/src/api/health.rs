@@ -45,7 +45,7 @@ pub async fn alive() -> &'static str {
 /// Answers 200 once the node has caught up and serves, and otherwise says what it is waiting for.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, body = String)))]
 async fn ready(State(api): State<Api>) -> Result<&'static str> {
-    let Err(cause) = api.node.ready() else { return Ok("ready\n") };
+    let Err(cause) = api.node.serving().await else { return Ok("ready\n") };
     Err(Error::unavailable(api.node.advice().await.map_or(cause.clone(), |advice| format!("{cause}; {advice}"))))
 }
 

@@ -10,6 +10,7 @@ pub mod aggregate;
 pub mod annotations;
 mod audit;
 pub mod backup;
+mod billing;
 mod bouncer;
 pub mod controls;
 mod crowd;
@@ -119,7 +120,8 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         log::writer::Writer::new(api.clone(), &admin_token)?,
         middleware::from_fn_with_state(api.clone(), log::record),
     );
-    let router = router(api).layer(record).layer(middleware::from_fn_with_state(timings, health::time));
+    let billing = middleware::from_fn_with_state(api.clone(), billing::close);
+    let router = router(api).layer(billing).layer(record).layer(middleware::from_fn_with_state(timings, health::time));
     // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.
     let server = server::Server::new(router, Some(bouncer), tls, shares.steps / 20 * 9, metrics);
     writer.beside(server.run(listeners, shutdown)).await

@@ -136,9 +136,7 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
         let mut team = own;
         team.cover(&inner, search.teams.as_deref()).await?;
         let (reply, teams) = team.search(&inner, request).await?;
-        if let Some(advance) = advance {
-            advance.settle(reply.stats.cpu).await?;
-        }
+        let (searched, before) = (reply.stats.cpu, inner.total());
         let mut results = results(reply, &search, query, (&inner, arrived));
         results.hits.iter_mut().zip(teams).for_each(|(hit, team)| hit.team = Some(team));
         if let Some(request) = to_hint {
@@ -152,6 +150,10 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
             };
             results.hint = answered.hint().await;
             results.stats.took_ms = arrived.elapsed().as_millis() as u64;
+        }
+        let cpu = stats::complete(&mut results.stats, searched, (&before, &inner.total()));
+        if let Some(advance) = advance {
+            advance.settle(cpu).await?;
         }
         Result::Ok(results)
     };

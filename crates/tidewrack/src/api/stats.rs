@@ -1,6 +1,9 @@
 //! The `stats` of a search's reply.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use tidewrack_engine::{Path, Stage, Stats, Wait};
 
@@ -39,4 +42,21 @@ pub fn of(cost: &Stats, path: &Path, (segments, read): (u64, u64), took: Duratio
             cpu: ms(took.saturating_sub(path.in_waits())),
         },
     }
+}
+
+/// Adds what its work has cost since the search itself ended, as for a hint. It returns the whole CPU time.
+pub fn complete(stats: &mut SearchStats, searched: Duration, (before, after): (&Stats, &Stats)) -> Duration {
+    let cpu = searched + after.cpu.saturating_sub(before.cpu);
+    stats.cpu_ms = whole_millis(cpu);
+    stats.store_requests += after.store_requests.saturating_sub(before.store_requests);
+    stats.store_copies += after.store_copies.saturating_sub(before.store_copies);
+    stats.store_bytes += after.store_bytes.saturating_sub(before.store_bytes);
+    cpu
+}
+
+/// What is cut off goes to the node's next search. So `cpu_ms` adds up to the truth, even if each search takes less than one.
+fn whole_millis(cpu: Duration) -> u64 {
+    static MICROS: AtomicU64 = AtomicU64::new(0);
+    let micros = cpu.as_micros() as u64;
+    (MICROS.fetch_add(micros, Relaxed) % 1_000 + micros) / 1_000
 }

@@ -584,8 +584,8 @@ pub struct RetentionPreview {
 }
 
 /// A key to create.
-#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[derive(Debug, Clone, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct NewKey {
     /// What it may do.
     #[schema(schema_with = scope_schema)]

@@ -15,7 +15,7 @@ use super::{
     client::{AsAdmin, Client, request_id, status_of},
     terminal::{self, count, line, note, print, table},
 };
-use crate::api::controls::{Limits, LogSetting};
+use crate::api::controls::{Limits, LogSetting, NewLimits};
 use crate::api::types::{
     AcceptLoss, ClusterReport, CreatedTeam, Done, Key, KeyList, LossReport, NewKey, NewTeam, NodeReport, Retention,
     RetentionPreview, TeamList, TeamReport, Upgrade,
@@ -138,15 +138,15 @@ pub enum TeamCommand {
         #[arg(long)]
         yes: bool,
     },
-    /// Set what a team may use of the whole cluster. A limit that is not given is lifted
+    /// Show or set what a team may use of the whole cluster. A limit that is not given stays
     Limits {
         name: String,
-        /// The spans that it may send each second, such as 5MB
-        #[arg(long, value_name = "SIZE")]
-        ingest: Option<ByteSize>,
-        /// The milliseconds of CPU that its reads may take each second; 1000 is one core
-        #[arg(long, value_name = "MS")]
-        search_cpu: Option<u64>,
+        /// The spans that it may send each second, such as 5MB, or `unlimited`
+        #[arg(long, value_name = "SIZE", value_parser = |text: &str| rate(text, |size: ByteSize| size.0))]
+        ingest: Option<Rate>,
+        /// The milliseconds of CPU that its reads may take each second, or `unlimited`; 1000 is one core
+        #[arg(long, value_name = "MS", value_parser = |text: &str| rate(text, |ms: u64| ms))]
+        search_cpu: Option<Rate>,
     },
     /// Set how long a team's spans are kept after they start. Older ones are deleted
     Retention {
@@ -185,6 +185,14 @@ pub enum KeyCommand {
     /// Create, list and revoke keys that read several teams
     #[command(subcommand)]
     Across(across::Command),
+}
+
+/// So much each second, or any amount.
+#[derive(Debug, Clone, Copy)]
+pub struct Rate(Option<u64>);
+
+fn rate<T: std::str::FromStr>(text: &str, amount: fn(T) -> u64) -> Result<Rate, T::Err> {
+    Ok(Rate(if text == "unlimited" { None } else { Some(amount(text.parse()?)) }))
 }
 
 fn retention(text: &str) -> Result<Retention> {
@@ -255,8 +263,7 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
         }
         TeamCommand::List => common.show(&client.get(&["admin", "teams"]).await?, |list: &TeamList| teams(&list.teams)),
         TeamCommand::Delete { name, yes: false } => {
-            let list: TeamList = client.get(&["admin", "teams"]).await?;
-            let team = list.teams.iter().find(|team| team.name == name).context("no team has that name")?;
+            let team = team_named(client, &name).await?;
             bail!("this deletes {} and its {} for good; add --yes to do it", line(&name), count(team.spans, "span"))
         }
         TeamCommand::Delete { name, yes: true } => {
@@ -269,10 +276,16 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             common.show(&Done {}, |_| print(&format!("Team {} is deleted.", line(&name))))
         }
         TeamCommand::Limits { name, ingest, search_cpu } => {
-            let limits = Limits { ingest_bytes_per_s: ingest.map(|size| size.0), search_cpu_ms_per_s: search_cpu };
-            let path = ["admin", "teams", &name, "limits"];
-            client.guarded().send(Method::PUT, &path, |request| request.json(&limits)).await?;
-            common.show(&limits, |_| print_limits(&name, limits.ingest_bytes_per_s, search_cpu))
+            let new =
+                NewLimits { ingest_bytes_per_s: ingest.map(|it| it.0), search_cpu_ms_per_s: search_cpu.map(|it| it.0) };
+            let limits = if new == NewLimits::default() {
+                let TeamReport { ingest_bytes_per_s, search_cpu_ms_per_s, .. } = team_named(client, &name).await?;
+                Limits { ingest_bytes_per_s, search_cpu_ms_per_s }
+            } else {
+                let path = ["admin", "teams", &name, "limits"];
+                client.guarded().ask(Method::PUT, &path, |request| request.json(&new), |reply| reply.json()).await?
+            };
+            common.show(&limits, |it| print_limits(&name, it.ingest_bytes_per_s, it.search_cpu_ms_per_s))
         }
         TeamCommand::Retention { name, keep, yes } => {
             if !yes && keep.seconds.is_some() {
@@ -283,6 +296,11 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
             common.show(&keep, |keep| print(&format!("Retention of {}: {}.", line(&name), kept_for(keep.seconds))))
         }
     }
+}
+
+async fn team_named(client: &Client, name: &str) -> Result<TeamReport> {
+    let list: TeamList = client.get(&["admin", "teams"]).await?;
+    list.teams.into_iter().find(|team| team.name == name).context("no team has that name")
 }
 
 fn print_limits(team: &str, ingest: Option<u64>, search: Option<u64>) -> Result<()> {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use prost::Message;
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_cluster::{Keep, SUPERSEDED};
+use tidewrack_cluster::{Keep, SUPERSEDED, Scope};
 
 use super::{
     link::{Link, Tries},
@@ -148,7 +148,7 @@ impl Target {
             }
         }
         let (admin, id) = (self.client(None)?, request_id()?);
-        let (keys, scope) = (["admin", "teams", team, "keys"], NewKey::default());
+        let (keys, scope) = (["admin", "teams", team, "keys"], NewKey { scope: Scope::Full });
         let add_key =
             async || admin.post_once::<Key>(&keys, &scope, &id).await?.api_key.context("the reply holds no key");
         let key = match add_key().await {

@@ -28,7 +28,7 @@ fn each_request_of_a_known_key_is_logged_while_the_log_is_on() {
     mcp::call(&team, "count", json!({"q": "asked"}));
     cluster.client(across["api_key"].as_str().unwrap()).search(json!({"q": "everywhere"}));
     cluster.client("tw_9_unknown").post("/v1/search", json!({"q": "stranger"})).refused(401, "key");
-    let made = admin.post(&format!("/v1/admin/teams/{name}/keys"), json!({})).ok();
+    let made = admin.post(&format!("/v1/admin/teams/{name}/keys"), json!({"scope": "full"})).ok();
     let (own, key_id) = (format!("@tidewrack.team:={name}"), across["id"].as_str().unwrap());
     let expected = [
         "@tidewrack.query:during @http.route:=\"/v1/search\" @http.response.status_code:=200 @stats.took_ms:>=0",
@@ -37,7 +37,7 @@ fn each_request_of_a_known_key_is_logged_while_the_log_is_on() {
         &format!("@http.request.method:=DELETE {}", trace_id(2)),
         "@http.route:=\"/v1/admin/status\" @http.response.status_code:=401",
         "@tidewrack.query:=asked @tidewrack.tool:=count",
-        &format!("@tidewrack.query:=everywhere @tidewrack.key_id:=\"{key_id}\" @tidewrack.team:={ops_name}"),
+        &format!("@tidewrack.query:=everywhere @tidewrack.key_id:=\"{key_id}\""),
         &format!("@tidewrack.key_id:=admin @tidewrack.action:{}", made["id"].as_str().unwrap()),
         "@name:=usage @spans:>0 @ingested_bytes:>0",
     ];
@@ -66,7 +66,8 @@ fn keys_that_no_longer_work_are_logged_by_every_node_each_time() {
     let across = |seconds| json!({"name": "all", "teams": "*", "expires_in_s": seconds});
     let expired = admin.post("/v1/admin/keys", across(1)).ok();
     eventually("its end", || (client(&expired).on(0).get("/v1/fields").status == 401).then_some(()));
-    let revoked = [("/v1/admin/keys", across(1000)), (&format!("/v1/admin/teams/{name}/keys"), json!({}))];
+    let revoked =
+        [("/v1/admin/keys", across(1000)), (&format!("/v1/admin/teams/{name}/keys"), json!({"scope": "full"}))];
     let revoked = revoked.map(|(path, body)| {
         let key = admin.post(path, body).ok();
         client(&key).on(0).get("/v1/fields").ok();
@@ -106,7 +107,117 @@ fn a_limit_holds_on_every_node_and_names_itself() {
         let reply = eventually(member, || Some(Reply::of(send())).filter(|reply| reply.text().contains(member)));
         assert!(reply.status == status && reply.headers.contains_key("retry-after"), "{reply:?}");
     }
-    admin.put(&path, json!({})).ok();
+    admin.put(&path, json!({"ingest_bytes_per_s": null, "search_cpu_ms_per_s": null})).ok();
     team.save([span(1, 1, "")]);
     assert_eq!(team.count(""), 1);
+}
+
+#[test]
+fn a_limit_that_is_not_named_stays() {
+    let path = format!("/v1/admin/teams/{}/limits", SHARED.named_team().0);
+    for (change, ingest, search) in [
+        (json!({"ingest_bytes_per_s": 5}), json!(5), json!(null)),
+        (json!({"search_cpu_ms_per_s": 7}), json!(5), json!(7)),
+        (json!({}), json!(5), json!(7)),
+        (json!({"ingest_bytes_per_s": null}), json!(null), json!(7)),
+    ] {
+        let both = json!({"ingest_bytes_per_s": ingest, "search_cpu_ms_per_s": search});
+        assert_eq!(SHARED.admin().put(&path, change).ok(), both);
+    }
+}
+
+#[test]
+fn a_new_key_needs_a_scope() {
+    let path = format!("/v1/admin/teams/{}/keys", SHARED.named_team().0);
+    SHARED.admin().post(&path, json!({})).refused(400, "scope");
+}
+
+#[test]
+fn a_key_for_all_teams_reads_none_that_the_log_has_gone_to() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (admin, (ops_name, ops), team) = (cluster.admin(), cluster.named_team(), cluster.team());
+    [&ops, &team].iter().for_each(|it| it.save([span(1, 1, "needle")]));
+    let [all, listed] = [json!("*"), json!([ops_name])].map(|teams| {
+        let key = admin.post("/v1/admin/keys", json!({"name": "wide", "teams": teams})).ok();
+        cluster.client(key["api_key"].as_str().unwrap())
+    });
+    let needle = "@output.value:needle";
+    assert_eq!(all.count(needle), 2);
+    // They are more changes than the ledger lists.
+    for log in [json!(ops_name)].into_iter().chain(vec![json!(null); 20]) {
+        admin.put("/v1/admin/log", json!({"team": log})).ok();
+        assert_eq!((all.count(needle), listed.count(needle)), (1, 1));
+        all.get(&format!("{}?team={ops_name}", trace_path(1))).refused(400, "covers no team");
+    }
+}
+
+/// One node whose log is on, and the log's team.
+fn logging() -> (Cluster, Client) {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (name, ops) = cluster.named_team();
+    cluster.admin().put("/v1/admin/log", json!({"team": name})).ok();
+    (cluster, ops)
+}
+
+#[test]
+fn the_log_has_no_secret_in_any_spelling_and_no_unknown_method() {
+    let (cluster, ops) = logging();
+    let (team, token) = (cluster.team(), cluster.admin().key);
+    let secret = team.key.rsplit('_').next().unwrap();
+    let (front, back) = secret.split_at(20);
+    let spellings = [
+        team.key.replace('_', "%5F"),
+        team.key[3..].to_owned(),
+        format!("key:\\n{secret}"),
+        format!("{front}-{back}"),
+        String::from_iter(secret.bytes().map(|byte| format!("%{byte:x}"))),
+        String::from_iter(secret.bytes().map(|byte| format!("\\u{byte:04x}"))),
+        base64::Engine::encode(&base64::engine::general_purpose::STANDARD, format!("user:{}", team.key)),
+        token.to_uppercase(),
+    ];
+    spellings.iter().for_each(|spelling| _ = team.count(&format!("\"{spelling}\" hunt")));
+    team.get(&format!("/v1/traces/{}", spellings[0])).refused(400, "");
+    assert_eq!(team.call(team.key.parse().unwrap(), "/v1/search", |request| request).status, 405);
+    eventually("the last entry", || (ops.count("@http.response.status_code:=405") > 0).then_some(()));
+    assert_eq!(ops.count("@tidewrack.query:\"redacted hunt\""), spellings.len() as u64);
+    assert_eq!((ops.count(&format!("REGEX(\"{back}\")")), ops.count("@http.request.method:=_OTHER")), (0, 1));
+}
+
+#[test]
+fn a_flood_of_long_refusals_is_summed_up_and_a_deleted_team_keeps_its_name() {
+    let (cluster, ops) = logging();
+    let ((name, gone), flood, began) = (cluster.named_team(), cluster.team(), std::time::Instant::now());
+    gone.count("last");
+    cluster.admin().delete(&format!("/v1/admin/teams/{name}")).ok();
+    let long = json!({"q": "x ".repeat(8_000), "limit": 20_000});
+    (0..1_000).for_each(|_| _ = flood.post("/v1/search", long.clone()).refused(400, "limit"));
+    let windows = 2 + began.elapsed().as_secs() / 3;
+    let refusals =
+        json!({"q": "@http.response.status_code:=400", "limit": 0, "count": true, "sum": ["@tidewrack.requests"]});
+    let has_all = |reply: &Value| reply["sums"]["@tidewrack.requests"] == 1_000;
+    let spans = eventually("all refusals", || Some(ops.search(refusals.clone())).filter(has_all))["total"].as_u64();
+    let named = ops.count(&format!("@tidewrack.query:=last @tidewrack.team:={name}"));
+    assert!(spans <= Some(101 * windows) && named == 1, "{spans:?} spans in {windows} windows, and {named} named");
+}
+
+#[test]
+fn a_revoked_key_is_found_out_though_its_requests_are_wrong() {
+    let keys = format!("/v1/admin/teams/{}/keys", SHARED.named_team().0);
+    let key = SHARED.admin().post(&keys, json!({"scope": "read"})).ok();
+    let reader = SHARED.client(key["api_key"].as_str().unwrap()).on(0);
+    reader.count("");
+    SHARED.admin().delete(&format!("{keys}/{}", key["id"].as_str().unwrap()));
+    eventually("a 401", || (reader.post("/v1/search", json!({"cursor": "x"})).status == 401).then_some(()));
+}
+
+#[test]
+fn the_stats_of_searches_have_the_cpu_time_of_their_hints() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (name, team) = cluster.named_team();
+    team.save((1..3_000).map(|number| span(number, number, &format!("step {number} of many ").repeat(20))));
+    let used = || cluster.admin().get("/v1/admin/status").ok()["teams"][&name]["search_cpu_ms"].as_u64().unwrap();
+    let (before, search) = (used(), json!({"q": "@name:absent REGEX(\"z\\w+q q\")", "hint": true}));
+    let told: u64 = (0..10).map(|_| team.search(search.clone())["stats"]["cpu_ms"].as_u64().unwrap()).sum();
+    let used = used() - before;
+    assert!(2 * told >= used, "the stats have {told} ms of {used}");
 }

@@ -2,8 +2,11 @@
 //!
 //! A request is let in unless the bucket is in debt, so one of any size can pass. A read pays ahead what recent ones have cost. If
 //! many at once cost far more, their answers are refused once the debt is too deep. So the limit holds whatever the requests are.
+//!
+//! A reply that is streamed can't be refused any more, so it pays as it goes. Once the last minute has had all that it may, only the
+//! stream that filled it goes on at its own pace.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -14,6 +17,8 @@ const MOST: f64 = 4.0;
 const OVERDRAFT: f64 = 3.0;
 const _: () =
     assert!(MOST + FIRST + 2.0 * OVERDRAFT <= 0.2 * 60.0, "a minute in which the bucket moves is within 120%");
+/// What a minute may have had before streams are slowed. No read is let in at that point, so a lone one never is.
+const MINUTE: f64 = 60.0 + MOST + OVERDRAFT;
 /// No hint is longer, since the limit may be raised.
 const LONGEST_WAIT: f64 = 10.0;
 
@@ -29,6 +34,8 @@ pub enum Spending {
         /// Whether it waits to hear if it may be answered.
         is_answer: bool,
     },
+    /// A read that is being answered has cost so much more. It is new in format 6.
+    More { read: u64, cost: f64 },
 }
 
 pub struct TokenBucket {
@@ -38,12 +45,24 @@ pub struct TokenBucket {
     settled: f64,
     expected: f64,
     advance: f64,
+    /// What each second of the last minute was charged, oldest first.
+    minute: VecDeque<(Instant, f64)>,
+    /// The last stream that found room in the minute.
+    last_in: Option<u64>,
 }
 
 impl TokenBucket {
     pub fn new(per_second: u64) -> Self {
         let rate = per_second as f64;
-        Self { rate, filled: Instant::now(), settled: FIRST * rate, expected: FIRST * rate, advance: 0.0 }
+        Self {
+            rate,
+            filled: Instant::now(),
+            settled: FIRST * rate,
+            expected: FIRST * rate,
+            advance: 0.0,
+            minute: VecDeque::new(),
+            last_in: None,
+        }
     }
 
     /// Returns the advance, or how long to wait.
@@ -52,7 +71,14 @@ impl TokenBucket {
         for left in [&mut self.settled, &mut self.expected] {
             *left = (*left + earned).min(MOST * self.rate);
         }
+        self.minute.retain(|(began, _)| began.elapsed().as_secs() < 60);
         let cost = match spending {
+            Spending::More { read, cost } => {
+                if self.minute.iter().map(|(_, cost)| cost).sum::<f64>() < MINUTE * self.rate {
+                    self.last_in = Some(read);
+                }
+                cost
+            }
             Spending::Whole(_) | Spending::Begin if self.settled.min(self.expected) <= 0.0 => return Err(self.wait()),
             Spending::Whole(cost) => cost,
             Spending::Begin => {
@@ -68,12 +94,19 @@ impl TokenBucket {
             }
         };
         (self.settled, self.expected) = (self.settled - cost, self.expected - cost);
-        Ok(self.advance)
+        match self.minute.back_mut().filter(|(began, _)| began.elapsed().as_secs() < 1) {
+            Some((_, sum)) => *sum += cost,
+            None => self.minute.push_back((Instant::now(), cost)),
+        }
+        match spending {
+            Spending::More { read, .. } if self.last_in != Some(read) => Err(self.wait()),
+            _ => Ok(self.advance),
+        }
     }
 
     fn wait(&self) -> Duration {
         // Advances may be paid back at any moment.
-        let debt = (-self.settled).max((-self.expected).min(self.rate));
+        let debt = (-self.settled).max((-self.expected).min(self.rate)).max(0.0);
         Duration::from_secs_f64(if debt < LONGEST_WAIT * self.rate { debt / self.rate + 0.01 } else { LONGEST_WAIT })
     }
 }
@@ -106,6 +139,16 @@ mod tests {
         let answered = answered.into_inner();
         let sums = answered[..180].windows(60).map(|minute| minute.iter().sum());
         sums.fold((f64::MAX, 0.0), |(least, most), sum| (least.min(sum), most.max(sum)))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_stream_that_fills_a_minute_goes_on_at_its_own_pace() {
+        let mut bucket = TokenBucket::new(100);
+        let mut goes_on = |read, cost| bucket.spend(Spending::More { read, cost }).is_ok();
+        assert!(goes_on(1, 3_000.0) && goes_on(2, 4_000.0));
+        assert!(!goes_on(1, 1.0) && goes_on(2, 50_000.0) && !goes_on(1, 1.0));
+        sleep(Duration::from_secs(60)).await;
+        assert!(goes_on(1, 1.0));
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use tokio::{
 use crate::{
     Caller, Error, Result,
     base::fault::{Fault, Outcome},
-    ledger::TeamId,
+    ledger::{TeamId, common::Controls},
     read::Reading,
 };
 
@@ -49,6 +49,7 @@ struct Round {
     /// Each team's sequence number, in order of team, and those that the round before did not have.
     all: Vec<(TeamId, u64)>,
     changed: Vec<(TeamId, u64)>,
+    controls: Arc<Controls>,
 }
 
 impl Reading {
@@ -65,7 +66,7 @@ impl Reading {
             let News { round, covers_all } = news.borrow_and_update().clone();
             let is_new = |(team, sequence): &(TeamId, u64)| match sequences.binary_search_by_key(team, |it| it.0) {
                 Ok(at) => *sequence > sequences[at].1,
-                Err(_) => *sequence > 0 && is_whole && covers_all,
+                Err(_) => *sequence > 0 && is_whole && covers_all && !round.controls.has_logged_in(*team),
             };
             let unseen =
                 if expected.replace(round.number + 1) == Some(round.number) { &round.changed } else { &round.all };
@@ -99,7 +100,8 @@ impl Reading {
         let mut all = Vec::from_iter(ledger.names(groups).await?.iter().map(|team| (team.number, team.sequence)));
         all.sort_unstable();
         let changed = all.iter().copied().filter(|team| before.all.binary_search(team).is_err()).collect();
-        let round = Arc::new(Round { number: before.number + 1, all, changed });
+        let controls = self.views.fetch_controls().await?;
+        let round = Arc::new(Round { number: before.number + 1, all, changed, controls });
         for (hash, covers_all) in working {
             if let Some((_, news)) = keys.lock().get(&hash) {
                 news.send_replace(News { round: round.clone(), covers_all });

@@ -1,5 +1,7 @@
 //! Operators' requests that race are judged one after the other, and a node whose duties have died says so.
 
+mod access;
+
 use futures::future::join_all;
 
 use super::*;

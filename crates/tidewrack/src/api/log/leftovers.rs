@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::Node;
 
-use super::{Dated, Details, spans::Redactor};
+use super::{Dated, Details, Redactor};
 
 /// Those of one run of the node.
 #[derive(Serialize, Deserialize)]

@@ -4,10 +4,12 @@
 //! are too many, they are only counted. See `journal/limits-and-log.md`.
 
 mod leftovers;
+mod secrets;
 mod spans;
+mod unsaved;
 pub mod writer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use axum::{
     extract::{MatchedPath, Request, State},
@@ -21,12 +23,16 @@ use tidewrack_cluster::Caller;
 use tidewrack_spans::query;
 use tokio::{sync::Notify, time::Instant};
 
+pub use self::secrets::Redactor;
+use self::unsaved::Unsaved;
 use super::{Api, extract::token, health, ingest, types::SearchStats};
 
-/// The memory for whole entries on one node. The writer is woken at a quarter of it.
-const MEMORY: usize = 4 << 20;
-/// So many of one kind of refusal are kept whole between two writes.
-const WHOLE_REFUSALS: u64 = 100;
+/// The methods that are logged by name. Any other may be as long, and as secret, as its client likes.
+const METHODS: [&str; 9] = ["GET", "HEAD", "POST", "PUT", "DELETE", "CONNECT", "OPTIONS", "TRACE", "PATCH"];
+/// What stands for the rest, as in OpenTelemetry's conventions.
+const OTHER: &str = "_OTHER";
+/// No path that names something is longer.
+const PATH_BYTES: usize = 1 << 10;
 /// The status of a request whose client left before the reply, as nginx has it.
 const ABANDONED: u16 = 499;
 
@@ -63,7 +69,13 @@ impl Notes {
 
 /// As much of a client's text as an entry keeps.
 pub fn clipped(text: &str) -> String {
-    text[..text.floor_char_boundary(query::MAX_BYTES)].to_owned()
+    cut(text, query::MAX_BYTES)
+}
+
+/// A word is not cut, since most of a secret would not be known for one.
+fn cut(text: &str, bytes: usize) -> String {
+    let kept = &text[..text.floor_char_boundary(bytes)];
+    if kept.len() < text.len() { kept.trim_end_matches(|it: char| it.is_ascii_alphanumeric()) } else { kept }.to_owned()
 }
 
 /// What entries are summed up by.
@@ -80,6 +92,7 @@ struct Sender {
     key_id: String,
     /// That of a team's own key.
     team: Option<u32>,
+    team_name: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -99,54 +112,23 @@ struct Entry {
 /// An entry with its start and end in Unix nanoseconds.
 type Dated = (Entry, (u64, u64));
 
-impl Entry {
-    fn memory(&self) -> usize {
-        let Details { teams, query, trace, action, path, .. } = &self.details;
-        let texts = teams.iter().chain(query).chain(trace).chain(action).chain([path, &self.kind.route]);
-        size_of::<Self>() + texts.map(|text| text.len() + size_of::<String>()).sum::<usize>()
-    }
-}
-
 #[derive(Default)]
 pub struct Log {
     unsaved: Mutex<Unsaved>,
     filling: Notify,
 }
 
-#[derive(Default)]
-struct Unsaved {
-    entries: Vec<Entry>,
-    memory: usize,
-    /// How many entries each kind has, and which of them sums up the rest.
-    kinds: BTreeMap<Kind, (u64, Option<usize>)>,
-    numbered: u64,
-}
-
 impl Log {
-    fn add(&self, kind: Kind, began: Instant, mut details: Details) {
-        let (Unsaved { entries, memory, kinds, numbered }, ended) = (&mut *self.unsaved.lock(), Instant::now());
-        let (count, sum) = kinds.entry(kind.clone()).or_default();
-        if let Some(sum) = sum.map(|at| &mut entries[at]) {
-            (sum.requests, sum.ended) = (sum.requests + 1, ended);
-            return;
-        }
-        // The second half of the memory is kept from those who have filled the first.
-        let is_many = *count >= WHOLE_REFUSALS && (kind.status >= 400 || *memory > MEMORY / 2);
-        if is_many || *memory > MEMORY {
-            (*sum, details) = (Some(entries.len()), Details::default());
-        }
-        let entry = Entry { number: *numbered, kind, began, ended, requests: 1, details };
-        (*count, *numbered, *memory) = (*count + 1, *numbered + 1, *memory + entry.memory());
-        entries.push(entry);
-        if *memory > MEMORY / 4 {
+    fn add(&self, kind: Kind, began: Instant, details: Details) {
+        let mut unsaved = self.unsaved.lock();
+        unsaved.add(kind, began, details);
+        if unsaved.is_filling() {
             self.filling.notify_one();
         }
     }
 
     fn take(&self) -> Vec<Entry> {
-        let mut unsaved = self.unsaved.lock();
-        let next = Unsaved { numbered: unsaved.numbered, ..Unsaved::default() };
-        std::mem::replace(&mut *unsaved, next).entries
+        self.unsaved.lock().take()
     }
 }
 
@@ -154,11 +136,14 @@ impl Api {
     /// Whose token this is, whatever it allows and even if it no longer works, if the node knows.
     fn sender(&self, authorization: &str) -> Option<Sender> {
         let token = token(authorization)?;
-        let of_key = |it: Caller| Sender { key_id: it.key_id(), team: (!it.is_across()).then_some(it.team) };
+        let of_key = |it: Caller| {
+            let team = (!it.is_across()).then_some(it.team);
+            Sender { key_id: it.key_id(), team, team_name: team.and_then(|team| self.node.known_name(team)) }
+        };
         self.node
             .identify(token)
             .map(of_key)
-            .or_else(|| self.is_admin(token).then(|| Sender { key_id: "admin".into(), team: None }))
+            .or_else(|| self.is_admin(token).then(|| Sender { key_id: "admin".into(), team: None, team_name: None }))
     }
 
     /// Logs a search that was refused before it reached the router.
@@ -177,7 +162,8 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
         return next.run(request).await;
     };
     let (began, notes) = (Instant::now(), Notes::default());
-    let (method, route, path) = (request.method().to_string(), route.to_owned(), clipped(request.uri().path()));
+    let method = METHODS.into_iter().find(|known| request.method() == known).unwrap_or(OTHER).to_owned();
+    let (route, path) = (route.to_owned(), cut(request.uri().path(), PATH_BYTES));
     let mut status = scopeguard::guard(ABANDONED, |status| {
         let details = Details { path, ..std::mem::take(&mut *notes.edit()) };
         // By now the handler has looked the key up, if it was new to this node.
@@ -188,25 +174,4 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let response = NOTES.scope(notes.clone(), next.run(request)).await;
     *status = health::status(&response).as_u16();
     response
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_is_counted_in_bounded_memory_and_leaves_other_keys_their_entries() {
-        let log = Log::default();
-        let add = |key: &str, status, query: &str| {
-            let (sender, route) = (Sender { key_id: key.into(), team: None }, "/v1/search".into());
-            let details = Details { query: Some(query.into()), ..Details::default() };
-            log.add(Kind { sender, method: "POST".into(), route, status }, Instant::now(), details);
-        };
-        (0..20_000).for_each(|turn| add("flood", [200, 429][turn % 2], &"x".repeat(1_000)));
-        add("other", 429, "mine");
-        let entries = log.take();
-        assert!(entries.iter().map(Entry::memory).sum::<usize>() < MEMORY);
-        assert_eq!(entries.iter().map(|entry| entry.requests).sum::<u64>(), 20_001);
-        assert_eq!(entries.last().and_then(|entry| entry.details.query.as_deref()), Some("mine"));
-    }
 }

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 
 use prost::Message;
-use regex::Regex;
 use serde_json::{Value, json};
 
-use super::{Dated, Details, Entry, Kind};
+use super::{Dated, Details, Entry, Kind, Redactor};
 use crate::api::types::TeamReport;
 
 const SERVER: i32 = 2;
@@ -115,21 +114,6 @@ impl Attributes {
     }
 }
 
-/// Keeps API keys and the admin token out of the log, wherever a client has put them.
-pub struct Redactor(Regex);
-
-impl Redactor {
-    pub fn new(admin_token: &str) -> Result<Self, regex::Error> {
-        // A reply's `query` has a key in words, of which the last is the secret.
-        let key = r"(?i-u:tw_[0-9a-z]+_[0-9a-f]{16,}|\b[0-9a-f]{48}\b)";
-        Regex::new(&format!("{key}|{}", regex::escape(admin_token))).map(Self)
-    }
-
-    pub fn clean(&self, text: &str) -> String {
-        self.0.replace_all(text, "[redacted]").into_owned()
-    }
-}
-
 impl Span {
     /// One that is alone in its trace. Both ids follow from `identity`.
     fn new(identity: &[&[u8]], name: String, (start, end): (u64, u64), attributes: Attributes) -> Self {
@@ -149,7 +133,7 @@ impl Span {
         let Details { teams, query, stats, tool, trace, action, path } = details;
         let (mut attributes, clean) = (Attributes::default(), |text: &String| redactor.clean(text));
         match (sender.team, &teams[..]) {
-            (Some(own), _) => attributes.add("tidewrack.team", names.get(&own).cloned()),
+            (Some(own), _) => attributes.add("tidewrack.team", sender.team_name.as_ref().or(names.get(&own)).cloned()),
             (None, [] | [_]) => attributes.add("tidewrack.team", teams.first().map(clean)),
             (None, _) => attributes.add("tidewrack.team", Vec::from_iter(teams.iter().map(clean))),
         }
@@ -183,12 +167,4 @@ pub fn request(spans: Vec<Span>) -> Vec<u8> {
     let mut resource = Attributes::default();
     resource.add("service.name", "tidewrack");
     ExportRequest { resource_spans: ResourceSpans { resource, scope_spans: ScopeSpans { spans } } }.encode_to_vec()
-}
-
-#[test]
-fn a_keys_secret_is_redacted_by_itself_and_in_capitals_but_a_trace_id_is_not() {
-    let (secret, trace) = ("a1".repeat(24), "b2".repeat(16));
-    let text = format!("tw 8 {secret} TW_8_{} {trace}", secret.to_uppercase());
-    let clean = Redactor::new("the token").map(|redactor| redactor.clean(&text));
-    assert_eq!(clean, Ok(format!("tw 8 [redacted] [redacted] {trace}")));
 }

@@ -9,9 +9,9 @@ use tidewrack_spans::otlp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Dated, Entry,
+    Dated, Entry, Redactor,
     leftovers::Leftovers,
-    spans::{self, Redactor, Span},
+    spans::{self, Span},
 };
 use crate::api::{Api, admin::team_report};
 
@@ -38,7 +38,7 @@ pub struct Writer {
 
 impl Writer {
     pub(in crate::api) fn new(api: Api, admin_token: &str) -> io::Result<Self> {
-        let (mut run, redactor) = ([0; 16], Redactor::new(admin_token).map_err(io::Error::other)?.into());
+        let (mut run, redactor) = ([0; 16], Redactor::new(admin_token).into());
         getrandom::fill(&mut run)?;
         Ok(Self {
             api,
@@ -59,7 +59,9 @@ impl Writer {
             loop {
                 timeout(ROUND, self.api.log.filling.notified()).await.ok();
                 if let Err(error) = self.save_entries().await {
-                    tracing::warn!(%error, "the request log is behind");
+                    if self.api.node.was_log_on() {
+                        tracing::warn!(%error, "the request log is behind");
+                    }
                     while self.save_entries().await.is_err() {
                         sleep(RETRY).await;
                     }
@@ -98,9 +100,10 @@ impl Writer {
     /// Each goes where the log went at its time. Saving one again does no harm.
     async fn save_leftovers(&mut self) -> Result<()> {
         let (node, mut due) = (self.api.node.clone(), BTreeMap::<_, Vec<_>>::new());
-        if self.leftovers.is_empty() || !node.refresh_controls(true).await {
+        if self.leftovers.is_empty() {
             return Ok(());
         }
+        node.refresh_controls().await?;
         for Leftovers { run, entries } in &self.leftovers {
             for dated @ (_, times) in entries {
                 if let Some(team) = Leftovers::team_for(&node, *times) {
@@ -121,8 +124,9 @@ impl Writer {
         if self.taken.is_empty() && self.due.is_empty() {
             self.taken = self.api.log.take();
         }
-        if !node.refresh_controls(!self.taken.is_empty()).await {
-            return Ok(());
+        // Only a copy from after the entries shows whether the log was on.
+        if !self.taken.is_empty() || node.logs_usage() {
+            node.refresh_controls().await?;
         }
         if !self.taken.is_empty()
             && let Some(time) = node.log_time().await?
@@ -146,7 +150,8 @@ impl Writer {
     }
 
     async fn save_dated(&mut self, team: u32, run: [u8; 16], entries: Arc<Vec<Dated>>) -> Result<()> {
-        let mut unnamed = Vec::from_iter(entries.iter().filter_map(|(entry, _)| entry.kind.sender.team));
+        let lacking = |(entry, _): &Dated| entry.kind.sender.team.filter(|_| entry.kind.sender.team_name.is_none());
+        let mut unnamed = Vec::from_iter(entries.iter().filter_map(lacking));
         unnamed.retain(|team| !self.names.contains_key(team));
         if !unnamed.is_empty() {
             // A group that is down must not hold up the other teams' entries. Its own still have their keys' ids.

@@ -74,7 +74,11 @@ pub fn routes() -> Router<Api> {
 }
 
 async fn answer(team: &Team, headers: &HeaderMap, call: Result<tools::Call>) -> Result<String> {
-    let answer = async { tools::run(team, headers, call?).await }.await;
+    let answer = async {
+        let text = tools::run(team, headers, call?).await?;
+        team.bill.settle(&team.api).await.map(|_| text)
+    };
+    let answer = answer.await;
     // A mistake may have ended the call before the ledger saw its key.
     if answer.as_ref().is_err_and(|error| error.status == StatusCode::BAD_REQUEST)
         && let Err(refusal @ tidewrack_cluster::Error::Unauthorized(_)) = team.node().check_key(&team.caller).await

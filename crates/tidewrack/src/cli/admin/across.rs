@@ -27,7 +27,7 @@ pub enum Command {
         /// The teams that it reads
         #[arg(long, value_name = "NAMES", value_delimiter = ',', required_unless_present = "all_teams")]
         teams: Vec<String>,
-        /// Let it read every team, later ones too
+        /// Let it read every team, later ones too, but not the request log's
         #[arg(long, conflicts_with = "teams")]
         all_teams: bool,
         /// How long it works

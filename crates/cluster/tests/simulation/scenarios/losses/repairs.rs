@@ -186,7 +186,7 @@ fn a_removal_that_the_bucket_lacks_is_not_confirmed_when_it_is_repeated_either()
 }
 
 #[test]
-fn a_key_is_revoked_while_the_bucket_is_down() {
+fn a_revocation_while_the_bucket_is_down_takes_effect_and_is_not_confirmed() {
     play(1, calm(), async |world| {
         let (node, key) = (world.any(), world.clients.key(TEAM));
         world.bucket.set_access(&node.addr, Access::Unreachable);
@@ -195,7 +195,8 @@ fn a_key_is_revoked_while_the_bucket_is_down() {
             let id = node.authenticate(&known, Scope::Full).await?.key_id();
             node.revoke_key(&node.status().await?.teams[TEAM].name, &id).await
         };
-        node.ask(revoke).await.unwrap().unwrap();
+        let outcome = node.ask(revoke).await.unwrap();
+        assert!(matches!(&outcome, Err(Error::Unavailable(cause)) if cause.contains("out of use")), "{outcome:?}");
         assert!(world.sim.now() - began < seconds(5) && world.is_shut_out(&key, &node).await);
     });
 }
