@@ -16,12 +16,14 @@ use crate::{
     Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError,
     Trail, Upload,
     account::{Account, Phase},
-    deadline::{TO_FINISH, WAIT_LIMIT},
+    deadline::{LONGEST_READ, TO_FINISH, WAIT_LIMIT},
     door::Place,
     pool::{Length, Pool},
     shortage::Counted,
 };
 
+/// How long a read that has reached its limit waits to hear why its parts have.
+const LAST_REPORT: Duration = Duration::from_millis(200);
 /// What a poll is taken to cost in a simulation, which has no CPU time.
 const SIMULATED_POLL: Duration = Duration::from_micros(100);
 
@@ -182,11 +184,21 @@ impl Work {
             outcome = self.counted(request) => Ok(outcome),
             cause = self.stopped() => Err(cause),
             refusal = self.overdue(), if self.class() == Class::Search => Err(refusal.into()),
-            () = self.only_left(Duration::ZERO) => {
+            cause = self.past_deadline() => {
                 self.promote();
-                Err(self.unless_store_is_slow(self.account.deadline().cause()))
+                Err(cause)
             }
         }
+    }
+
+    async fn past_deadline(&self) -> Late {
+        self.only_left(Duration::ZERO).await;
+        let cause = self.unless_store_is_slow(self.account.deadline().cause());
+        // That refusal is final. Its parts on other nodes end now too, and only they may know that the store is slow.
+        if cause == Late::TooLong(LONGEST_READ) && self.trail().path().calls > 0 {
+            sleep_until(self.deadline() + LAST_REPORT).await;
+        }
+        cause
     }
 
     /// Why a request ends whose waits have made it too long. If it has read a slow store, it may well be in time on another try.

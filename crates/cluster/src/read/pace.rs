@@ -117,13 +117,8 @@ impl Pace {
             if self.computes_beyond(limit) {
                 return Late::TooLong(LONGEST_READ).into();
             }
-            // Only a node that reads can tell that the store is slow. At the limit, the others would refuse the scan for good.
-            let cause = work.unless_store_is_slow(Late::TooLong(LONGEST_READ));
-            if cause == Late::Stalled && Instant::now() + 2 * LOOK_EVERY > limit {
-                return cause.into();
-            }
             if !is_crowded && self.starts_beyond(limit) {
-                return cause.into();
+                return work.unless_store_is_slow(Late::TooLong(LONGEST_READ)).into();
             }
             if is_crowded && Instant::now() + self.hoped_for() + 2 * LOOK_EVERY > limit {
                 return Error::BUSY.into();

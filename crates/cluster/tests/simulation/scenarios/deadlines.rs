@@ -110,7 +110,7 @@ fn a_scan_that_only_a_slow_store_makes_too_long_may_be_tried_again() {
 /// It is too little over its limit to be refused on its estimate.
 #[test]
 fn a_node_that_reads_nothing_itself_does_not_refuse_a_scan_of_a_slow_store_for_good() {
-    let segments = 400;
+    let segments = 200;
     play_with_many_segments(segments, async |world| {
         let gateway = world.add_machine();
         gateway.roles.set(Default::default());
