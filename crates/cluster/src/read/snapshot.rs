@@ -62,7 +62,8 @@ pub struct Snapshot {
     extents: Vec<(u64, Arc<Extent>, Bounds)>,
     /// The objects of the segments that are no part of it.
     left_out: Arc<BTreeSet<u128>>,
-    /// If it is of unsealed spans, the last sequence number in the segments of that time.
+    /// If it is of unsealed spans: they were all saved after the first sequence number, and others may have been up to the second.
+    pub saved_after: u64,
     others_through: Option<u64>,
     /// The segments that were searched.
     pub read: Mutex<BTreeSet<u32>>,
@@ -132,6 +133,7 @@ impl Snapshot {
             extents: view.extents.bounded().map(|(&id, extent, bounds)| (id, extent.clone(), bounds)).collect(),
             caller: *caller,
             left_out: Arc::default(),
+            saved_after: 0,
             others_through: None,
             read: Mutex::default(),
             passed_on: Mutex::default(),
@@ -154,8 +156,10 @@ impl Snapshot {
         let first = extents.iter().filter(|(id, ..)| !view.extents.contains_key(id)).map(|(.., it)| it.saved.0).min();
         let earlier = view.segments.values().filter(|it| first.is_none_or(|first| it.segment.last_saved < first));
         let left_out = Arc::new(earlier.map(|sealed| sealed.id()).collect());
-        let others_through = view.segments.values().map(|sealed| sealed.segment.last_saved).max();
-        Ok(Self { left_out, others_through, extents, current, ..self })
+        let saved_after = extents.iter().map(|(.., it)| it.saved.0 - 1).fold(self.sequence, u64::min);
+        let others_through =
+            view.segments.values().map(|it| it.segment.last_saved).max().filter(|&last| last > saved_after);
+        Ok(Self { left_out, saved_after, others_through, extents, current, ..self })
     }
 
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
@@ -292,7 +296,7 @@ impl Snapshot {
             sleep(Duration::from_millis(100)).await;
         }
         // With the same turn it asks the same searchers, who [recall](super::recall) what they have found.
-        let Self { turn, is_named, numbers_batches, others_through, .. } = *self;
+        let Self { turn, is_named, numbers_batches, saved_after, others_through, .. } = *self;
         Ok(Self {
             remote: self.remote.clone(),
             left_out: self.left_out.clone(),
@@ -300,6 +304,7 @@ impl Snapshot {
             turn,
             is_named,
             numbers_batches,
+            saved_after,
             others_through,
             ..newer
         })

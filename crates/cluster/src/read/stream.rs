@@ -120,8 +120,7 @@ impl Stream {
         if self.is_doubted {
             self.check_rest().boxed().await?;
         }
-        let after = self.located.last.or(self.search.after);
-        let (hits, limit) = self.snapshot.fitting_page(Search { after, ..self.search.clone() }).boxed().await?;
+        let (hits, limit) = self.snapshot.fitting_page(self.search_from(self.located)).boxed().await?;
         self.located.add(hits.len(), hits.last().map(|(_, hit)| hit.key));
         self.is_all_located = hits.len() < limit;
         if self.is_all_located {
@@ -143,8 +142,11 @@ impl Stream {
             self.total = tokio::task::unconstrained(counting).now_or_never().and_then(|ended| ended.ok()?.ok());
         }
         if self.total.is_none() && self.counting.is_none() && self.counts < COUNTS {
-            let (snapshot, search, work) = (self.snapshot.clone(), self.search.clone(), work.clone());
-            self.counting = Some(spawn(async move { work.run(async move { count(&snapshot, search).await }).await }));
+            // By a later try, spans that were given out may have left.
+            let from = if self.counts == 0 { Progress::default() } else { self.given };
+            let (snapshot, search, work) = (self.snapshot.clone(), self.search_from(from), work.clone());
+            let total = async move { Ok(from.spans + count(&snapshot, search).await?) };
+            self.counting = Some(spawn(async move { work.run(total).await }));
             self.counts += 1;
         }
     }
@@ -167,15 +169,24 @@ impl Stream {
         {
             (newer, self.is_doubted) = (newer.reaching_back_to(old), true);
         }
+        if self.given.last.is_none() {
+            self.total = None;
+        }
+        // The seals of unsealed spans may have been merged with earlier ones.
+        (self.search.filter.saved_after, newer.numbers_batches) = (newer.saved_after, newer.saved_after > 0);
         self.snapshot = Arc::new(newer);
         Ok(())
+    }
+
+    fn search_from(&self, progress: Progress) -> Search {
+        Search { after: progress.last.or(self.search.after), ..self.search.clone() }
     }
 
     async fn check_rest(&mut self) -> Outcome<()> {
         if let Some(counting) = self.counting.take() {
             self.total = counting.await.ok().and_then(Outcome::ok);
         }
-        let rest = count(&self.snapshot, Search { after: self.given.last, ..self.search.clone() }).await?;
+        let rest = count(&self.snapshot, self.search_from(self.given)).await?;
         if self.total != Some(self.given.spans + rest) || self.snapshot.may_have_others() {
             return Err(Fault::unavailable("a part of what was being read has been deleted or has expired"));
         }

@@ -324,7 +324,9 @@ async fn fetch(snapshot: Arc<Snapshot>, hits: Vec<(u32, Hit)>, expected: Size, m
         return Err(Fault::garbled());
     }
     let size = Size { origins: origin_sizes(&spans).sum(), ..expected };
-    let permit = if size.memory() <= expected.memory() {
+    // Growth passes those who wait, so only a little is taken that way.
+    let more = size.memory().saturating_sub(expected.memory());
+    let permit = if more == 0 || (more <= CHUNK_BYTES as usize && permit.try_grow(more)) {
         permit.shrink_to(size.memory());
         Some(permit)
     } else {

@@ -110,3 +110,94 @@ fn pages_of_annotations_in_mcp_are_of_one_snapshot_with_either_key() {
         assert_eq!(seen, all);
     }
 }
+
+/// A route or a tool that has cursors, its arguments beside the team and the cursor, and the member with its items.
+fn paged() -> [(String, Value, &'static str); 8] {
+    let tool = json!({"trace_id": trace_id(1), "max_bytes": 4096});
+    [
+        ("/v1/search".into(), json!({"limit": 8}), "hits"),
+        (trace_path(1), json!({"view": "outline", "limit": 8}), "spans"),
+        (span_path(1, 1) + "/values", json!({"limit": 1}), "values"),
+        (span_path(1, 1) + "/value", json!({"field": "output.value", "length": 100}), "text"),
+        ("search".into(), json!({"max_bytes": 4096}), "hits"),
+        ("outline".into(), tool.clone(), "spans"),
+        ("transcript".into(), tool.clone(), "entries"),
+        ("list_annotations".into(), tool, "annotations"),
+    ]
+}
+
+/// The items of all pages, unless one is refused.
+fn read_pages(
+    (team, client): (&str, &Client),
+    (route, given, member): &(String, Value, &str),
+    between: impl Fn(u64),
+) -> Option<Vec<Value>> {
+    let (mut given, mut items) = (given.clone(), Vec::new());
+    if !route.ends_with("search") {
+        given["team"] = json!(team);
+    }
+    for pages in 1.. {
+        let page = match route.as_str() {
+            "/v1/search" => client.post(route, given.clone()).json(),
+            path if path.starts_with('/') => client.call(Method::GET, path, |request| request.query(&given)).json(),
+            tool => mcp::call(client, tool, given.clone()),
+        };
+        let own = page.get("untrusted_trace_data").unwrap_or(&page).get(member)?;
+        items.extend(own.as_array().cloned().unwrap_or_else(|| vec![own.clone()]));
+        given["cursor"] = page["next_cursor"].clone();
+        if given["cursor"].is_null() {
+            break;
+        }
+        between(pages);
+    }
+    Some(items)
+}
+
+#[test]
+fn pages_are_of_one_snapshot_or_refused_whatever_happens_between_two() {
+    let cases = ["replace", "delete", "expire"].into_iter().flat_map(|change| [(change, 1), (change, 2)]);
+    let check = |route: &(String, Value, &str), (change, pages): (&str, u64)| {
+        let (name, team) = SHARED.named_team();
+        let spans = Vec::from_iter((1..=30).map(|number| aged(1, number, 2 * DAY)));
+        let save = |version: u64| {
+            let said = |span: &Value| format!("{} {version}. ", span["spanId"].as_str().unwrap()).repeat(12);
+            let copy = |span: &Value| {
+                let (name, status) = (format!("v{version}"), json!({"code": 2, "message": said(span)}));
+                with(
+                    span.clone(),
+                    json!({"name": name, "status": status, "attributes": [text("output.value", &said(span))]}),
+                )
+            };
+            team.save(spans.iter().map(copy));
+            let note =
+                |it: &Value| json!({"trace_id": trace_id(1), "span_id": it["spanId"], "name": "n", "value": version});
+            team.post("/v1/annotations", json!({"annotations": Vec::from_iter(spans.iter().map(note))})).ok();
+        };
+        save(1);
+        let across = key_across(json!([name]));
+        let reader = (&*name, if pages == 1 { &team } else { &across });
+        let (before, has_changed) = (read_pages(reader, route, |_| ()).unwrap(), std::cell::Cell::new(false));
+        let between = |read| {
+            if read == pages && !has_changed.replace(true) {
+                match change {
+                    "replace" => save(2),
+                    "delete" => drop(team.delete(&trace_path(1)).ok()),
+                    _ => retain(&name, DAY),
+                }
+                SHARED.flush();
+            }
+        };
+        let items = read_pages(reader, route, between);
+        assert!(has_changed.get(), "{route:?} has too few pages");
+        // Later pages hide what has left.
+        let is_right =
+            |items: &Vec<Value>| if change == "replace" { *items == before } else { before.starts_with(items) };
+        assert!(items.as_ref().is_none_or(is_right), "{route:?}, {change} after {pages}: {items:?}");
+    };
+    std::thread::scope(|scope| {
+        for route in paged() {
+            let cases = cases.clone();
+            scope.spawn(move || cases.for_each(|case| check(&route, case)));
+        }
+    });
+}

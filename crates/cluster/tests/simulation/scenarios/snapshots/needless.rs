@@ -8,7 +8,7 @@ use tidewrack_spans::{
     query::{Fields, Query},
 };
 
-use super::*;
+use super::{streams::save_spans, *};
 
 /// However long it takes.
 async fn search(world: &World, via: &Machine, request: SearchRequest) -> Result<SearchReply> {
@@ -28,10 +28,14 @@ fn counting(query: &str) -> SearchRequest {
 fn a_missing_segment_fails_only_the_pages_that_reach_it() {
     for nodes in [1, 3] {
         play(nodes, calm(), async |world| {
-            world.seal_each([1]).await;
-            let [missing, _] = world.seal_objects(2).await;
-            world.seal_each([3]).await;
-            world.bucket.objects().delete(&missing).await.unwrap();
+            let mut objects = Vec::new();
+            for id in 1..=3 {
+                save_spans(world, vec![span(id).span(&Default::default())]).await;
+                world.flush().await;
+                objects.push(world.bucket.data().await);
+            }
+            let second = objects[1].iter().filter(|it| !objects[0].contains(it)).map(|it| &it.location);
+            world.bucket.objects().delete(second.min_by_key(|path| path.filename()).unwrap()).await.unwrap();
             world.restart_all().await;
             let (all, ends) = ("NOT marker", "id1 OR id3");
             let pages = [

@@ -82,7 +82,8 @@ impl Route {
     }
 }
 
-async fn save_spans(world: &World, spans: Vec<Span>) {
+/// Without a marker.
+pub async fn save_spans(world: &World, spans: Vec<Span>) {
     let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
     world.request((TEAM, &world.any()), Class::Ingest, save).await.unwrap().unwrap();
 }
@@ -167,7 +168,7 @@ fn is_whole(route: Route, change: Change, pieces: usize, is_across: bool) -> Res
 }
 
 fn check(routes: &[Route]) {
-    let changes = [Change::Replace, Change::DeleteOther, Change::DeleteUnread, Change::Expire];
+    let changes = [Change::DeleteUnread, Change::DeleteOther, Change::Replace, Change::Expire];
     for (&route, change) in routes.iter().flat_map(|route| changes.map(|change| (route, change))) {
         for pieces in [1, 2] {
             let outcome = is_whole(route, change, pieces, (pieces + change as usize).is_multiple_of(2));
@@ -185,7 +186,12 @@ fn a_trace_is_of_one_snapshot_and_fails_only_for_what_it_needs() {
 
 #[test]
 fn several_traces_are_of_one_snapshot_and_fail_only_for_what_they_need() {
-    check(&[Route::Export, Route::Unsealed]);
+    check(&[Route::Export]);
+}
+
+#[test]
+fn unsealed_spans_are_of_one_snapshot_and_fail_only_for_what_they_need() {
+    check(&[Route::Unsealed]);
 }
 
 #[test]
