@@ -1,6 +1,6 @@
-"""Has an agent of each SDK talk to a mock model, and checks that the `@call` fields count what really happened.
+"""Has an agent of each SDK talk to a fake model, and checks the `@call` fields against that model's own counts.
 
-Every agent makes two calls of the model, and runs one tool between them. `run` calls this.
+Nearly every agent runs one tool. `run` calls this.
 Usage: python calls.py BINARY FIRST_PORT usual|all
 """
 
@@ -8,17 +8,25 @@ import json
 import subprocess
 import sys
 import tempfile
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import HTTPServer
 from pathlib import Path
 from threading import Thread
 from typing import Any
 
 from check import CAPTURE, PATH, request, running
+from model import ANSWERED, SERVED, Model
 
-ANSWERED = "small-2027-01-01"
-TRUTH = {"models": {ANSWERED: 2}, "tools": {"get_tide": 1}, "tokens": [230, 17]}
 # SDKs that record only the model that was asked for.
-ASKED_ONLY = {"adk-1.18", "adk-1.26"}
+ASKED = {
+    "adk-1.18": {"small": 2},
+    "adk-1.26": {"small": 2},
+    "llamaindex": {"gpt-4o": 3, "text-embedding-ada-002": 2},
+    "logfire_stream": {"small": 1},
+    "strands_mcp": {"small": 2},
+    "vercel-7": {ANSWERED: 2, "embed": 1},
+}
+WITHOUT_TOKENS_OF_EMBEDDINGS = {"llamaindex"}
+WITHOUT_TOOL = {"litellm"}
 OPENTELEMETRY = {CAPTURE: "span_and_event", "OTEL_SEMCONV_STABILITY_OPT_IN": "gen_ai_latest_experimental"}
 
 # A name, a command and its variables.
@@ -26,8 +34,9 @@ Agent = tuple[str, list[str], dict[str, str]]
 USUAL: list[Agent] = [
     ("opentelemetry-old", [sys.executable, "traced.py", "opentelemetry"], {CAPTURE: "true"}),
     ("opentelemetry", [sys.executable, "traced.py", "opentelemetry"], OPENTELEMETRY),
-    *[(f"vercel-{version}", ["node", "calls.js", version], {}) for version in "456"],
+    *[(f"vercel-{version}", ["node", "calls.js", version], {}) for version in "4567"],
 ]
+CLIENTS = ["anthropic==2.25.0", "openai==3.80.0", "openai-agents==0.32.0"]
 # These need packages that don't go together, and so have environments of their own.
 ENVIRONMENTS = {
     "wrappers": [
@@ -39,37 +48,31 @@ ENVIRONMENTS = {
         "pyyaml",
         "sqlparse",
     ],
-    "openllmetry": ["httpx", "openai==3.80.0", "opentelemetry-sdk==1.45.2", "traceloop-sdk==0.62.4"],
-    "frameworks": ["google-adk==2.17.1", "logfire==6.3.0", "pydantic-ai-slim[openai]==2.85.0"],
-    "adk-1.18": ["google-adk==1.18.0"],
-    "adk-1.26": ["google-adk==1.26.0"],
+    "openllmetry": [*CLIENTS, "httpx", "opentelemetry-sdk==1.45.2", "traceloop-sdk==0.62.4"],
+    "frameworks": [*CLIENTS, "google-adk==2.17.1", "logfire==6.3.0", "pydantic-ai-slim[openai]==2.85.0"],
+    "langchain": ["langchain==1.7.2", "langchain-openai==1.8.11", "langfuse==5.4.0", "strands-agents==1.73.0"],
+    "litellm": ["litellm==1.117.1"],
+    "llamaindex": [
+        "llama-index-core==0.14.26",
+        "llama-index-embeddings-openai==0.8.0",
+        "llama-index-llms-openai==0.9.1",
+        "openinference-instrumentation-llama-index==4.7.15",
+    ],
+    "adk-1.18": ["google-adk==1.18.0", "openai==3.80.0"],
+    "adk-1.26": ["google-adk==1.26.0", "openai==3.80.0"],
 }
 FURTHER: list[tuple[str, str, str, dict[str, str]]] = [
     *[(name, "wrappers", name, {}) for name in ["openinference", "langfuse", "langsmith", "mlflow"]],
-    ("openllmetry", "openllmetry", "openllmetry", {}),
-    *[(name, "frameworks", name, {}) for name in ["pydantic_ai", "logfire", "adk"]],
+    *[(name, "openllmetry", name, {}) for name in ["openllmetry", "openllmetry_anthropic", "openllmetry_agents"]],
+    *[(name, "frameworks", name, {}) for name in ["logfire", "logfire_anthropic", "logfire_stream", "logfire_agents"]],
+    *[(name, "frameworks", name, {}) for name in ["pydantic_ai", "pydantic_ai_approval", "logfire_and_pydantic_ai"]],
+    *[(name, "langchain", name, {}) for name in ["langfuse_langchain", "strands_mcp"]],
+    *[(name, name, name, {}) for name in ["litellm", "llamaindex"]],
+    ("adk", "frameworks", "adk", {}),
+    ("adk-stable", "frameworks", "adk_stable", {}),
     ("adk-schema-1", "frameworks", "adk", {"ADK_TELEMETRY_SCHEMA_VERSION_OPT_IN": "1"}),
     *[(name, name, "adk", {}) for name in ["adk-1.18", "adk-1.26"]],
 ]
-
-
-class Model(BaseHTTPRequestHandler):
-    """Asks for the tool, and answers once it has the result. It speaks OpenAI's API."""
-
-    def do_POST(self) -> None:
-        asked = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        call = {"id": "1", "type": "function", "function": {"name": "get_tide", "arguments": '{"port": "Leith"}'}}
-        message: dict[str, Any] = {"role": "assistant", "content": None, "tool_calls": [call]}
-        reason, given, gave = "tool_calls", 100, 10
-        if asked["messages"][-1]["role"] == "tool":
-            message, reason, given, gave = {"role": "assistant", "content": "It is low."}, "stop", 130, 7
-        usage = {"prompt_tokens": given, "completion_tokens": gave, "total_tokens": given + gave}
-        choices = [{"index": 0, "finish_reason": reason, "message": message}]
-        reply = {"id": "1", "object": "chat.completion", "created": 1, "model": ANSWERED}
-        self.send_response_only(200)
-        self.send_header("Content-Type", "application/json")
-        self.end_headers()
-        self.wfile.write(json.dumps(reply | {"choices": choices, "usage": usage}).encode())
 
 
 def further_agents() -> list[Agent]:
@@ -97,20 +100,26 @@ def main(binary: str, port: str, agents: list[Agent], scratch: Path) -> None:
     with running(up, {}, lambda: json.loads((scratch / "cluster/cluster.json").read_text())) as cluster:
         url, admin, wrong = cluster["nodes"][0]["url"], cluster["admin_token"], []
         for name, argv, env in agents:
-            key = request(f"{url}/v1/admin/teams", admin, {"name": name.replace(".", "-")})["api_key"]
+            key = request(f"{url}/v1/admin/teams", admin, {"name": name.replace(".", "-").replace("_", "-")})["api_key"]
             destination = {
                 "HOME": str(scratch),
                 "OPENAI_BASE_URL": f"http://127.0.0.1:{model.server_port}",
                 "OPENAI_API_KEY": "none",
+                "ANTHROPIC_BASE_URL": f"http://127.0.0.1:{model.server_port}",
+                "ANTHROPIC_API_KEY": "none",
                 "OTEL_EXPORTER_OTLP_ENDPOINT": url,
                 "OTEL_EXPORTER_OTLP_HEADERS": f"authorization=Bearer%20{key}",
             }
+            SERVED.clear()
             subprocess.run(argv, env=PATH | destination | env, check=True)
             fresh = counted(url, key)
             request(f"{url}/v1/admin/flush", admin, {})
-            truth = TRUTH | {"models": {"small": 2}} if name in ASKED_ONLY else TRUTH
-            is_right = fresh == counted(url, key) == truth
-            print(f"{'ok' if is_right else 'WRONG'}: {name}: {fresh}")
+            models = ASKED.get(name, {ANSWERED: len(SERVED)})
+            tools = {} if name in WITHOUT_TOOL else {"get_tide": 1}
+            used = [(given, gave) for given, gave in SERVED if gave or name not in WITHOUT_TOKENS_OF_EMBEDDINGS]
+            truth = {"models": models, "tools": tools, "tokens": [sum(side) for side in zip(*used, strict=True)]}
+            is_right = fresh == counted(url, key) == truth and sum(models.values()) == len(SERVED)
+            print(f"ok: {name}" if is_right else f"WRONG: {name}: {fresh} for {truth} in {len(SERVED)} calls")
             wrong += [] if is_right else [name]
         assert not wrong, wrong
 

@@ -37,10 +37,33 @@ def converse(tool: Callable[..., str], client: Any = None) -> str:
 
     client = client or OpenAI()
     messages: list[Any] = [{"role": "user", "content": QUESTION}]
-    (call,) = client.chat.completions.create(model="small", messages=messages).choices[0].message.tool_calls
+    tools = [{"type": "function", "function": {"name": "get_tide"}}]
+    asked = client.chat.completions.create(model="small", messages=messages, tools=tools)
+    (call,) = asked.choices[0].message.tool_calls
     messages.append({"role": "assistant", "tool_calls": [call.model_dump()]})
     messages.append({"role": "tool", "tool_call_id": call.id, "content": tool(**json.loads(call.function.arguments))})
     return str(client.chat.completions.create(model="small", messages=messages).choices[0].message.content)
+
+
+def converse_with_anthropic(tool: Callable[..., str]) -> str:
+    """This client records its own spans once the process has a tracer."""
+    from anthropic import Anthropic
+
+    messages: list[Any] = [{"role": "user", "content": QUESTION}]
+    tools = [{"name": "get_tide", "input_schema": {"type": "object"}}]
+    (call,) = Anthropic().messages.create(model="small", max_tokens=99, messages=messages, tools=tools).content
+    result = {"type": "tool_result", "tool_use_id": call.id, "content": tool(**call.input)}
+    messages += [{"role": "assistant", "content": [call.model_dump()]}, {"role": "user", "content": [result]}]
+    return str(Anthropic().messages.create(model="small", max_tokens=99, messages=messages).content[0].text)
+
+
+def run_agents_sdk(instrument: Callable[[], object]) -> None:
+    from agents import Agent, Runner, function_tool, set_trace_processors
+
+    # The default one would send to OpenAI.
+    set_trace_processors([])
+    instrument()
+    Runner.run_sync(Agent(name="tides", model="small", tools=[function_tool(get_tide)]), QUESTION)
 
 
 def opentelemetry() -> None:
@@ -67,12 +90,25 @@ def openinference() -> None:
     tracer.agent(converse)(tracer.tool(get_tide))
 
 
-def openllmetry() -> None:
+def start_openllmetry() -> None:
     from traceloop.sdk import Traceloop
-    from traceloop.sdk.decorators import agent, tool
 
     Traceloop.init(api_endpoint=COLLECTOR, exporter=OTLPSpanExporter(), disable_batch=True, telemetry_enabled=False)
-    agent()(converse)(tool()(get_tide))
+
+
+def openllmetry(run: Callable[..., str] = converse) -> None:
+    from traceloop.sdk.decorators import agent, tool
+
+    start_openllmetry()
+    agent()(run)(tool()(get_tide))
+
+
+def openllmetry_anthropic() -> None:
+    openllmetry(converse_with_anthropic)
+
+
+def openllmetry_agents() -> None:
+    run_agents_sdk(start_openllmetry)
 
 
 def langfuse() -> None:
@@ -81,6 +117,17 @@ def langfuse() -> None:
 
     client = Langfuse(public_key="none", secret_key="none", base_url=COLLECTOR, span_exporter=OTLPSpanExporter())
     observe(as_type="agent", capture_input=False)(converse)(observe(as_type="tool")(get_tide), OpenAI())
+    client.flush()
+
+
+def langfuse_langchain() -> None:
+    from langchain.agents import create_agent
+    from langfuse import Langfuse
+    from langfuse.langchain import CallbackHandler
+
+    client = Langfuse(public_key="none", secret_key="none", base_url=COLLECTOR, span_exporter=OTLPSpanExporter())
+    question = {"messages": [{"role": "user", "content": QUESTION}]}
+    create_agent("openai:small", tools=[get_tide]).invoke(question, {"callbacks": [CallbackHandler()]})
     client.flush()
 
 
@@ -119,38 +166,153 @@ def pydantic_ai() -> None:
     Agent("openai-chat:small", tools=[get_tide]).run_sync(QUESTION)
 
 
-def logfire() -> None:
+def pydantic_ai_approval() -> None:
+    from pydantic_ai import Agent, DeferredToolRequests, DeferredToolResults, FunctionToolset
+
+    provider()
+    Agent.instrument_all()
+    tools = FunctionToolset([get_tide]).approval_required()
+    agent = Agent("openai-chat:small", toolsets=[tools], output_type=[str, DeferredToolRequests])
+    for is_approved in [False, True]:
+        history = agent.run_sync(QUESTION).all_messages()
+        if is_approved:
+            agent.run_sync(message_history=history, deferred_tool_results=DeferredToolResults(approvals={"1": True}))
+
+
+def start_logfire() -> Any:
     import logfire
 
     logfire.configure(send_to_logfire=False, console=False, metrics=False)
+    return logfire
+
+
+def logfire(run: Callable[..., str] = converse) -> None:
+    logfire = start_logfire()
     logfire.instrument_openai()
-    with logfire.span("agent"), logfire.span("running tool") as span:
-        span.set_attribute("gen_ai.tool.name", "get_tide")
-        converse(get_tide)
-    logfire.force_flush()
+    logfire.instrument_anthropic()
+
+    def tool(port: str) -> str:
+        with logfire.span("running tool") as span:
+            span.set_attribute("gen_ai.tool.name", "get_tide")
+            return get_tide(port)
+
+    with logfire.span("agent"):
+        run(tool)
 
 
-def adk() -> None:
+def logfire_anthropic() -> None:
+    logfire(converse_with_anthropic)
+
+
+def logfire_stream() -> None:
+    from openai import OpenAI
+
+    def run(tool: Callable[..., str]) -> str:
+        messages: list[Any] = [{"role": "user", "content": tool("Leith")}]
+        return str(list(OpenAI().chat.completions.create(model="small", messages=messages, stream=True)))
+
+    logfire(run)
+
+
+def logfire_agents() -> None:
+    run_agents_sdk(start_logfire().instrument_openai_agents)
+
+
+def logfire_and_pydantic_ai() -> None:
+    from pydantic_ai import Agent
+
+    start_logfire().instrument_openai()
+    Agent.instrument_all()
+    Agent("openai-chat:small", tools=[get_tide]).run_sync(QUESTION)
+
+
+def litellm() -> None:
+    os.environ.update(LITELLM_LOCAL_MODEL_COST_MAP="True", LITELLM_LOCAL_ANTHROPIC_BETA_HEADERS="True")
+    import litellm
+
+    async def run() -> None:
+        messages = [{"role": "user", "content": QUESTION}]
+        await litellm.anthropic.messages.acreate(model="anthropic/small", max_tokens=99, messages=messages)
+        litellm.cache = litellm.Cache()
+        for _ in range(3):
+            await litellm.acompletion(model="openai/small", messages=messages)
+            # It records a call, and caches the answer, in the background.
+            await asyncio.sleep(1)
+
+    provider()
+    litellm.callbacks = ["otel"]
+    asyncio.run(run())
+
+
+def llamaindex() -> None:
+    from llama_index.core import VectorStoreIndex
+    from llama_index.core.agent import FunctionAgent
+    from llama_index.core.schema import TextNode
+    from llama_index.embeddings.openai import OpenAIEmbedding
+    from llama_index.llms.openai import OpenAI
+    from openinference.instrumentation.llama_index import LlamaIndexInstrumentor
+
+    async def run() -> None:
+        await FunctionAgent(tools=[get_tide], llm=model).run(QUESTION)
+
+    LlamaIndexInstrumentor().instrument(tracer_provider=provider())
+    base = os.environ["OPENAI_BASE_URL"]
+    model = OpenAI(model="gpt-4o", api_base=base)
+    asyncio.run(run())
+    index = VectorStoreIndex([TextNode(text="Tides turn.")], embed_model=OpenAIEmbedding(api_base=base))
+    index.as_query_engine(llm=model).query(QUESTION)
+
+
+def mcp_server() -> None:
+    from mcp.server.mcpserver import MCPServer
+
+    provider()
+    server = MCPServer("tides")
+    server.tool()(get_tide)
+    server.run()
+
+
+def strands_mcp() -> None:
+    from mcp import StdioServerParameters, stdio_client
+    from strands import Agent
+    from strands.models.openai import OpenAIModel
+    from strands.tools.mcp import MCPClient
+
+    provider()
+    server = StdioServerParameters(command=sys.executable, args=[__file__, "mcp_server"], env=dict(os.environ))
+    with MCPClient(lambda: stdio_client(server)) as client:
+        Agent(model=OpenAIModel(model_id="small"), tools=client.list_tools_sync(), callback_handler=None)(QUESTION)
+
+
+def adk(config: Any = None) -> None:
     from google.adk.agents import Agent
     from google.adk.models import BaseLlm, LlmResponse
     from google.adk.runners import InMemoryRunner
     from google.genai import types
+    from openai import OpenAI
 
     class Model(BaseLlm):  # type: ignore[misc]
         async def generate_content_async(self, request: Any, stream: bool = False) -> AsyncIterator[Any]:
-            part, given, gave = types.Part.from_function_call(name="get_tide", args={"port": "Leith"}), 100, 10
+            part, text = types.Part.from_function_call(name="get_tide", args={"port": "Leith"}), "get_tide"
             if request.contents[-1].parts[0].function_response:
-                part, given, gave = types.Part(text="It is low."), 130, 7
+                part, text = types.Part(text="It is low."), QUESTION
+            used: Any = OpenAI().responses.create(model="small", input=text).usage
             yield LlmResponse(
                 content=types.Content(role="model", parts=[part]),
-                usage_metadata={"prompt_token_count": given, "candidates_token_count": gave},
+                usage_metadata={"prompt_token_count": used.input_tokens, "candidates_token_count": used.output_tokens},
                 model_version="small-2027-01-01",
                 finish_reason="STOP",
             )
 
     provider()
     runner = InMemoryRunner(Agent(name="tides", model=Model(model="small"), tools=[get_tide]))
-    asyncio.run(runner.run_debug(QUESTION, quiet=True))
+    asyncio.run(runner.run_debug(QUESTION, quiet=True, run_config=config))
+
+
+def adk_stable() -> None:
+    from google.adk.agents import RunConfig
+
+    adk(RunConfig(telemetry={"genai_semconv_stability_opt_in": "stable"}))
 
 
 if __name__ == "__main__":

@@ -9,9 +9,10 @@ Each call of a model has the whole conversation so far, a tool's span repeats th
 | Show the last call's input | A framework trims or summarises the history, or there are several agents |
 | Drop the start that an input shares with the one before | The window slides, or agents take turns |
 | Drop every message that was seen | An agent loops, which is what investigators look for |
-| **An input's n-th copy of a message is new if fewer have been shown. What a model or a tool gives is always new** | A user repeats words that have left the window |
+| An input's n-th copy of a message is new if fewer have been shown. What a model or a tool gives is always new | A user repeats words that have left the window |
+| **The same, and what follows a fresh answer is new, as is the end of an input without answers** | One question goes to two models in turn. It is then there twice |
 
-Calls and results are compared without their quotes, spaces and escapes, since SDKs write the same JSON differently. Whatever else differs is shown twice, which is the safer mistake.
+Arguments and results that are JSON are compared by their tokens, since SDKs write the same JSON differently. Whatever else differs is shown twice, which is the safer mistake.
 
 ## Pages
 

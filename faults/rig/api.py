@@ -59,7 +59,9 @@ class Api:
         """Makes a team, and returns a key of it."""
         reply = self.ask("POST", "/v1/admin/teams", ADMIN, {"name": name})
         # A try that was refused may have made it all the same.
-        return str((reply.json if reply.ok else self.admin("POST", f"/teams/{name}/keys", {"scope": "full"}))["api_key"])
+        return str(
+            (reply.json if reply.ok else self.admin("POST", f"/teams/{name}/keys", {"scope": "full"}))["api_key"]
+        )
 
     def teams(self, count: int, prefix: str = "t") -> list[str]:
         return [self.team(f"{prefix}{i}") for i in range(count)]

@@ -66,3 +66,14 @@ fn a_long_array_between_two_calls_takes_few_steps_and_all_are_short() {
     assert_eq!(names, ["first", "inside", "last"]);
     assert!(steps.len() < 1_000 && steps.iter().all(|&nanos| nanos < 1_000_000), "{}", steps.len());
 }
+
+#[test]
+fn a_long_usage_text_is_read_once_and_in_short_steps() {
+    let usage = format!(r#"[{}{{"input_tokens": 7}}]"#, "[],".repeat(200_000));
+    let span = span_with(&[("mlflow.chat.tokenUsage", &usage), ("gen_ai.response.model", "m")]);
+    let fields = [&Fields::unquoted("call.input_tokens")];
+    let mut picker = Picker::of_span(&span, &fields);
+    let steps = Vec::from_iter(std::iter::from_fn(|| Some(picker.step()?.0)));
+    assert!(steps.iter().all(|&nanos| nanos < 1_000_000) && steps.iter().sum::<usize>() < 30 * usage.len());
+    assert_eq!(picked(&span, fields[0]), ["7"]);
+}

@@ -278,6 +278,9 @@ pub struct SearchReply {
     pub snapshot: String,
     /// Fields that the request names and that none of the team's spans has.
     pub unknown_fields: Vec<String>,
+    /// Whether two spans record some of the calls, and those were too many to compare them all.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub may_repeat_calls: bool,
     /// The team's segments.
     pub segments: u64,
     /// Those that were searched.

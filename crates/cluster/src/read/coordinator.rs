@@ -13,6 +13,7 @@ use super::{
     gathered::Room,
     listed::Listed,
     matches::Matches,
+    repeats::Repeats,
     searcher::Operation,
     snapshot::Snapshot,
     token::{Tokens, check_leads_to},
@@ -120,13 +121,19 @@ impl Snapshot {
         pool: Option<&Pool>,
     ) -> Outcome<SearchReply> {
         let is_counted = search.count || request.count_by != CountBy::default();
+        let mut repeats = Repeats::new(self, request);
+        let without_repeats = repeats.before(search, request).await?;
+        let (search, repeats) = (without_repeats.as_deref().unwrap_or(search), &repeats);
         let matches = &Matches::new(self, search, is_counted).await?;
         let hits_in = move |snapshot: Arc<Self>| async move {
             let mut hits = matches.page(&snapshot).await?;
             if let Some(listed) = listed {
                 hits = snapshot.without_listed(hits, search, listed).boxed().await?;
             }
+            let mut of_page = Repeats::new(self, request);
+            let hits = of_page.settle(&snapshot, search, hits).await?;
             let mut values = snapshot.values(&request.fields, &hits).await?;
+            of_page.blank(&hits, &request.fields, &mut values);
             let mut hits = match search.snippets {
                 true => snapshot.with_snippets(&search.query, hits).await?,
                 false => hits.into_iter().map(|(_, hit)| (hit, Vec::new())).collect(),
@@ -134,7 +141,7 @@ impl Snapshot {
             if !request.shown_notes().is_empty() {
                 snapshot.add_notes(request, &mut hits, &mut values).boxed().await?;
             }
-            Ok((hits, values))
+            Ok((hits, values, of_page.is_cut))
         };
         let hits = async {
             match matches {
@@ -145,9 +152,13 @@ impl Snapshot {
             }
         };
         let counts = async {
-            if is_counted { self.grouped(matches, search, request).boxed().await.map(Some) } else { Ok(None) }
+            if is_counted {
+                self.grouped((matches, repeats), search, request).boxed().await.map(Some)
+            } else {
+                Ok(None)
+            }
         };
-        let ((hits, mut values), counts, unknown_fields) =
+        let ((hits, mut values, is_cut), counts, unknown_fields) =
             futures::try_join!(hits, counts, self.unknown_fields(request))?;
         // From here on nothing has the search planned again, so a pool gets these groups once.
         let counts = match counts {
@@ -166,6 +177,7 @@ impl Snapshot {
             next_cursor: None,
             snapshot: self.reading.tokens(self.current.view.team).write(self.sequence),
             unknown_fields,
+            may_repeat_calls: is_cut || repeats.is_cut,
             segments: self.segments().into(),
             segments_read: self.read.lock().len() as u64,
             stats: self.stats(),
@@ -207,7 +219,7 @@ impl Snapshot {
         hits.into_iter().map(with_snippets).collect()
     }
 
-    async fn values(&self, fields: &[Fields], hits: &[(u32, Hit)]) -> Outcome<Vec<Values>> {
+    pub(super) async fn values(&self, fields: &[Fields], hits: &[(u32, Hit)]) -> Outcome<Vec<Values>> {
         if fields.is_empty() {
             return Ok(Vec::new());
         }

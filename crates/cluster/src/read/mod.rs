@@ -26,6 +26,7 @@ mod origins;
 mod pace;
 mod plan;
 mod recall;
+mod repeats;
 mod route;
 mod scan;
 mod scatter;

@@ -18,7 +18,7 @@ use self::{
     shelf::Shelf,
     table::{Distinct, Spills},
 };
-use super::{gathered::Room, matches::Matches, scan::Keyed, snapshot::Snapshot, spill::Scratch};
+use super::{gathered::Room, matches::Matches, repeats::Repeats, scan::Keyed, snapshot::Snapshot, spill::Scratch};
 use crate::{Commonest, Error, SearchRequest, Totals, base::fault::Outcome};
 
 const MAX_BUCKETS: usize = 10_000;
@@ -73,15 +73,15 @@ impl Snapshot {
     /// No key of these groups has the team, which sources don't know.
     pub(super) async fn grouped(
         self: &Arc<Self>,
-        matches: &Matches<'_>,
+        (matches, repeats): (&Matches<'_>, &Repeats<'_>),
         search: &Search,
         request: &SearchRequest,
     ) -> Outcome<Grouped<'_>> {
         let trace = (search.by_trace && search.count).then(TraceId::default);
         let groupings = Vec::from_iter(request.groupings(false).iter().flatten().map(without_team));
         let asked = Breakdown { trace, ..Breakdown::of(groupings, 0) };
-        let keyed = Keyed { histogram: request.histogram(), ..Keyed::new(self, &asked) };
-        let mut total = matches.tally(&asked, &keyed).await?.0;
+        let mut keyed = Keyed { histogram: request.histogram(), ..Keyed::new(self, &asked) };
+        let mut total = repeats.tally(matches, search, &asked, &mut keyed).await?;
         if search.by_trace {
             let mut traces = keyed.trace.merged().await?;
             total = 0;

@@ -55,6 +55,13 @@ pub fn is_below(field: &str, key: &str) -> bool {
 }
 
 impl Name {
+    /// Whether its path leads to a value through key-value lists, from a key of its alias.
+    pub fn has_entry(&self, spot: Spot) -> bool {
+        let label = if self.base == "tool" { "@tool`, for words".into() } else { format!("@{}", self.base) };
+        let leads = |key: &&str| *key != "ai.prompt" && spot.field == format!("{key}.{}", self.steps.join("."));
+        spot.alias.is_none() && LISTS.get(&*label).is_some_and(|keys| keys.iter().any(leads))
+    }
+
     /// Like [`selects`], for any name.
     pub fn selects(&self, spot: Spot, is_whole: bool) -> bool {
         spot.computed.map_or_else(|| !self.is_computed() && selects(&self.base, spot, is_whole), |name| name == self)

@@ -152,24 +152,38 @@ impl Own<'_> {
 
     /// `side` is `input` or `output`.
     fn tokens(&self, side: &str) -> Option<i64> {
-        let mut found =
-            Vec::from_iter(listed(&format!("{side} tokens")).iter().filter_map(|key| self.values.get(*key).cloned()));
-        for (key, member) in
-            listed("usage").iter().flat_map(|key| listed(&format!("{side} members")).iter().map(move |it| (key, it)))
-        {
-            found.extend(self.values.get(&format!("{key}.{member}")).cloned());
-            found.extend(
-                self.values
-                    .get(*key)
-                    .and_then(|it| it.0.as_ref())
-                    .into_iter()
-                    .flat_map(|json| at_path(json, &[member.to_string()])),
-            );
-        }
-        found.iter().find_map(tokens)
+        let own = listed(&format!("{side} tokens")).iter().find_map(|key| tokens(self.values.get(*key)?));
+        own.or_else(|| listed("usage").iter().find_map(|key| self.usage(key, side)))
     }
 
-    /// `model`, `tool`, or `None`.
+    fn usage(&self, key: &str, side: &str) -> Option<i64> {
+        let json = self.values.get(key).and_then(|it| it.0.as_deref()).unwrap_or_default();
+        let get = |name: &str| {
+            let entry = self.values.get(&format!("{key}.{name}")).and_then(tokens);
+            entry.or_else(|| tokens(at_path(json, &[name.into()]).first()?))
+        };
+        let main = |side| listed(&format!("{side} members")).iter().find_map(|name| Some((*name, get(name)?)));
+        let (name, own) = main(side)?;
+        let both = ["input", "output"].into_iter().filter_map(main).map(|(_, tokens)| tokens).sum();
+        if !key.starts_with("langfuse") || get("total").or(get("total_tokens")) == Some(both) {
+            return Some(own);
+        }
+        let members = serde_json::from_str::<BTreeMap<String, Json>>(json).unwrap_or_default();
+        let entries = self.values.keys().filter_map(|field| field.strip_prefix(key)?.strip_prefix('.'));
+        let is_part = |member: &&str| match member.strip_prefix(&format!("{side}_")) {
+            Some(sort) => {
+                name == side && !sort.starts_with("cost") && !sort.starts_with("priority") && !sort.contains('.')
+            }
+            None => ["input", "input_tokens"].contains(&name) && listed("cached").contains(member),
+        };
+        Some(own + members.keys().map(String::as_str).chain(entries).filter(is_part).filter_map(get).sum::<i64>())
+    }
+
+    fn is(&self, key: &str, text: &str) -> bool {
+        self.texts(&[key]).any(|it| it == text)
+    }
+
+    /// `model`, `tokens` alone, `tool`, or `None`.
     fn kind(&self) -> Option<&'static str> {
         let (span, has) = (&self.record.span, |key: &str| self.values.contains_key(key));
         let is_named = |start: &str| format!("{} ", span.name).starts_with(&format!("{start} "));
@@ -182,33 +196,60 @@ impl Own<'_> {
             || span.name.starts_with("gen_ai.")
             || self.values.keys().any(|key| listed("record").contains(&&**key) || key.starts_with("body."));
         let is_adk = has("gcp.vertex.agent.event_id");
+        let template = self.texts(&["logfire.msg_template"]).next().unwrap_or_else(|| span.name.clone());
+        if self.is("logfire.span_type", "log") && template.starts_with("streaming response from ") {
+            return Some("tokens");
+        }
+        let (is_answered, has_tokens) =
+            (self.text("answered").is_some(), self.tokens("input").or(self.tokens("output")).is_some());
+        let is_inner =
+            is_named("generate_content") && !is_answered && span.status.as_ref().is_none_or(|it| it.code != 2);
+        let is_wrapper = listed("wrappers").iter().any(|start| is_named(start));
         if span.start_time_unix_nano == span.end_time_unix_nano && is_shaped
             || span.name == "gen_ai.client.inference.operation.details"
             || self.texts(&["logfire.span_type"]).any(|it| it != "span")
-            || is_named("generate_content") && is_adk && has("gen_ai.system") && !has("gen_ai.provider.name")
+            || is_inner && is_adk && has("gen_ai.system") && !has("gen_ai.provider.name")
         {
             return None;
         }
-        if let Some(declared) = self.texts(listed("declared")).find(|it| it.to_lowercase() != "unknown") {
-            return kind_of(&declared);
+        let declared =
+            |key: &&'static str| Some((*key, self.texts(&[*key]).find(|it| it.to_lowercase() != "unknown")?));
+        if let Some((key, word)) = listed("declared").iter().find_map(declared) {
+            let method = span.name.split_once('.').filter(|_| span.name.starts_with(|c: char| c.is_ascii_uppercase()));
+            let is_helper =
+                method.is_some_and(|(_, it)| listed("helpers").contains(&it)) && key.starts_with("openinference");
+            let is_own = ["gen_ai.operation.name", "llm.request.type"].contains(&key)
+                && word.len() <= 64
+                && !listed("around").iter().any(|part| word.to_lowercase().contains(part));
+            return match kind_of(&word) {
+                Some("model") if is_helper && !has_tokens => None,
+                None if is_own && is_answered && has_tokens && !is_wrapper => Some("model"),
+                kind => kind,
+            };
         }
-        let is_shown = self.tokens("input").or(self.tokens("output")).is_some()
-            || is_adk
-            || span.name.split(' ').next().and_then(kind_of) == Some("model");
+        let is_shown = has_tokens || is_adk || span.name.split(' ').next().and_then(kind_of) == Some("model");
         let is_model = self.text("answered").is_some() || self.text("asked").is_some() && is_shown;
-        let kind = if is_model { Some("model") } else { self.text("tool name").map(|_| "tool") };
-        kind.filter(|_| !listed("wrappers").iter().any(|start| is_named(start)))
+        let is_tool = self.text("tool name").or_else(|| self.function()).is_some();
+        if is_model { Some("model") } else { is_tool.then_some("tool") }.filter(|_| !is_wrapper)
+    }
+
+    fn function(&self) -> Option<String> {
+        self.texts(&["name"]).find(|_| self.is("logfire.msg_template", "Function: {name}"))
     }
 
     fn call(&self, field: &str) -> Option<Scalar> {
         let name = &self.record.span.name;
         match (self.kind()?, field) {
+            ("model", _) if self.texts(&["litellm.cache_hit"]).any(|it| it.to_lowercase() == "true") => None,
+            ("tool", _) if self.is("pydantic_ai.tool.deferral.name", "ApprovalRequired") => None,
             ("model", "call.model") => self.text("answered").or_else(|| self.text("asked")).map(of_text),
-            ("model", "call.input_tokens") => self.tokens("input").map(of_int),
-            ("model", "call.output_tokens") => self.tokens("output").map(of_int),
+            ("model" | "tokens", "call.input_tokens") => self.tokens("input").map(of_int),
+            ("model" | "tokens", "call.output_tokens") => self.tokens("output").map(of_int),
             ("tool", "call.tool") => {
                 let sent = self.text("tool name").or_else(|| self.texts(&["traceloop.entity.name"]).next());
-                let tool = sent.unwrap_or_else(|| name.strip_prefix("execute_tool ").unwrap_or(name).into());
+                let tool = sent
+                    .or_else(|| self.function())
+                    .unwrap_or_else(|| name.strip_prefix("execute_tool ").unwrap_or(name).into());
                 (!["", "(merged tools)"].contains(&&*tool)).then(|| of_text(tool))
             }
             _ => None,

@@ -24,14 +24,18 @@ impl Wanted {
 
 /// Calls `each` with every value of a span, with what the aliases take from its mixed fields, and with what is computed.
 pub fn spots(record: &Record, wanted: &Wanted, mut each: impl FnMut(Spot, Option<&str>, Option<Number>)) {
-    let mut computed = Vec::new();
+    let (mut computed, mut entries) = (Vec::new(), Vec::new());
     let mut follow = |name: &Name, spot: Spot, text: Option<&str>| {
         let found = text.into_iter().flat_map(|text| at_path(text, &name.steps));
         computed.extend(found.map(|scalar| (name.clone(), spot.field.to_owned(), spot.depth + 1, scalar)));
     };
     sent_spots(record, wanted.with_mixed, |spot, text, number| {
         let paths = wanted.computed.iter().filter(|name| !name.is_builtin && selects(&name.base, spot, false));
-        paths.for_each(|name| follow(name, spot, text));
+        for name in paths {
+            follow(name, spot, text);
+            let entry = || (name.clone(), spot.field.to_owned(), spot.depth, (text.map(str::to_owned), number));
+            entries.extend(name.has_entry(spot).then(entry));
+        }
         each(spot, text, number);
     });
     for name in wanted.computed.iter().filter(|name| name.is_builtin) {
@@ -39,7 +43,7 @@ pub fn spots(record: &Record, wanted: &Wanted, mut each: impl FnMut(Spot, Option
         let spot = Spot { computed: Some(name), ..Spot::plain(&name.base) };
         if name.steps.is_empty() { each(spot, text.as_deref(), number) } else { follow(name, spot, text.as_deref()) }
     }
-    for (name, field, depth, (text, number)) in &computed {
+    for (name, field, depth, (text, number)) in computed.iter().chain(&entries) {
         each(Spot { computed: Some(name), depth: *depth, ..Spot::plain(field) }, text.as_deref(), *number);
     }
 }

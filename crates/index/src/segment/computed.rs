@@ -7,12 +7,13 @@
 //! ```
 //!
 //! Codes and tokens are those of a [`CallEntry`], with the names of the block. The three tables' blocks hold the same rows. Rows don't have
-//! their calls, so a merge reads those here.
+//! their calls, so a merge reads those here. Calls that other [rules](CallReader::RULES) gave count as not kept. Release 0.3.0 wrote 0 for
+//! the rules, and does not read that number.
 
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidewrack_spans::query::{CallField, SpanField};
+use tidewrack_spans::query::{CallField, CallReader, SpanField};
 
 use super::grid::{Grid, write_grid};
 use super::{SegmentReader, SegmentWriter, Table};
@@ -88,8 +89,8 @@ impl ComputedWriter {
         for (at, table) in TABLES.into_iter().enumerate() {
             let mut first = 0;
             for Blocks { rows, unkept, stored } in &self.blocks {
-                let extra = if table == Table::Calls { *unkept } else { 0 };
-                writer.tables.add(table, first, [extra, 0], |out| out.extend_from_slice(&stored[at]));
+                let extra = if table == Table::Calls { [*unkept, CallReader::RULES.into()] } else { [0; 2] };
+                writer.tables.add(table, first, extra, |out| out.extend_from_slice(&stored[at]));
                 writer.spent(stored[at].len()).await?;
                 first += rows;
             }
@@ -119,7 +120,7 @@ impl Calls {
     pub async fn read(reader: &SegmentReader<'_, impl Io>) -> Result<Calls> {
         let (calls, tokens) = (reader.footer.index(Table::Calls), reader.footer.index(Table::Tokens));
         let mut blocks = Vec::new();
-        if let Some(last) = calls.blocks().checked_sub(1) {
+        if let Some(last) = calls.blocks().checked_sub(1).filter(|_| reader.keeps_calls()) {
             let range = Some(calls.place(0)?.start..tokens.place(last)?.end).filter(|range| !range.is_empty());
             let range = range.ok_or_else(|| corrupt("the tokens are out of place"))?;
             let all = match reader.resident(&range) {
@@ -166,9 +167,13 @@ impl<I: Io> SegmentReader<'_, I> {
         self.footer.index(Table::Calls).blocks() > 0
     }
 
+    pub(super) fn keeps_calls(&self) -> bool {
+        self.has_computed() && self.footer.index(Table::Calls).second_extra(0) == u64::from(CallReader::RULES)
+    }
+
     /// [`Reader::unkept_calls`]. The footer says which blocks have any.
     pub(super) async fn find_unkept_calls(&self, rows: &Bits) -> Result<Bits> {
-        if !self.has_computed() {
+        if !self.keeps_calls() {
             return Ok(rows.clone());
         }
         let (index, mut unkept) = (self.footer.index(Table::Calls), Bits::with_size(self.rows()));

@@ -20,7 +20,7 @@
 //! | starts | first row | first start time | last start time |
 //! | labels | first row | | |
 //! | row map | first position | | |
-//! | calls | first row | how many of its calls are not kept | |
+//! | calls | first row | how many of its calls are not kept | the version of the rules that gave them |
 //! | tokens, durations | first row | | |
 //!
 //! Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.

@@ -162,7 +162,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         match field {
             Intrinsic::Name | Intrinsic::Service | Intrinsic::Span(SpanField::Status) => self.has_columns(),
             Intrinsic::Span(SpanField::TraceId) => false,
-            Intrinsic::Span(_) | Intrinsic::Call(_) => self.has_computed(),
+            Intrinsic::Span(_) => self.has_computed(),
+            Intrinsic::Call(_) => self.keeps_calls(),
         }
     }
 

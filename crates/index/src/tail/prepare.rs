@@ -210,9 +210,13 @@ impl<'a> Preparer<'a> {
             let part = values.part();
             if let Some(name) = values.new_field() {
                 (field, tag, doubles) = (self.known.fields.id(name), Tag::of(name), 0);
-                let call = call.as_mut().filter(|_| self.known.tells_call(field, name));
-                let nanos = call.map_or(0, |call| call.add(part, name, value));
-                self.pace.spent(nanos + name.len() / 4).await;
+                if let Some(call) = call.as_mut().filter(|_| self.known.tells_call(field, name)) {
+                    call.add(part, name, value);
+                    while let Some(nanos) = call.step() {
+                        self.pace.spent(nanos).await;
+                    }
+                }
+                self.pace.spent(name.len() / 4).await;
             }
             count += 1;
             doubles += usize::from(matches!(value, Value::Double(_)));

@@ -1,15 +1,16 @@
 //! The call of a model or a tool that a span stands for, in whichever convention it follows.
 //!
-//! SDKs repeat a call's model and tokens on the spans around it and on its log records. A call must count once, and a span is
-//! judged alone, since its trace may lie in other sources or not have arrived. So the span's kind decides. The reason for each rule is in
-//! `journal/computed-fields.md`.
+//! SDKs repeat a call's model and tokens on the spans around it and on its log records. A call must count once, and here a span is
+//! judged alone, since its trace may lie in other sources or not have arrived. So the span's kind decides. What only two spans together
+//! can tell is left to the search. The reason for each rule is in `journal/computed-fields.md`.
 
 use std::borrow::Cow;
 
 use super::computed::CallField;
 use super::json::text;
-use super::kind::Kind;
-use super::path::{Walk, value_of};
+use super::kind::{Kind, may_be_call};
+use super::usage::Usage;
+use crate::Status;
 use crate::otlp::{Part, Span, Value};
 
 /// What an attribute tells.
@@ -35,10 +36,18 @@ enum Topic {
     System,
     /// or this one.
     Provider,
+    /// Logfire's name for the span, before its values are filled in,
+    Template,
+    /// and one of those values.
+    Name,
+    /// Whether the answer came from the SDK's own cache.
+    Cached,
+    /// Why a tool was put off.
+    Deferral,
 }
 
 /// The keys for each topic, in the order of the topics. The first key that has a usable value counts.
-const KEYS: [(Topic, &[&str]); 12] = [
+const KEYS: [(Topic, &[&str]); 16] = [
     (
         Topic::Kind,
         // A framework's own word goes before GenAI's, which it may have fewer of: LangSmith calls a prompt template `chat`.
@@ -99,14 +108,14 @@ const KEYS: [(Topic, &[&str]); 12] = [
     (Topic::Adk, &["gcp.vertex.agent.event_id"]),
     (Topic::System, &["gen_ai.system"]),
     (Topic::Provider, &["gen_ai.provider.name"]),
+    (Topic::Template, &["logfire.msg_template"]),
+    (Topic::Name, &["name"]),
+    (Topic::Cached, &["litellm.cache_hit"]),
+    (Topic::Deferral, &["pydantic_ai.tool.deferral.name"]),
 ];
 
-/// These hold both counts of tokens, in JSON text or in a key-value list. They come after the other keys.
-const USAGE_KEYS: [&str; 2] = ["langfuse.observation.usage_details", "mlflow.chat.tokenUsage"];
-const USAGE_MEMBERS: [(Topic, [&str; 4]); 2] = [
-    (Topic::InputTokens, ["input_tokens", "prompt_tokens", "promptTokens", "input"]),
-    (Topic::OutputTokens, ["output_tokens", "completion_tokens", "completionTokens", "output"]),
-];
+/// The keys of the kind whose words each SDK may add to.
+const OPEN_KINDS: [&str; 2] = ["gen_ai.operation.name", "llm.request.type"];
 
 /// How the names start of spans that may declare no kind, and only wrap calls.
 const WRAPPERS: &[&str] = &[
@@ -122,6 +131,30 @@ const WRAPPERS: &[&str] = &[
     "invoke_workflow",
     "create_agent",
 ];
+/// The methods of LlamaIndex's models that make no request beside that of another method.
+const HELPERS: &[&str] = &[
+    "predict",
+    "stream",
+    "predict_and_call",
+    "structured_predict",
+    "stream_structured_predict",
+    "apredict",
+    "astream",
+    "apredict_and_call",
+    "astructured_predict",
+    "astream_structured_predict",
+    "_prepare_chat_with_tools",
+    "_get_query_embedding",
+    "_get_text_embedding",
+    "_get_text_embeddings",
+    "_aget_query_embedding",
+    "_aget_text_embedding",
+    "_aget_text_embeddings",
+];
+/// Logfire's template for a tool of the OpenAI Agents SDK,
+const FUNCTION: &str = "Function: {name}";
+/// and the start of that for the record that has the tokens of a stream.
+const STREAMED: &str = "streaming response from ";
 /// The GenAI event that has the attributes of its span again.
 const DETAILS: &str = "gen_ai.client.inference.operation.details";
 /// What ADK calls the tool of a span that only joins the results of several.
@@ -145,31 +178,18 @@ pub struct Call<'a> {
 pub struct CallReader<'a> {
     /// For each topic the best value so far, after the rank of its key.
     best: [Option<(usize, Value<'a>)>; KEYS.len()],
+    usage: Usage<'a>,
 }
 
 /// The topic of a field and its rank there.
 fn topic_of(field: &str) -> Option<(Topic, usize)> {
     let listed = KEYS.iter().find_map(|(topic, keys)| Some((*topic, keys.iter().position(|key| *key == field)?)));
-    listed.or_else(|| {
-        let (key, member) = field.rsplit_once('.')?;
-        let member = usage_members(key).find(|(_, name)| *name == member).map(|(place, _)| place);
-        member.or((key.split('.').next() == Some("body")).then_some((Topic::Record, 0)))
-    })
-}
-
-/// The topic, rank and name of each member that counts tokens, if the field is one of the [`USAGE_KEYS`].
-fn usage_members(field: &str) -> impl Iterator<Item = ((Topic, usize), &'static str)> + use<> {
-    USAGE_KEYS.iter().position(|key| *key == field).into_iter().flat_map(|key| {
-        USAGE_MEMBERS.into_iter().flat_map(move |(topic, names)| {
-            let first = KEYS[topic as usize].1.len() + key * names.len();
-            (first..).zip(names).map(move |(rank, name)| ((topic, rank), name))
-        })
-    })
+    listed.or(field.starts_with("body.").then_some((Topic::Record, 0)))
 }
 
 /// Whether the text of a field can change a span's call.
 pub(super) fn is_read(field: &str) -> bool {
-    topic_of(field).is_some_and(|(topic, _)| topic != Topic::Record) || USAGE_KEYS.contains(&field)
+    topic_of(field).is_some_and(|(topic, _)| topic != Topic::Record) || Usage::reads(field)
 }
 
 impl CallField {
@@ -179,16 +199,30 @@ impl CallField {
             CallField::Model => &[Topic::Answered, Topic::Asked],
             CallField::InputTokens => &[Topic::InputTokens],
             CallField::OutputTokens => &[Topic::OutputTokens],
-            CallField::Tool => &[Topic::Tool, Topic::Kind],
+            CallField::Tool => &[Topic::Tool, Topic::Kind, Topic::Template],
         };
-        let mut places = topic_of(field).into_iter().chain(usage_members(field).map(|(place, _)| place));
-        places.any(|(topic, _)| topics.contains(&topic))
+        let is_count = matches!(self, CallField::InputTokens | CallField::OutputTokens);
+        topic_of(field).is_some_and(|(topic, _)| topics.contains(&topic)) || is_count && Usage::reads(field)
     }
 }
 
 /// Whether a field may have the name of the tool that a span ran.
 pub(super) fn may_name_tool(field: &str) -> bool {
-    field == "name" || matches!(topic_of(field), Some((Topic::Tool | Topic::Entity, _)))
+    matches!(topic_of(field), Some((Topic::Tool | Topic::Entity | Topic::Name, _)))
+}
+
+fn starts_with(name: &str, words: &str) -> bool {
+    name.strip_prefix(words).is_some_and(|rest| rest.is_empty() || rest.starts_with(' '))
+}
+
+fn is_wrapper(name: &str) -> bool {
+    WRAPPERS.iter().any(|start| starts_with(name, start))
+}
+
+/// Whether a name is that of a class, a dot and one of the [`HELPERS`].
+fn is_helper(name: &str) -> bool {
+    let method = name.split_once('.').filter(|(class, _)| class.starts_with(|c: char| c.is_ascii_uppercase()));
+    method.is_some_and(|(_, method)| HELPERS.contains(&method))
 }
 
 /// What a text says, unless that is nothing. MLflow sends every value as JSON, and so in quotes.
@@ -200,7 +234,7 @@ fn said(value: Value<'_>) -> Option<Cow<'_, str>> {
 }
 
 /// An integer, a whole double or a string of digits.
-fn count(value: Value) -> Option<i64> {
+pub(super) fn count(value: Value) -> Option<i64> {
     match value {
         Value::Int(int) => Some(int),
         Value::Double(double) => (double.fract() == 0.0 && double.abs() < i64::MAX as f64).then_some(double as i64),
@@ -209,27 +243,29 @@ fn count(value: Value) -> Option<i64> {
 }
 
 impl<'a> CallReader<'a> {
+    /// The version of the rules. Raise it with any change to what a span gives, since what was stored under another is not trusted.
+    pub const RULES: u8 = 1;
+
     /// Whether a field can change a call. The values of others need not be added.
     pub fn reads(field: &str) -> bool {
-        topic_of(field).is_some() || USAGE_KEYS.contains(&field)
+        topic_of(field).is_some() || Usage::reads(field)
     }
 
-    /// Takes the span's next value, or only the first of an array. Returns about how many nanoseconds that took.
-    pub fn add(&mut self, part: Part, field: &str, value: Value<'a>) -> usize {
-        if part != Part::Attributes {
-            return 0;
+    /// Takes the span's next value, or only the first of an array. [`CallReader::step`] must end before the one after it.
+    pub fn add(&mut self, part: Part, field: &str, value: Value<'a>) {
+        if part == Part::Attributes {
+            topic_of(field).into_iter().for_each(|place| self.offer(place, value));
+            self.usage.add(field, value);
         }
-        topic_of(field).into_iter().for_each(|place| self.offer(place, value));
-        let (Value::Text { text: json, .. }, mut nanos) = (value, 100) else { return 100 };
-        for (place, member) in usage_members(field) {
-            let mut walk = Walk::default();
-            while let Some((more, scalar)) = walk.step(json, &[member]) {
-                let tokens = scalar.and_then(|scalar| count(value_of(scalar).value()));
-                tokens.into_iter().for_each(|tokens| self.offer(place, Value::Int(tokens)));
-                nanos += more;
-            }
-        }
-        nanos
+    }
+
+    /// Reads on in the last value. Returns about how many nanoseconds that took, or `None` at its end.
+    pub fn step(&mut self) -> Option<usize> {
+        self.usage.step()
+    }
+
+    pub(super) fn memory(&self) -> usize {
+        self.usage.memory()
     }
 
     fn offer(&mut self, (topic, rank): (Topic, usize), value: Value<'a>) {
@@ -240,7 +276,7 @@ impl<'a> CallReader<'a> {
         let usable = match topic {
             Topic::InputTokens | Topic::OutputTokens => count(value).map(Value::Int),
             Topic::Kind => said(value).filter(|kind| !kind.eq_ignore_ascii_case("unknown")).map(|_| value),
-            Topic::Record | Topic::Adk | Topic::System | Topic::Provider => Some(value),
+            Topic::Record | Topic::Adk | Topic::System | Topic::Provider | Topic::Cached => Some(value),
             _ => said(value).map(|_| value),
         };
         *best = usable.map(|value| (rank, value)).or(*best);
@@ -254,54 +290,88 @@ impl<'a> CallReader<'a> {
         said(self.best[topic as usize]?.1)
     }
 
+    /// The tokens of the input and of the output.
+    fn tokens(&self) -> [Option<i64>; 2] {
+        let own = |topic: Topic| count(self.best[topic as usize]?.1);
+        [own(Topic::InputTokens).or(self.usage.tokens(0)), own(Topic::OutputTokens).or(self.usage.tokens(1))]
+    }
+
+    /// Whether the span got a model's answer from a cache, and so made no call.
+    pub fn is_cached(&self) -> bool {
+        self.best[Topic::Cached as usize].is_some_and(|(_, value)| value == Value::Bool(true))
+            || self.text(Topic::Cached).is_some_and(|text| text.eq_ignore_ascii_case("true"))
+    }
+
     /// The call of the span whose values it has all been given.
     pub fn finish(&self, span: &'a Span) -> Call<'a> {
-        let tokens = |topic: Topic| count(self.best[topic as usize]?.1);
-        let name = span.name();
-        match self.kind(name, span.end == span.key.start) {
-            Kind::Model => Call {
-                model: self.text(Topic::Answered).or_else(|| self.text(Topic::Asked)),
-                input_tokens: tokens(Topic::InputTokens),
-                output_tokens: tokens(Topic::OutputTokens),
-                tool: None,
-            },
-            Kind::Tool => {
-                // Escapes are read by how a text starts, so the end of a name that has any could have other words than the index has.
-                let name = name.strip_prefix("execute_tool ").filter(|rest| !rest.contains('\\')).unwrap_or(name);
-                let tool = self.text(Topic::Tool).or_else(|| self.text(Topic::Entity)).unwrap_or(name.into());
+        let (name, [input_tokens, output_tokens]) = (span.name(), self.tokens());
+        let used = Call { input_tokens, output_tokens, ..Call::default() };
+        let template = self.text(Topic::Template);
+        if self.text(Topic::Logfire).as_deref() == Some("log")
+            && template.as_deref().unwrap_or(name).starts_with(STREAMED)
+        {
+            return used;
+        }
+        match self.kind(span) {
+            Kind::Model if !self.is_cached() => {
+                Call { model: self.text(Topic::Answered).or_else(|| self.text(Topic::Asked)), ..used }
+            }
+            Kind::Tool if self.text(Topic::Deferral).as_deref() != Some("ApprovalRequired") => {
+                let filled_in = || self.text(Topic::Name).filter(|_| self.is_function());
+                let tool = self.text(Topic::Tool).or_else(|| self.text(Topic::Entity)).or_else(filled_in);
+                let tool = tool.unwrap_or(name.strip_prefix("execute_tool ").unwrap_or(name).into());
                 Call { tool: Some(tool).filter(|tool| !tool.is_empty() && tool != MERGED), ..Call::default() }
             }
-            Kind::Other => Call::default(),
+            _ => Call::default(),
         }
     }
 
-    fn kind(&self, name: &str, is_instant: bool) -> Kind {
+    fn is_function(&self) -> bool {
+        self.text(Topic::Template).as_deref() == Some(FUNCTION) && self.has(Topic::Name)
+    }
+
+    /// What a span is that declares a word as its kind.
+    fn declared(&self, word: &str, name: &str, has_tokens: bool) -> Kind {
+        let key = self.best[Topic::Kind as usize].map_or("", |(rank, _)| KEYS[Topic::Kind as usize].1[rank]);
+        let is_answered = has_tokens && self.has(Topic::Answered);
+        match Kind::of_word(word) {
+            Kind::Model if key == "openinference.span.kind" && !has_tokens && is_helper(name) => Kind::Other,
+            Kind::Other if OPEN_KINDS.contains(&key) && is_answered && may_be_call(word) && !is_wrapper(name) => {
+                Kind::Model
+            }
+            kind => kind,
+        }
+    }
+
+    fn kind(&self, span: &Span) -> Kind {
+        let (name, is_instant) = (span.name(), span.end == span.key.start);
         let is_record = name == DETAILS
             || self.text(Topic::Logfire).is_some_and(|record| record != "span")
             || is_instant && (self.has(Topic::Record) || name == "log" || name.starts_with("gen_ai."));
-        let starts_with =
-            |start: &str| name.strip_prefix(start).is_some_and(|rest| rest.is_empty() || rest.starts_with(' '));
-        // ADK's first schema has each call on `call_llm`, and in later versions again on a span inside that.
+        // ADK's first schema has each call on `call_llm`, and in later versions again on a span inside that. One that may be
+        // of the second schema, where it stands alone, is left to the search.
         let is_repeated = self.has(Topic::Adk)
             && self.has(Topic::System)
             && !self.has(Topic::Provider)
-            && starts_with("generate_content");
+            && !self.has(Topic::Answered)
+            && span.status != Status::Error
+            && starts_with(name, "generate_content");
         if is_record || is_repeated {
             return Kind::Other;
         }
+        let has_tokens = self.tokens() != [None; 2];
         if let Some(word) = self.text(Topic::Kind) {
-            return Kind::of_word(&word);
+            return self.declared(&word, name, has_tokens);
         }
         // Any span may be labelled with the model that its agent asks for.
-        let shows_call = self.has(Topic::InputTokens)
-            || self.has(Topic::OutputTokens)
+        let shows_call = has_tokens
             || Kind::of_word(name.split(' ').next().unwrap_or_default()) == Kind::Model
             || self.has(Topic::Adk);
-        if WRAPPERS.iter().copied().any(starts_with) {
+        if is_wrapper(name) {
             Kind::Other
         } else if self.has(Topic::Answered) || self.has(Topic::Asked) && shows_call {
             Kind::Model
-        } else if self.has(Topic::Tool) {
+        } else if self.has(Topic::Tool) || self.is_function() {
             Kind::Tool
         } else {
             Kind::Other

@@ -232,6 +232,25 @@ impl Fields {
         Some(&self.path.as_ref()?.steps)
     }
 
+    /// The keys of its alias in which its path may also lead through key-value lists.
+    pub(super) fn keys_of_lists(&self) -> impl Iterator<Item = &'static str> {
+        let own = ALIASES.iter().filter(|(alias, _)| self.path.is_some() && *alias == self.base().name);
+        // Below these are attributes of their own, and no entries.
+        own.flat_map(|(_, keys)| keys.iter().copied()).filter(|key| !key.contains('*') && *key != "ai.prompt")
+    }
+
+    /// Whether a field is the entry at its path in one of those.
+    pub(super) fn has_entry(&self, field: &str) -> bool {
+        let mut steps = self.path().unwrap_or_default().iter();
+        let key = steps.try_rfold(field, |rest, step| rest.strip_suffix(step.as_str())?.strip_suffix('.'));
+        key.is_some_and(|key| self.keys_of_lists().any(|own| own == key))
+    }
+
+    /// Fields in which no source finds a value. They differ for any two that they are made of, and from all that a request can name.
+    pub fn blank(&self) -> Fields {
+        Fields { name: self.to_string(), keys: Some(Keys::Computed(Computed::Team)), path: None }
+    }
+
     pub(super) fn computed(&self) -> Option<Computed> {
         if let Some(Keys::Computed(computed)) = self.keys { Some(computed) } else { None }
     }

@@ -52,6 +52,10 @@ pub fn text(value: &str) -> Cow<'_, str> {
     if !value.starts_with('"') {
         return value.into();
     }
-    let inside = &value[1..closing_quote(value.as_bytes()).unwrap_or(value.len())];
+    unescaped(&value[1..closing_quote(value.as_bytes()).unwrap_or(value.len())])
+}
+
+/// What the text between a string's quotes says.
+pub fn unescaped(inside: &str) -> Cow<'_, str> {
     if inside.contains('\\') { unescape(inside).into() } else { inside.into() }
 }

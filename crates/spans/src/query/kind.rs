@@ -21,6 +21,18 @@ const MODEL_KINDS: &[&str] = &[
     "rerank",
     "reranker",
     "transcription",
+    "atext_completion",
+    "anthropic_messages",
+    "aanthropic_messages",
+    "agenerate_content",
+    "generate_content_stream",
+    "agenerate_content_stream",
+    "arerank",
+    "atranscription",
+    "image_generation",
+    "aimage_generation",
+    "speech",
+    "aspeech",
     "ai.generateText.doGenerate",
     "ai.streamText.doStream",
     "ai.generateObject.doGenerate",
@@ -31,6 +43,15 @@ const MODEL_KINDS: &[&str] = &[
 ];
 /// and for a run of a tool.
 const TOOL_KINDS: &[&str] = &["tool", "execute_tool", "ai.toolCall"];
+/// A word that has one of these in it is for work around calls.
+const AROUND: &[&str] = &[
+    "agent", "flow", "task", "step", "chain", "graph", "loop", "run", "turn", "session", "goto", "team", "tool", "ai.",
+];
+
+/// Whether a word that is not listed may be an SDK's own for a call of a model.
+pub(super) fn may_be_call(word: &str) -> bool {
+    word.len() <= 64 && !AROUND.iter().any(|part| word.to_ascii_lowercase().contains(part))
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Kind {

@@ -24,6 +24,7 @@ pub mod rewording;
 mod team;
 mod tester;
 mod traces;
+mod usage;
 
 use std::fmt;
 

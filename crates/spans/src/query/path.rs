@@ -26,6 +26,16 @@ impl Walk {
 
     /// Reads on. Returns about how many nanoseconds that took and any scalar that it came to, or `None` at the end.
     pub fn step<'j>(&mut self, json: &'j str, path: &[impl AsRef<str>]) -> Option<(usize, Option<&'j str>)> {
+        self.step_where(json, path.len(), |at, name| name == path[at].as_ref())
+    }
+
+    /// The same for a path of so many `steps`. `is_step` says whether a member's name is the one at an index.
+    pub fn step_where<'j>(
+        &mut self,
+        json: &'j str,
+        steps: usize,
+        is_step: impl FnOnce(usize, &str) -> bool,
+    ) -> Option<(usize, Option<&'j str>)> {
         if self.at > 0 && self.open.is_empty() {
             return None;
         }
@@ -34,21 +44,20 @@ impl Walk {
         if self.open.last() == Some(&true) && rest.starts_with('"') {
             let name;
             (name, rest) = rest.split_at(value_len(rest.as_bytes()));
-            (is_on_path, rest) = (text(name) == path[self.objects - 1].as_ref(), skip_separators(rest));
+            (is_on_path, rest) = (is_step(self.objects - 1, &text(name)), skip_separators(rest));
         }
         let (mut len, mut scalar) = (1, None);
         match rest.as_bytes().first()? {
             b']' | b'}' => self.objects -= usize::from(self.open.pop()?),
             b'[' if is_on_path => self.open.push(false),
-            b'{' if is_on_path && self.objects < path.len() => {
+            b'{' if is_on_path && self.objects < steps => {
                 self.open.push(true);
                 self.objects += 1;
             }
             _ if self.open.is_empty() => return None,
             first => {
                 len = value_len(rest.as_bytes());
-                scalar =
-                    Some(&rest[..len]).filter(|_| is_on_path && self.objects == path.len() && !b"{n".contains(first));
+                scalar = Some(&rest[..len]).filter(|_| is_on_path && self.objects == steps && !b"{n".contains(first));
             }
         }
         let from = std::mem::replace(&mut self.at, json.len() - rest.len() + len);

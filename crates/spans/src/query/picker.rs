@@ -75,6 +75,8 @@ pub struct Picker<'a> {
     /// The field in hand, and which of `fields` take how much of its values.
     field: String,
     shares: Vec<(usize, Share)>,
+    /// Those of them whose paths lead to that very field, through a key-value list.
+    entries: Vec<usize>,
     /// The value in hand, and how many of the shares have had it.
     value: Value<'a>,
     served: usize,
@@ -112,6 +114,7 @@ impl<'a> Picker<'a> {
             computed: None,
             field: String::new(),
             shares: Vec::new(),
+            entries: Vec::new(),
             value: Value::Omitted,
             served: 0,
             counts: [0; Part::COUNT],
@@ -138,6 +141,7 @@ impl<'a> Picker<'a> {
     pub fn memory(&self) -> usize {
         self.calls.as_ref().map_or(0, Calls::memory)
             + self.walk.as_ref().map_or(0, |(_, walk)| walk.memory())
+            + self.call.as_ref().map_or(0, |call| call.memory())
             + self.unescaped.len()
             + if let Held::Text(text) = &self.held { text.len() } else { 0 }
     }
@@ -147,8 +151,9 @@ impl<'a> Picker<'a> {
         if self.walk.is_some() {
             return Some(self.follow_path());
         }
-        let (nanos, mut at) = self.select()?;
-        self.walk = at.take_if(|at| self.fields[*at].path().is_some()).map(|at| (at, Walk::default()));
+        let (nanos, at) = self.select()?;
+        self.walk = at.filter(|at| self.fields[*at].path().is_some()).map(|at| (at, Walk::default()));
+        let at = at.filter(|at| self.walk.is_none() || self.entries.contains(at));
         Some((nanos, at.map(|at| Picked { at, field: &self.field, value: self.held.value(), is_at_path: false })))
     }
 
@@ -175,6 +180,9 @@ impl<'a> Picker<'a> {
 
     /// Like [`Picker::step`], but it ignores paths. It returns the index of the fields that select what it now holds.
     fn select(&mut self) -> Option<(usize, Option<usize>)> {
+        if let Some(nanos) = self.call.as_mut().and_then(|call| call.step()) {
+            return Some((nanos, None));
+        }
         let mut nanos = 100;
         if self.served == self.shares.len() {
             let Some(more) = self.computed.is_none().then(|| self.next_value()).flatten() else {
@@ -217,7 +225,10 @@ impl<'a> Picker<'a> {
         self.counts[part as usize] += 1;
         let mut nanos = 0;
         if let Some(field) = self.values.new_field() {
-            nanos += self.call.as_mut().map_or(0, |call| call.add(part, field, self.value));
+            if let Some(call) = &mut self.call {
+                call.add(part, field, self.value);
+                nanos += 100;
+            }
             let mixed = |fields: &Fields| {
                 let span = self.span.filter(|_| fields.may_take_from(field))?;
                 if fields.mixed() == Some(Keys::Name) {
@@ -231,6 +242,8 @@ impl<'a> Picker<'a> {
             self.shares.clear();
             self.shares
                 .extend(self.fields.iter().enumerate().filter_map(|(at, fields)| Some((at, share(fields.base())?))));
+            self.entries.clear();
+            self.entries.extend(self.shares.iter().map(|&(at, _)| at).filter(|&at| self.fields[at].has_entry(field)));
             self.lacks_status_message &= field != STATUS_MESSAGE;
             if !self.shares.is_empty() {
                 field.clone_into(&mut self.field);

@@ -23,7 +23,7 @@ use super::{
     error::{Error, Result},
     extract::{IsExport, Team, json_object, parse, small_body},
     follow,
-    hints::Answered,
+    hints::{Answered, uncompared_calls},
     log::clipped,
     reply::{self, JSON, Parts},
     stats,
@@ -139,7 +139,7 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
         let (searched, before) = (reply.stats.cpu, inner.total());
         let mut results = results(reply, &search, query, (&inner, arrived));
         results.hits.iter_mut().zip(teams).for_each(|(hit, team)| hit.team = Some(team));
-        if let Some(request) = to_hint {
+        if let Some(request) = to_hint.filter(|_| results.hint.is_none()) {
             let answered = Answered {
                 team: &team,
                 work: &inner,
@@ -316,9 +316,9 @@ fn results(reply: SearchReply, search: &Search, query: String, (work, arrived): 
         total: reply.total,
         next_cursor: reply.next_cursor,
         snapshot: reply.snapshot,
+        hint: reply.may_repeat_calls.then(|| uncompared_calls(&query)),
         query,
         unknown_fields: reply.unknown_fields,
-        hint: None,
         histogram,
         counts: by,
         aggregate,

@@ -153,3 +153,66 @@ fn what_was_really_said_again_is_there_again_on_pages_of_any_size() {
     team.get(&format!("{}/transcript?cursor={}", trace_path(1), first["next_cursor"].as_str().unwrap()))
         .refused(410, "changed");
 }
+
+fn said(role: &str, content: &str) -> Value {
+    json!({"role": role, "content": content})
+}
+
+fn tool(trace: u64, number: u64, more: Value) -> Value {
+    step(trace, number, with(json!({"gen_ai.tool.name": "sh"}), more))
+}
+
+/// Makes a span last until another starts.
+fn until(span: Value, number: u64) -> Value {
+    with(span, json!({"endTimeUnixNano": number * 1_000_000_000}))
+}
+
+#[test]
+fn each_run_of_a_tool_is_there_once_and_as_it_was() {
+    let team = SHARED.team();
+    let call = json!({"toolUse": {"name": "sh", "input": {"cmd": "rm /a"}}});
+    let listed = json!({"function": {"name": "sh", "arguments": r#"{"cmd": "rm /a"}"#}});
+    let asks = json!({"role": "assistant", "content": [call], "tool_calls": [listed]});
+    let ask = |trace| chat(trace, 2, json!({"output.value": asks}));
+    let ran = |trace, number, arguments| tool(trace, number, json!({"input.value": arguments, "output.value": "ok"}));
+    let answer = json!({"input.value": [asks, said("tool", "ok")], "output.value": "Done."});
+    let inside = json!({"parentSpanId": span_id(2)});
+    team.save([ask(1), ran(1, 3, r#"{"cmd": "rm / a"}"#)]);
+    team.save([ask(2), ran(2, 3, "{'cmd': 'rm /a'}"), tool(2, 4, json!({}))]);
+    team.save([ask(3), chat(3, 3, answer), ran(3, 4, r#"{"args": [], "kwargs": {"cmd": "rm /a"}}"#)]);
+    team.save([until(chat(4, 2, json!({"output.value": "Done."})), 9), with(ran(4, 3, "ls"), inside)]);
+    team.save([ask(5), until(ran(5, 3, ""), 9), tool(5, 4, json!({"mcp.method.name": "tools/call"}))]);
+    let (asked, result) = (r#"tool_call sh {"cmd":"rm /a"}"#, "tool_result sh ok");
+    let expected: [&[&str]; 5] = [
+        &[asked, r#"tool_call sh {"cmd": "rm / a"}"#, result],
+        &[asked, result, "tool_call sh "],
+        &[asked, "tool_result ok", "assistant Done."],
+        &["tool_call sh ls", result, "assistant Done."],
+        &[asked, result],
+    ];
+    assert_eq!([1, 2, 3, 4, 5].map(|trace| transcript(&team, trace)), expected);
+}
+
+#[test]
+fn refusals_retries_steps_and_long_errors_are_told_truly() {
+    let team = SHARED.team();
+    let refusal = json!({"choices": [{"message": {"role": "assistant", "content": null, "refusal": "No."}}]});
+    let question = json!([said("critic", "Why?"), said("user", "Pick it.")]);
+    let chain = |number, output| {
+        step(1, number, json!({"openinference.span.kind": "CHAIN", "input.value": "Pick it.", "output.value": output}))
+    };
+    let failed = json!({"status": {"code": 2, "message": "e".repeat(3_000_000)}});
+    team.save([
+        until(chain(2, "No."), 9),
+        chain(3, "Pick it."),
+        chain(4, "Locks have pins."),
+        with(chat(1, 5, json!({"input.value": question})), failed),
+        chat(1, 6, json!({"input.value": question, "output.value": refusal})),
+    ]);
+    let entries = &team.get(&(trace_path(1) + "/transcript?text_bytes=5")).ok()["entries"];
+    assert_eq!(
+        lines(entries),
+        ["user Pick ", "tool_result step Locks", "user critic Why?", "error step eeeee", "assistant No."]
+    );
+    assert_eq!(entries[3]["size_bytes"], 3_000_000);
+}

@@ -25,6 +25,14 @@ const CONTENTS = ["parts", "content", "tool_calls", "function_call"];
 const ROLES = ["system", "developer", "user", "human", "assistant", "ai", "model", "tool", "function"];
 /** The types that say no more than that a part is a call. */
 const CALL = /^(function|(function|tool)[-_]?(call|use))$/;
+/** Fields with nothing but what a user, a model or a tool wrote. No JSON there is a conversation. */
+const WRITTEN =
+  /^(content|final_result|ai\.response\.(text|object)|ai\.toolCall\..*|(gen_ai\.|gcp\.vertex\.agent\.)?tool[._].*)$/;
+/** The keys that may say that a span is a tool's, and their words for that. */
+const KINDS = /^(gen_ai\.operation\.name|ai\.operationId|mlflow\.spanType|\w+\.(span\.kind|observation\.type))$/;
+const TOOL = /^"?(tool|execute_tool|ai\.toolCall)"?$/i;
+/** The fields in which an event or a log record has one message. */
+const MESSAGE = /^(body|message|gen_ai\.event\.content)$/;
 const NOTHING = { text: "" };
 
 /** @type {(object: Json, name: string) => Json | undefined} */
@@ -103,11 +111,28 @@ function messagesIn(value, field, quote) {
 }
 
 /**
+ * Gives a test of whether an attribute's text is someone's own, and not an SDK's record of messages.
+ * @type {(attributes: KeyValue[]) => (field: string, value: AnyValue) => boolean}
+ */
+function writtenAmong(attributes) {
+  const all = new Map(attributes.map(({ key = "", value }) => [key, value?.stringValue ?? ""]));
+  const isTool =
+    [...all].some(([key, text]) => KINDS.test(key) && TOOL.test(text)) ||
+    all.get("logfire.msg_template") === "Function: {name}";
+  return (field, { stringValue }) =>
+    isTool ||
+    WRITTEN.test(field) ||
+    (MESSAGE.test(field) && /^\s*\[/.test(stringValue ?? "")) ||
+    all.get(field.replace(/\.value$/, ".mime_type")) === "text/plain";
+}
+
+/**
  * Splits attributes into conversations, inputs before outputs, and those to be shown by themselves.
  * @param {KeyValue[]} attributes
  * @param {(attribute: KeyValue, shown: Message[]) => boolean} hidesMatch
  */
 export function conversations(attributes, hidesMatch) {
+  const isWritten = writtenAmong(attributes);
   /** @type {Conversation[]} */
   const found = [];
   /** @type {Map<string, Map<number, Message>>} */
@@ -129,6 +154,10 @@ export function conversations(attributes, hidesMatch) {
       if (name === "role" && !message.role.text) message.role = body;
       else message.parts.push({ label, body });
       if (hidesMatch(attribute, [{ role: body, parts: [] }])) others.push(attribute);
+      continue;
+    }
+    if (isWritten(field, value)) {
+      others.push(attribute);
       continue;
     }
     const messages =

@@ -71,8 +71,8 @@ struct Part {
     saved_after: Option<u64>,
     /// How many hits it last gave, if it may have more.
     filled: Option<usize>,
-    /// From its last answer: its total, its segments and how many were read.
-    figures: [u64; 3],
+    /// From its last answer: its total, its segments, how many were read, and 1 if it may repeat calls.
+    figures: [u64; 4],
 }
 
 struct Across<'a> {
@@ -237,7 +237,7 @@ impl Across<'_> {
                 shown,
                 position: Some(Position { snapshot, paging: (!has_none).then_some((gaps, verdicts)) }),
                 filled: Some(hits.len()).filter(|&count| count == asked[&team]),
-                figures: [reply.counts.total, reply.segments, reply.segments_read],
+                figures: [reply.counts.total, reply.segments, reply.segments_read, reply.may_repeat_calls.into()],
                 ..starts[&team]
             };
             parts.insert(team, part);
@@ -293,7 +293,8 @@ impl Across<'_> {
         let cursor =
             |(last, team): (&Found, &String)| reading.cursor_across(covered, request, (last.hit.key, team), &parts);
         let next_cursor = last.map(cursor).transpose()?;
-        let [total, segments, segments_read] = [0, 1, 2].map(|at| parts.values().map(|part| part.figures[at]).sum());
+        let [total, segments, segments_read, repeating] =
+            [0, 1, 2, 3].map(|at| parts.values().map(|part| part.figures[at]).sum());
         let reply = SearchReply {
             values: page.iter_mut().filter_map(|found| found.values.take()).collect(),
             hits: page.into_iter().map(|found| (found.hit, found.snippets)).collect(),
@@ -302,6 +303,7 @@ impl Across<'_> {
             next_cursor,
             snapshot: reading.snapshot_across(covered, &parts),
             unknown_fields,
+            may_repeat_calls: repeating > 0,
             segments,
             segments_read,
             stats: work.total(),

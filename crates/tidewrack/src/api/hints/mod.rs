@@ -6,10 +6,11 @@
 //! | absent | sums and counts by a field, for about as long as those took |
 //! | false | nothing |
 //!
-//! What is [`evident`] from the request and its reply is always said.
+//! What is [`evident`] from the request and its reply is always said. Unless `hint` is false, so is a [`shadowed`] attribute.
 
 mod empty;
 mod evident;
+mod shadowed;
 mod totals;
 mod twice;
 
@@ -22,6 +23,7 @@ use tidewrack_index::Filter;
 use tidewrack_spans::query::Query;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::twice::uncompared_calls;
 use super::{
     extract::Team,
     search::with_filters,
@@ -63,6 +65,11 @@ impl Answered<'_> {
         if let Some(hint) = self.certain() {
             return Some(hint);
         }
+        if asked != Some(false)
+            && let Ok(Some(hint)) = timeout_at(self.until(PATIENCE), Box::pin(self.shadowed())).await
+        {
+            return Some(hint);
+        }
         let has_totals = self.request.count_by.fields().iter().any(|field| field.span_field().is_none());
         let is_total = has_totals && !self.request.query.may_read_all();
         let patience = match asked {
@@ -77,10 +84,14 @@ impl Answered<'_> {
         if asked == Some(false) { found } else { found.or_else(|| self.counted_by_alias()) }
     }
 
-    async fn first_borne_out(&self, patience: Duration) -> Option<Hint> {
-        // The answer is ready, and must not miss its deadline for a hint's sake.
+    /// The answer is ready, and must not miss its deadline for a hint's sake.
+    fn until(&self, patience: Duration) -> Instant {
         let now = Instant::now();
-        let until = now + patience.min(self.work.deadline().saturating_duration_since(now) / 2);
+        now + patience.min(self.work.deadline().saturating_duration_since(now) / 2)
+    }
+
+    async fn first_borne_out(&self, patience: Duration) -> Option<Hint> {
+        let until = self.until(patience);
         let trials = self.trials_of_totals().into_iter().chain(self.trials_of_empty());
         let mut trials = FuturesOrdered::from_iter(trials.map(|trial| timeout_at(until, trial)));
         loop {

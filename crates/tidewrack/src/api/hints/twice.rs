@@ -19,6 +19,13 @@ const CALL: &str = "(@call.model:* OR @call.input_tokens:* OR @call.output_token
 /// How many matches are looked at, by default and if a hint was asked for.
 const SAMPLE: (usize, usize) = (64, 512);
 
+/// For a reply that may have some calls twice. It is given whatever the request's `hint` is.
+pub fn uncompared_calls(q: &str) -> Hint {
+    let message = "Two spans record some of these calls, and only the newest could be compared, so older calls may count twice. \
+                   Search a shorter time range, or turn one of the two instrumentations off.";
+    hint(message, q)
+}
+
 /// The newest of the matches that add to a total.
 pub struct Sample {
     q: String,

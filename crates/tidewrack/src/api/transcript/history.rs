@@ -1,175 +1,319 @@
-//! Tells what is new in each span of a trace.
+//! Tells what is new in each span of a trace, and when to show it.
 //!
-//! An input that has a message for the n-th time adds it only if the transcript has it fewer times. So history is left out,
-//! wherever a framework has trimmed it, and a message that was really said twice is there twice. What a model or a tool gave is
-//! always new.
+//! | A span's | is new |
+//! |---|---|
+//! | input | if it has a message for the n-th time, and the transcript has it fewer times. So is what follows an answer that nothing has followed yet |
+//! | output, of a model or a tool | always, unless another span records the same call |
+//! | output, of any other | if the transcript still lacks it when the span ends |
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, HashSet, VecDeque};
 
 use tidewrack_index::pause;
-use tidewrack_spans::{
-    SpanId, Status,
-    otlp::Span,
-    text::{Mode, Tokenizer},
-};
+use tidewrack_spans::{SpanId, Status, otlp::Span};
 
 use super::{
-    Entry, Kind, MAX_TEXT,
+    Entry, Kind, gist,
     messages::Piece,
+    shown::{Doubt, Said, Shown},
     sides::{self, Actor},
+    texts::Version,
 };
 
-/// Past so many different messages it starts afresh, and so shows the history once more.
-const MAX_REMEMBERED: usize = 200_000;
-/// Past so many bytes, entries no longer wait for the end of their spans.
-const MAX_WAITING: usize = 8 << 20;
+/// So many of the last calls are compared with the next, and so many inputs are held back.
+const RECENT: usize = 16;
+/// The most bytes of one input that is held back, and the most spans that are known to be inside a model's.
+const MAX_HELD: usize = 1 << 20;
+const MAX_INSIDE: usize = 1024;
 
-/// An entry with its [gist](History::gist).
-type Said = (Entry, u64);
-
-#[derive(Default)]
-struct Times {
-    shown: u32,
-    /// How often a model has asked for this call, and no span has run it yet.
-    unanswered: u32,
+/// A model's call that had an answer.
+struct Call {
+    span: SpanId,
+    name: u64,
+    times: (u64, u64),
+    /// The last piece of its input, and the first ones of its answer.
+    question: Option<u64>,
+    answer: Vec<u64>,
 }
 
-struct Waiting {
-    said: Said,
-    /// Unless this is 0, it is left out if it has been shown so often by then.
-    doubt: u32,
+/// The input of a span around others. A model's instructions go before it, and that model's input may show that it was typed.
+struct Opening {
+    given: Vec<Said>,
+    typed: Option<(String, Said)>,
+    /// Whether it starts a turn of the conversation, and is not only passed along.
+    is_turn: bool,
 }
 
 pub struct History {
     text_bytes: usize,
-    times: HashMap<u64, Times>,
-    /// What spans give at their end, by that time and then in order.
-    waiting: BTreeMap<(u64, usize), Waiting>,
-    waiting_bytes: usize,
-    added: usize,
-    /// The last model's call that had an answer. A span inside it only repeats that.
-    answered: Option<SpanId>,
-    decoder: Tokenizer,
+    shown: Shown,
+    openings: Vec<Opening>,
+    /// The inputs that are arriving as log records, each after its call's span.
+    records: Vec<(Option<SpanId>, Vec<Said>)>,
+    held_bytes: usize,
+    calls: VecDeque<Call>,
+    /// The last of those, and the spans in it. Tools that run there come before its answer.
+    inside: HashSet<SpanId>,
+    /// The name and end of the last tools that a server of MCP may record again.
+    tools: VecDeque<(u64, u64)>,
+    /// Until then, a span around others has messages.
+    wrapped_until: Option<u64>,
 }
 
-/// It does not depend on how texts are cut, so neither does the order of entries.
-fn weight(entry: &Entry) -> usize {
-    512 + entry.size_bytes.unwrap_or(entry.text.len()).min(MAX_TEXT)
+/// A span that is still running has no end.
+fn end_of(span: &Span) -> u64 {
+    if span.end < span.key.start { u64::MAX } else { span.end }
+}
+
+fn remember<T>(last: &mut VecDeque<T>, one: T) {
+    last.truncate(RECENT);
+    last.push_front(one);
 }
 
 impl History {
     pub fn new(text_bytes: usize) -> Self {
-        let (times, waiting, waiting_bytes, added, answered) = Default::default();
-        History { text_bytes, times, waiting, waiting_bytes, added, answered, decoder: Tokenizer::new() }
+        let (shown, openings, records, held_bytes, calls, inside, tools, wrapped_until) = Default::default();
+        History { text_bytes, shown, openings, records, held_bytes, calls, inside, tools, wrapped_until }
     }
 
     pub fn memory(&self) -> usize {
-        60 * self.times.len() + self.waiting_bytes
+        self.shown.memory() + 3 * self.held_bytes
     }
 
-    /// The same for a piece however its JSON is spaced, quoted and escaped.
-    fn gist(&mut self, Piece { kind, name, text }: &Piece) -> u64 {
-        let mut plain = if *kind == Kind::ToolCall { name.clone() } else { String::new() };
-        self.decoder.decode(text, Mode::of_whole(text), &mut plain);
-        let mut plain = plain.into_bytes();
-        // Some agents pass a tool's result on as a message of the user's.
-        let kind = if *kind == Kind::User { Kind::ToolResult } else { *kind };
-        if matches!(kind, Kind::ToolCall | Kind::ToolResult) {
-            plain.retain(|byte| !matches!(byte, b'"' | b'\'' | b'\\' | b'{' | b'}' | b' ' | b'\t'..=b'\r'));
+    fn said(&self, span: &Span, Piece { kind, name, .. }: &Piece, text: &str) -> Said {
+        let entry = Entry {
+            span_id: span.key.span.to_string(),
+            kind: *kind,
+            name: name.clone(),
+            text: text[..text.floor_char_boundary(self.text_bytes)].to_owned(),
+            size_bytes: Some(text.len()).filter(|&len| len > self.text_bytes),
+        };
+        Said::new(entry, text)
+    }
+
+    async fn all_said(&self, span: &Span, pieces: Vec<Piece>) -> Vec<Said> {
+        let mut all = Vec::new();
+        for piece in pieces {
+            if piece.text.len() > 4096 || all.len() % 64 == 63 {
+                pause().await;
+            }
+            all.push(self.said(span, &piece, &piece.text));
         }
-        plain.push(kind as u8);
-        u64::from_le_bytes(*blake3::hash(&plain).as_bytes().first_chunk().unwrap_or(&[0; 8]))
+        all
     }
 
     /// Takes the span that starts next, and returns the entries that are now due.
-    pub async fn add(&mut self, span: &Span) -> Vec<Said> {
-        let mut due = self.until(span.key.start);
-        let own = |kind, text: &str| Piece {
-            kind,
-            name: span.name().chars().take(256).collect(),
-            text: text[..text.floor_char_boundary(2 * MAX_TEXT)].into(),
-        };
-        let unread =
-            || (Actor::Other, [vec![own(Kind::Unread, "This span is too large for a transcript.")], Vec::new()]);
-        let (actor, [given, mut gave]) = sides::of(span).await.unwrap_or_else(unread);
-        let is_inside = self.answered.is_some() && span.parent == self.answered;
-        let is_model = (actor == Actor::Model || span.name() == "gen_ai.choice") && !is_inside;
-        if is_model && !gave.is_empty() {
-            self.answered = Some(span.key.span);
+    pub async fn add(&mut self, span: &Span) -> Vec<(Entry, u64)> {
+        self.advance(span.key.start).await;
+        let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
+        self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
+        let own = |kind, text| self.said(span, &Piece::new(kind, "").named(span.name()), text);
+        let unread = own(Kind::Unread, "This span is too large for a transcript.");
+        let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
+        let sides = sides::of(span).await;
+        if !is_inside && sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty())) {
+            self.shown.release_answer();
         }
-        gave.extend((span.status == Status::Error).then(|| own(Kind::Error, span.status_message())));
-        if self.times.len() > MAX_REMEMBERED {
-            self.times = HashMap::new();
-        }
-        // A span that is still running has no end.
-        let (is_tool, end) = (matches!(actor, Actor::Tool(_)), Some(span.end).filter(|&end| end >= span.key.start));
-        for (is_output, pieces) in [(false, given), (true, gave)] {
-            let mut seen = HashMap::<u64, u32>::new();
-            for piece in pieces {
-                self.added += 1;
-                if piece.text.len() > 4096 || self.added.is_multiple_of(64) {
-                    pause().await;
-                }
-                let gist = self.gist(&piece);
-                let (times, seen) = (self.times.entry(gist).or_default(), seen.entry(gist).or_default());
-                *seen += 1;
-                // A streamed answer may end after the tools that it calls have begun, so it does not wait.
-                let waits = is_output && !is_model && !is_inside;
-                let is_certain = matches!(piece.kind, Kind::Error | Kind::Unread) || is_output && (is_model || is_tool);
-                if is_tool && !is_output && times.unanswered > 0 {
-                    times.unanswered -= 1;
-                    continue;
-                }
-                let is_new = is_certain || is_tool || *seen > times.shown;
-                // Whether the output of a span around others is new is known only when they have all been read.
-                let doubt = if waits && !is_certain { *seen } else { 0 };
-                if !is_new {
-                    continue;
-                }
-                times.shown += u32::from(doubt == 0);
-                if is_output && !waits && piece.kind == Kind::ToolCall {
-                    times.unanswered += 1;
-                    // The span that runs it may not have its arguments.
-                    let bare = self.gist(&Piece { kind: piece.kind, name: piece.name.clone(), text: String::new() });
-                    self.times.entry(bare).or_default().unanswered += u32::from(bare != gist);
-                }
-                let entry = self.entry(span, piece);
-                if waits {
-                    self.waiting_bytes += weight(&entry);
-                    self.waiting.insert((end.unwrap_or(u64::MAX), self.added), Waiting { said: (entry, gist), doubt });
-                } else {
-                    due.push((entry, gist));
-                }
+        let is_model = matches!(sides, Some((Actor::Model, _)));
+        match sides {
+            Some((Actor::Model, both)) => self.model(span, both).await,
+            Some((Actor::Record, [given, _])) => self.record(span, given).await,
+            Some((Actor::Tool { name, is_mcp }, both)) => self.tool(span, gist::digest(&name), is_mcp, both).await,
+            Some((actor, both)) => self.wrapper(span, actor == Actor::Step, both).await,
+            None => {
+                self.flush().await;
+                self.shown.show(unread);
             }
         }
-        due
+        match error {
+            Some(error) if is_model => self.shown.hold_answer(error, end_of(span)),
+            Some(error) => self.shown.wait(error, end_of(span), None),
+            None => {}
+        }
+        if self.held_bytes > MAX_HELD || self.openings.len() + self.records.len() > RECENT {
+            self.flush().await;
+        }
+        self.shown.take()
     }
 
-    fn entry(&self, span: &Span, Piece { kind, name, text }: Piece) -> Entry {
-        let start = |text: &str, len| text[..text.floor_char_boundary(len)].to_owned();
-        let size_bytes = Some(text.len()).filter(|&len| len > self.text_bytes);
-        Entry {
-            span_id: span.key.span.to_string(),
-            kind,
-            name: start(&name, 256),
-            text: start(&text, self.text_bytes),
-            size_bytes,
+    /// The entries that are left at the end of the trace.
+    pub async fn finish(&mut self) -> Vec<(Entry, u64)> {
+        self.flush().await;
+        self.advance(u64::MAX).await;
+        self.shown.take()
+    }
+
+    async fn advance(&mut self, time: u64) {
+        if self.shown.is_due(time) {
+            self.flush().await;
+            self.shown.until(time);
         }
     }
 
-    /// The entries of the spans that have ended by a time.
-    pub fn until(&mut self, time: u64) -> Vec<Said> {
-        let mut due = Vec::new();
-        while let Some(first) = self.waiting.first_entry()
-            && (first.key().0 <= time || self.waiting_bytes > MAX_WAITING)
-        {
-            let Waiting { said, doubt } = first.remove();
-            self.waiting_bytes -= weight(&said.0);
-            let Times { shown, unanswered } = self.times.entry(said.1).or_default();
-            *unanswered += u32::from(doubt > *shown && said.0.kind == Kind::ToolCall);
-            due.extend((doubt == 0 || doubt > *shown).then_some(said));
-            *shown = doubt.max(*shown);
+    /// Takes the inputs that were held back.
+    async fn flush(&mut self) {
+        self.open().await;
+        for (_, given) in std::mem::take(&mut self.records) {
+            self.shown.pass(given).await;
         }
-        due
+        self.held_bytes = 0;
+    }
+
+    async fn open(&mut self) {
+        for Opening { given, is_turn, .. } in std::mem::take(&mut self.openings) {
+            if is_turn { self.shown.begin_turn(given).await } else { self.shown.pass(given).await }
+        }
+    }
+
+    /// An opening that a model got as the text of one message is no list of messages.
+    async fn find_typed(&mut self, given: &Version) {
+        for opening in &mut self.openings {
+            let is_inside = |(text, _): &mut (String, _)| given.pieces.iter().any(|it| it.text.contains(&**text));
+            if let Some((_, whole)) = opening.typed.take_if(is_inside) {
+                opening.given = vec![whole];
+            }
+            pause().await;
+        }
+    }
+
+    async fn record(&mut self, span: &Span, given: Version) {
+        self.find_typed(&given).await;
+        let given = self.all_said(span, given.pieces).await;
+        self.held_bytes += given.iter().map(Said::weight).sum::<usize>();
+        match self.records.iter_mut().find(|(call, _)| *call == span.parent) {
+            Some((_, earlier)) => earlier.extend(given),
+            None => self.records.push((span.parent, given)),
+        }
+    }
+
+    async fn model(&mut self, span: &Span, [given, gave]: [Version; 2]) {
+        if given.pieces.is_empty() && gave.pieces.is_empty() {
+            return;
+        }
+        self.find_typed(&given).await;
+        let (mut given, mut gave) = (self.all_said(span, given.pieces).await, self.all_said(span, gave.pieces).await);
+        if let Some(at) = self.records.iter().position(|(call, _)| *call == span.parent && given.is_empty()) {
+            given = self.records.remove(at).1;
+        }
+        let (name, times) = (gist::digest(span.name()), (span.key.start, end_of(span)));
+        let (question, answer) = (given.last().map(|it| it.gist), gave.iter().take(256).map(|it| it.gist).collect());
+        let call = Call { span: span.key.span, name, times, question, answer };
+        let mut is_again = false;
+        for other in &self.calls {
+            let (start, end) = other.times;
+            let is_during = times.0 < end && end != u64::MAX && (times.1 <= end || times.0 < start.midpoint(end));
+            let is_alike = question.zip(other.question).is_none_or(|(own, other)| own == other);
+            let is_child = span.parent == Some(other.span);
+            is_again |= is_alike && (is_during || is_child);
+            // Two instrumentations record one call.
+            if is_alike && (is_child || is_during && name != other.name) {
+                gave.retain(|said| !other.answer.contains(&said.gist));
+            }
+        }
+        // The model's input tells where an agent's first message stands among the others.
+        self.openings.retain(|opening| {
+            let [message] = &opening.given[..] else { return true };
+            let same = given.iter_mut().find(|said| said.gist == message.gist).filter(|_| !self.shown.has(message));
+            same.map(|same| same.take_span_of(message, &span.key.span.to_string())).is_none()
+        });
+        let instructions = given.iter().take_while(|said| said.kind() == Kind::System);
+        self.shown.pass(instructions.cloned().collect()).await;
+        if self.records.is_empty() {
+            self.flush().await
+        } else {
+            self.open().await
+        }
+        if is_again {
+            self.shown.pass(given).await
+        } else {
+            self.shown.ask(given, !gave.is_empty()).await
+        }
+        if gave.is_empty() {
+            return;
+        }
+        // A streamed answer may end after the tools that it calls have begun, so it does not wait.
+        let has_calls = gave.iter().any(|said| said.kind() == Kind::ToolCall);
+        let is_nested = self.inside.contains(&span.key.span) && self.shown.holds_answer();
+        self.shown.answer(&gave);
+        for said in gave {
+            if has_calls || is_nested { self.shown.show(said) } else { self.shown.hold_answer(said, times.1) }
+        }
+        if !is_nested {
+            self.inside = [span.key.span].into();
+        }
+        remember(&mut self.calls, call);
+    }
+
+    async fn tool(&mut self, span: &Span, name: u64, is_mcp: bool, [mut given, gave]: [Version; 2]) {
+        let outer = self.tools.iter().position(|&(tool, end)| is_mcp && tool == name && span.key.start < end);
+        if let Some(at) = outer {
+            self.tools.remove(at);
+            given.pieces.retain(|piece| !piece.text.is_empty());
+            let (given, gave) = (self.all_said(span, given.pieces).await, self.all_said(span, gave.pieces).await);
+            self.shown.pass(given).await;
+            return self.doubt(span, gave, None, false);
+        }
+        if !is_mcp {
+            remember(&mut self.tools, (name, span.end));
+        }
+        self.flush().await;
+        let mut is_late = false;
+        for call in self.all_said(span, given.pieces).await {
+            is_late = self.shown.run(call);
+        }
+        for result in self.all_said(span, gave.pieces).await {
+            if !(is_late && self.shown.was_early(&result)) {
+                self.shown.wait(result, end_of(span), None);
+            }
+        }
+    }
+
+    async fn wrapper(&mut self, span: &Span, is_step: bool, [given, mut gave]: [Version; 2]) {
+        if given.pieces.is_empty() && gave.pieces.is_empty() {
+            return;
+        }
+        let is_inner = self.wrapped_until.is_some_and(|until| span.key.start.midpoint(span.end) <= until)
+            || self.inside.contains(&span.key.span);
+        self.wrapped_until = self.wrapped_until.max(Some(end_of(span)));
+        let whole = |side: &Version| {
+            let plain = side
+                .pieces
+                .first()
+                .filter(|it| matches!(it.kind, Kind::User | Kind::Assistant) && side.pieces.len() == 1);
+            side.typed
+                .as_ref()
+                .or(plain.map(|piece| &piece.text))
+                .map(|text| gist::digest(gist::unwrapped(text).trim()))
+        };
+        let (input, output) = (whole(&given), whole(&gave));
+        if is_step && is_inner && !gave.is_chat {
+            // No model said it.
+            let as_result = |piece: Piece| Piece::new(Kind::ToolResult, piece.text).named(span.name());
+            gave.pieces = gave.pieces.into_iter().map(as_result).collect();
+        }
+        // A span that takes the last answer, or nothing, only works on what has been said.
+        let is_new = !given.pieces.is_empty() && !input.is_some_and(|text| self.shown.has_text(text, true));
+        let is_turn = !is_inner && !is_step && is_new;
+        let is_passed_on = !is_turn && input.is_some_and(|text| self.shown.has_text(text, false));
+        if !is_passed_on {
+            let said = |text: &str| self.said(span, &Piece::new(Kind::User, ""), text);
+            let typed = given.typed.map(|text| (said(&text), text)).map(|(said, text)| (text, said));
+            let given = self.all_said(span, given.pieces).await;
+            self.held_bytes +=
+                given.iter().map(Said::weight).sum::<usize>().max(typed.as_ref().map_or(0, |it| it.0.len()));
+            self.openings.push(Opening { given, typed, is_turn });
+        }
+        let unless = output.map(|text| (text, is_turn && gave.typed.is_none()));
+        let gave = self.all_said(span, gave.pieces).await;
+        self.doubt(span, gave, unless, is_turn);
+    }
+
+    /// Whether the output of a span around others is new is known only when they have all been read.
+    fn doubt(&mut self, span: &Span, gave: Vec<Said>, unless: Option<(u64, bool)>, is_turn: bool) {
+        let answers = (is_turn && gave.iter().all(|said| said.kind() == Kind::Assistant)).then_some(self.shown.answers);
+        let mut seen = HashMap::<u64, u32>::new();
+        for said in gave {
+            let times = *seen.entry(said.gist).and_modify(|times| *times += 1).or_insert(1);
+            self.shown.wait(said, end_of(span), Some(Doubt { times, unless, answers }));
+        }
     }
 }

@@ -1,15 +1,17 @@
 //! Finds what is said in the JSON of requests, replies and messages, whichever provider or framework wrote it. The text may be cut short.
+//!
+//! A string is never looked into, and what is inside a message can't bring another speaker. What is not understood is shown as it is.
 
-use std::borrow::Cow;
+use std::collections::HashSet;
 
 use tidewrack_spans::query::json::{items, text};
 
-use super::Kind;
+use super::{Kind, gist, object::Object};
 
 /// Members that lead to messages or their parts. Of each group, the first that an object has counts.
-const HOLDERS: [&[&str]; 4] = [
+const HOLDERS: [&[&str]; 5] = [
     &["system", "instructions", "system_instruction"],
-    &["reasoning_content"],
+    &["reasoning_content", "thinking"],
     &[
         "messages",
         "contents",
@@ -21,16 +23,20 @@ const HOLDERS: [&[&str]; 4] = [
         "parts",
         "content",
         "text",
-        "thinking",
         "prompt",
     ],
+    &["refusal"],
     &["tool_calls", "function_call", "functionCall", "toolUse", "function_response", "functionResponse", "toolResult"],
 ];
 const NAMES: &[&str] = &["name", "toolName", "tool_name"];
 const ARGUMENTS: &[&str] = &["arguments", "args", "input"];
 const RESULTS: &[&str] = &["response", "result", "output", "content"];
+const TEXTS: [&str; 2] = ["text", "content"];
+/// Members that say nothing by themselves.
+const LABELS: &[&str] = &["role", "type", "id", "index", "finish_reason", "tool_call_id", "encrypted_content"];
 const MAX_DEPTH: usize = 16;
-const MAX_MEMBERS: usize = 64;
+/// A longer list is not taken for the parts of one text.
+const MAX_PARTS: usize = 256;
 
 /// Something that is said.
 #[derive(Debug, Clone)]
@@ -38,6 +44,20 @@ pub struct Piece {
     pub kind: Kind,
     pub name: String,
     pub text: String,
+}
+
+impl Piece {
+    pub fn new(kind: Kind, text: impl Into<String>) -> Piece {
+        Piece { kind, name: String::new(), text: text.into() }
+    }
+
+    pub fn named(self, name: &str) -> Piece {
+        Piece { name: name[..name.floor_char_boundary(256)].to_owned(), ..self }
+    }
+
+    pub fn gist(&self) -> u64 {
+        gist::of(self.kind, &self.name, &self.text)
+    }
 }
 
 impl Kind {
@@ -57,108 +77,188 @@ impl Kind {
             _ => return None,
         })
     }
-}
 
-/// The first members of an object that are not empty.
-struct Object<'a>(Vec<(Cow<'a, str>, &'a str)>);
-
-impl<'a> Object<'a> {
-    fn new(json: &'a str) -> Self {
-        let mut items = items(json);
-        let members = std::iter::from_fn(|| Some((text(items.next()?), items.next()?))).take(MAX_MEMBERS);
-        Object(members.filter(|(_, value)| !matches!(*value, "null" | "[]" | "\"\"")).collect())
-    }
-
-    fn find(&self, names: &[&'static str]) -> Option<(&'static str, &'a str)> {
-        names.iter().find_map(|&name| Some((name, self.0.iter().find(|(key, _)| key == name)?.1)))
-    }
-
-    fn get(&self, names: &[&'static str]) -> Option<&'a str> {
-        Some(self.find(names)?.1)
-    }
-
-    fn text(&self, names: &[&'static str]) -> String {
-        text(self.get(names).unwrap_or_default()).into_owned()
+    /// Whether a message of this kind may have a part of another.
+    fn may_hold(self, part: Kind) -> bool {
+        self == part
+            || matches!(
+                (self, part),
+                (Kind::Assistant, Kind::Thinking | Kind::ToolCall) | (Kind::Assistant | Kind::User, Kind::ToolResult)
+            )
     }
 }
 
-/// Whether a text is an array of strings, arrays or objects, or an object.
-pub fn is_json(text: &str) -> bool {
-    let mut start = text.bytes().filter(|byte| !byte.is_ascii_whitespace());
-    matches!((start.next(), start.next()), (Some(b'{'), Some(b'"')) | (Some(b'['), Some(b'"' | b'[' | b'{')))
+/// The string of a part that has nothing but its text.
+pub fn text_of_part(json: &str) -> Option<&str> {
+    let part = Object::new(json);
+    let (name, string) = part.find(&TEXTS).filter(|(_, value)| value.starts_with('"'))?;
+    let is_text = matches!(&*part.text(&["type"]), "text" | "input_text" | "output_text");
+    (part.has_only(&[&["text"]]) || is_text && part.has_only(&[&[name, "type"]])).then_some(string)
+}
+
+/// What a tool gave: the texts of a list of such parts, or else the value.
+pub fn result(value: &str) -> String {
+    let parts: Option<Vec<_>> = items(value).take(MAX_PARTS).map(|part| text_of_part(part).map(text)).collect();
+    match parts.filter(|parts| value.starts_with('[') && (1..MAX_PARTS).contains(&parts.len())) {
+        Some(parts) => parts.join("\n"),
+        None => text(value).into_owned(),
+    }
+}
+
+/// Whether it is a tool's message whose parts are the results.
+fn has_results(message: &Object) -> bool {
+    let parts = message.get(&["content"]).filter(|it| it.starts_with('[') && message.get(&["type"]).is_none());
+    parts.and_then(|parts| items(parts).next()).map(Object::new).is_some_and(|first| {
+        Kind::of(&first.text(&["type"])) == Some(Kind::ToolResult) || first.get(&["toolResult"]).is_some()
+    })
+}
+
+/// What some values are, unless they say otherwise.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    kind: Kind,
+    is_in_message: bool,
+    /// Whether they are that message's list of calls.
+    is_listed: bool,
+    /// That message's role, if it is none of the usual ones.
+    role: &'a str,
 }
 
 /// Reads one value at a time.
 pub struct Reader<'a> {
-    /// The values still to be read at each depth, with what they are unless they say otherwise.
-    open: Vec<(Kind, Box<dyn Iterator<Item = &'a str> + Send + 'a>)>,
-    /// Whether it has met a role or a tool's call. Other JSON may have a member `text` too.
+    /// The values still to be read at each depth.
+    open: Vec<(Place<'a>, Box<dyn Iterator<Item = &'a str> + Send + 'a>)>,
+    /// The calls among the last message's parts. Its list of calls may have them again.
+    calls: HashSet<u64>,
+    /// Whether it has met a message or a tool's call. Other JSON may have a member `text` too.
     pub is_chat: bool,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(json: &'a str, kind: Kind) -> Self {
-        let mut reader = Reader { open: Vec::new(), is_chat: false };
-        reader.enter(json.trim_start(), kind);
+    /// With `is_message`, the JSON is one message of that kind, or its parts.
+    pub fn new(json: &'a str, kind: Kind, is_message: bool) -> Self {
+        let mut reader = Reader { open: Vec::new(), calls: HashSet::new(), is_chat: is_message };
+        reader.enter(json.trim(), Place { kind, is_in_message: is_message, is_listed: false, role: "" });
         reader
     }
 
-    fn enter(&mut self, value: &'a str, kind: Kind) {
+    fn enter(&mut self, value: &'a str, place: Place<'a>) {
         match value.starts_with('[') {
-            true => self.open.push((kind, Box::new(items(value)))),
-            false => self.open.push((kind, Box::new([value].into_iter()))),
+            true => self.open.push((place, Box::new(items(value)))),
+            false => self.open.push((place, Box::new([value].into_iter()))),
         }
     }
 
     /// What the next value says itself, or `None` at the end.
     pub fn step(&mut self) -> Option<Option<Piece>> {
-        let (kind, values) = self.open.last_mut()?;
-        let (kind, Some(value)) = (*kind, values.next()) else { return self.open.pop().map(|_| None) };
-        let plain = || Piece { kind, name: String::new(), text: text(value).into_owned() };
+        let (place, values) = self.open.last_mut()?;
+        let (place, Some(value)) = (*place, values.next()) else { return self.open.pop().map(|_| None) };
+        let plain = || Some(Piece::new(place.kind, text(value)).named(place.role));
         Some(match value.as_bytes().first() {
-            _ if self.open.len() > MAX_DEPTH => Some(plain()),
-            Some(b'{') => self.object(value, kind),
+            _ if self.open.len() > MAX_DEPTH => plain(),
+            Some(b'{') => self.object(value, place).unwrap_or_else(plain),
             Some(b'[') => {
-                self.enter(value, kind);
+                self.enter(value, place);
                 None
             }
-            _ => Some(plain()),
+            _ => plain(),
         })
     }
 
-    fn object(&mut self, json: &'a str, outer: Kind) -> Option<Piece> {
+    /// `None` if it is not understood.
+    fn object(&mut self, json: &'a str, outer: Place<'a>) -> Option<Option<Piece>> {
         let object = Object::new(json);
-        let sort = object.text(&["type", "part_kind"]);
-        let own = Kind::of(&object.text(&["role"])).or(Kind::of(&sort).filter(|_| sort != "function"));
-        self.is_chat |= own.is_some() || outer == Kind::ToolCall || sort.ends_with("text");
-        self.is_chat |= outer == Kind::User && object.get(&["prompt"]).is_some();
-        let kind = own.unwrap_or(outer);
-        // LangChain keeps a message's members in `data`, and OpenAI's responses have lists of items.
-        let wrapped = object.find(&["data"]).filter(|_| own.is_some());
-        let listed = || object.find(&["input", "output"]).filter(|(_, it)| own.is_none() && it.starts_with('['));
-        let mut held = HOLDERS.map(|names| object.find(names));
-        held[2] = held[2].or(wrapped).or_else(listed);
-        let piece = |object: &Object, names| Piece { kind, name: object.text(NAMES), text: object.text(names) };
-        let has_parts = |json: &str| {
-            json.starts_with('[') && items(json).take(1).any(|it| Object::new(it).get(&["type"]).is_some())
+        let (sort, role) = (object.text(&["type", "part_kind"]), object.get(&["role"]).map(|it| it.trim_matches('"')));
+        let own = role.and_then(Kind::of).or(Kind::of(&sort).filter(|_| sort != "function"));
+        let place = Place {
+            kind: own.unwrap_or(outer.kind),
+            is_in_message: outer.is_in_message || own.is_some() || role.is_some(),
+            is_listed: outer.is_listed,
+            role: role.filter(|_| own.is_none()).unwrap_or(outer.role),
         };
-        match (kind, object.get(RESULTS)) {
-            (Kind::ToolCall, _) => {
-                return Some(piece(&object.get(&["function"]).map_or(object, Object::new), ARGUMENTS));
-            }
-            (Kind::ToolResult, Some(result)) if !has_parts(result) => {
-                // The AI SDK says of a result whether it is text or JSON.
-                let typed = Some(Object::new(result)).filter(|it| it.0.len() == 2 && it.get(&["type"]).is_some());
-                let result = typed.and_then(|typed| typed.get(&["value"])).unwrap_or(result);
-                return Some(Piece { text: text(result).into_owned(), ..piece(&object, &[]) });
-            }
-            (Kind::ToolResult, Some(parts)) => held[2] = Some(("", parts)),
-            _ if held.iter().all(Option::is_none) => {
-                return own.is_none().then(|| Piece { kind, name: String::new(), text: json.to_owned() });
-            }
-            _ => {}
+        let is_other_speaker = role.is_some() && own != Some(outer.kind);
+        if outer.is_in_message && (is_other_speaker || !outer.kind.may_hold(place.kind)) {
+            return None;
         }
-        held.into_iter().flatten().rev().for_each(|(name, value)| self.enter(value, Kind::of(name).unwrap_or(kind)));
-        None
+        if !outer.is_in_message {
+            self.calls = HashSet::new();
+        }
+        // LangChain keeps a message's members in `data`.
+        if let Some(data) = object.get(&["data"]).filter(|it| it.starts_with('{') && own.is_some())
+            && object.has_only(&[&["type", "data"]])
+        {
+            self.enter(data, place);
+            return Some(None);
+        }
+        let is_bare = place.is_in_message && (own.is_some() || sort.is_empty()) && object.has_only(&[LABELS]);
+        let read = match place.kind {
+            Kind::ToolCall => self.call(&object, outer.is_listed),
+            Kind::ToolResult if object.any(RESULTS).is_some() && !has_results(&object) => Some(Self::result(&object)),
+            _ => self.holder(&object, place),
+        };
+        let read = read.or(is_bare.then_some(None));
+        let is_said = !is_bare || object.any(HOLDERS[2]).is_some();
+        self.is_chat |=
+            read.is_some() && is_said && (own.is_some() || outer.is_in_message || place.kind == Kind::ToolCall);
+        self.is_chat |= !sort.is_empty() && text_of_part(json).is_some();
+        read
+    }
+
+    fn call(&mut self, object: &Object, is_listed: bool) -> Option<Option<Piece>> {
+        let inner = object.get(&["function", "custom"]).map(Object::new);
+        let call = inner.as_ref().unwrap_or(object);
+        let arguments = call.any(ARGUMENTS).filter(|&it| it != "null");
+        call.get(NAMES).or(arguments)?;
+        let piece = Piece::new(Kind::ToolCall, text(arguments.unwrap_or_default())).named(&call.text(NAMES));
+        if !is_listed {
+            self.calls.insert(piece.gist());
+        }
+        Some(Some(piece).filter(|piece| !is_listed || self.calls.is_empty() || !self.calls.contains(&piece.gist())))
+    }
+
+    fn result(object: &Object) -> Option<Piece> {
+        let value = object.any(RESULTS)?;
+        let inner = Object::new(value);
+        // Langfuse lists the tools that a model is offered as messages of theirs.
+        let is_offer = inner.text(&["type"]) == "function" && inner.get(&["function"]).is_some()
+            || inner.get(&["input_schema"]).is_some();
+        if is_offer && object.has_only(&[&["role", "content"]]) {
+            return None;
+        }
+        // The AI SDK says of a result whether it is text or JSON.
+        let is_typed = object.text(&["type"]) == "tool-result" && inner.has_only(&[&["type", "value"]]);
+        let value = inner.any(&["value"]).filter(|_| is_typed && inner.get(&["type"]).is_some()).unwrap_or(value);
+        Some(Piece::new(Kind::ToolResult, result(value)).named(&object.text(NAMES)))
+    }
+
+    /// Goes on with the members that hold messages or parts.
+    fn holder(&mut self, object: &Object<'a>, place: Place<'a>) -> Option<Option<Piece>> {
+        let mut held = HOLDERS.map(|names| object.find(names));
+        let inside = |outer, names| Object::new(object.get(&[outer])?).find(names);
+        if place.is_in_message {
+            held[0] = None;
+            held[2] = held[2].or_else(|| object.find(&["summary", "audio"]));
+            held[3] = held[3].or_else(|| inside("additional_kwargs", HOLDERS[3]));
+        } else {
+            // OpenAI's responses have lists of items, and repeat the instructions of their requests.
+            let listed = object.find(&["input", "output"]).filter(|(_, it)| it.starts_with('['));
+            let is_reply = listed.is_some_and(|(name, _)| name == "output");
+            held[0] = held[0].filter(|_| !is_reply).or_else(|| inside("config", HOLDERS[0]));
+            held[1] = held[1].filter(|(_, it)| it.starts_with('"'));
+            held[2] = held[2].filter(|(name, _)| !["text", "prompt"].contains(name)).or(listed).or(held[2]);
+            let is_request = object.get(&["model"]).is_some() || object.has_only(&HOLDERS);
+            self.is_chat |= place.kind == Kind::User && is_request && object.get(&["prompt"]).is_some();
+        }
+        let kind = |name| Kind::of(name).unwrap_or(place.kind);
+        if held.iter().all(Option::is_none) {
+            return (place.is_in_message && object.any(HOLDERS[2]).is_some()).then_some(None);
+        }
+        if place.is_in_message && !held.iter().flatten().all(|(name, _)| place.kind.may_hold(kind(name))) {
+            return None;
+        }
+        for (name, value) in held.into_iter().flatten().rev() {
+            self.enter(value, Place { kind: kind(name), is_listed: name == "tool_calls", ..place });
+        }
+        Some(None)
     }
 }

@@ -1,9 +1,14 @@
 //! A trace as one conversation: its messages and tool calls in order, without the history that each call repeats.
 //! See `journal/transcripts.md`.
 
+mod gist;
 mod history;
 mod messages;
+mod object;
+mod order;
+mod shown;
 mod sides;
+mod texts;
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
@@ -20,6 +25,7 @@ use super::{
     reply::{self, json_len},
 };
 use history::History;
+use order::Ties;
 
 /// About the most bytes of a page.
 const PAGE_BYTES: usize = 4 << 20;
@@ -54,7 +60,7 @@ pub struct Entry {
     /// What it is.
     #[schema(inline)]
     pub kind: Kind,
-    /// The tool, or the span that failed or is unread.
+    /// The tool, an unusual role, or the span that gave it, failed or is unread.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub name: String,
     /// What was said. For a tool's call, its arguments.
@@ -176,21 +182,31 @@ impl Page {
     }
 
     async fn fill(mut self, mut reader: TraceReader, mut history: History, work: Work) -> Result<Transcript> {
-        let (mut hold, mut exists) = (work.reserve(0).await?, false);
-        while let Some(chunk) = reader.next().await? {
-            for (at, span) in chunk.spans.iter().enumerate() {
-                if at % 32 == 31 {
-                    tidewrack_index::pause().await;
-                }
-                let in_use = 4 * self.bytes + history.memory();
-                hold.ensure(&work, in_use + sides::memory_for(span), in_use).await?;
-                exists = true;
-                if !self.take(history.add(span).await) {
-                    return Ok(Transcript { next_cursor: Some(self.cursor()), entries: self.entries });
+        let (mut hold, mut ties, mut exists, mut spans) = (work.reserve(0).await?, Ties::default(), false, 0_usize);
+        loop {
+            let chunk = reader.next().await?;
+            let (mut rest, is_last) = (chunk.as_ref().map_or(&[][..], |chunk| &chunk.spans).iter(), chunk.is_none());
+            let mut left = is_last.then(|| ties.take());
+            while let Some(ordered) = rest.next().map(|span| ties.push(span)).or_else(|| left.take()) {
+                let tied =
+                    ties.memory() + ordered.iter().map(|span| span.body.len()).sum::<usize>().min(order::MAX_BYTES);
+                for span in &ordered {
+                    (exists, spans) = (true, spans + 1);
+                    if spans.is_multiple_of(32) {
+                        tidewrack_index::pause().await;
+                    }
+                    let in_use = 4 * self.bytes + history.memory() + tied;
+                    hold.ensure(&work, in_use + sides::memory_for(span), in_use).await?;
+                    if !self.take(history.add(span).await) {
+                        return Ok(Transcript { next_cursor: Some(self.cursor()), entries: self.entries });
+                    }
                 }
             }
+            if is_last {
+                break;
+            }
         }
-        let next_cursor = (!self.take(history.until(u64::MAX))).then(|| self.cursor());
+        let next_cursor = (!self.take(history.finish().await)).then(|| self.cursor());
         match self.from {
             _ if !exists => Err(Error::not_found("there is no such trace")),
             Some(_) => Err(Error::new(

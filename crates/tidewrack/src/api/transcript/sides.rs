@@ -1,229 +1,307 @@
 //! What one span was given, and what it gave.
 
-use std::{borrow::Cow, collections::BTreeMap, sync::LazyLock};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, HashSet},
+    sync::LazyLock,
+};
 
-use tidewrack_index::pause;
 use tidewrack_spans::{
     otlp::{Part, Span, Value},
-    query::{CallReader, Fields, json},
+    query::{CallReader, Fields},
 };
 
 use super::{
     Kind,
-    messages::{Piece, Reader, is_json},
+    messages::Piece,
+    object::is_json,
+    texts::{Form, MAX_STEPS, Pace, Version, data},
 };
 
-/// A larger span is not read, nor one with more attributes, events and parts of messages.
+/// A larger span is not read.
 const MAX_BYTES: usize = 8 << 20;
-const MAX_STEPS: usize = 100_000;
 
 static ALIASES: LazyLock<[Fields; 2]> = LazyLock::new(|| ["input", "output"].map(Fields::new));
 /// Keys that add to the others of their side. Those are versions of each other.
 const EXTRAS: [(&str, usize, Kind); 2] =
     [("gen_ai.system_instructions", 0, Kind::System), ("ai.response.toolCalls", 1, Kind::ToolCall)];
+/// Keys that have nothing but what a model wrote.
+const PLAIN: [&str; 3] = ["ai.response.text", "ai.response.object", "final_result"];
+/// Where a GenAI event has its message.
+const EVENT_KEYS: [&str; 5] = ["body", "content", "message", "tool_calls", "gen_ai.event.content"];
+/// The log records that have a model's answer.
+const ANSWERS: [&str; 2] = ["gen_ai.choice", "gen_ai.client.inference.operation.details"];
+const KIND_KEYS: [&str; 5] = [
+    "openinference.span.kind",
+    "langsmith.span.kind",
+    "traceloop.span.kind",
+    "langfuse.observation.type",
+    "mlflow.spanType",
+];
+/// Their words for work that speaks with nobody.
+const STEPS: [&str; 8] = ["chain", "task", "retriever", "parser", "prompt", "guardrail", "evaluator", "unknown"];
+
+type Attributes<'a> = [(&'a str, Cow<'a, str>)];
 
 /// What a span does.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Actor {
     Model,
-    Tool(String),
+    /// It is a log record with one message of a model's input.
+    Record,
+    Tool {
+        name: String,
+        is_mcp: bool,
+    },
+    /// A framework's step.
+    Step,
     Other,
 }
 
 /// The most memory that reading a span takes.
 pub fn memory_for(span: &Span) -> usize {
     let len = Some(span.body.len()).filter(|&len| len <= MAX_BYTES).unwrap_or(0);
-    6 * len + 400 * MAX_STEPS.min(len / 2)
-}
-
-/// One version of a side.
-#[derive(Default)]
-struct Version {
-    is_chat: bool,
-    pieces: Vec<Piece>,
+    8 * len + 800 * MAX_STEPS.min(len / 2)
 }
 
 /// A message that was written one attribute at a time, by OpenInference or OpenLLMetry.
 #[derive(Default)]
 struct Numbered {
-    role: Option<Kind>,
+    role: String,
     texts: Vec<String>,
     /// The name and arguments of each.
     calls: BTreeMap<u32, [String; 2]>,
 }
 
 #[derive(Default)]
-struct Side {
+struct Side<'a> {
     /// The fullest version so far.
     best: Version,
     extras: Vec<Piece>,
-    numbered: BTreeMap<u32, Numbered>,
+    /// Each list by the first part of its keys.
+    numbered: BTreeMap<&'a str, BTreeMap<u32, Numbered>>,
     /// What its events say.
-    events: Vec<Piece>,
+    events: Version,
 }
 
-impl Side {
+impl<'a> Side<'a> {
     fn offer(&mut self, version: Version) {
-        if (version.is_chat, version.pieces.len()) > (self.best.is_chat, self.best.pieces.len()) {
+        // Messages that are inside one of another version were typed.
+        let is_inside = |inner: &Version, outer: &Version| {
+            let has = |typed: &String| outer.pieces.iter().any(|piece| piece.text.contains(typed));
+            outer.is_chat && inner.typed.as_ref().is_some_and(has)
+        };
+        let is_fuller = (version.is_chat, version.pieces.len()) > (self.best.is_chat, self.best.pieces.len());
+        if is_inside(&self.best, &version) || is_fuller && !is_inside(&version, &self.best) {
             self.best = version;
         }
     }
 
     /// Takes an attribute such as `llm.input_messages.3.message.role`, if its key is like that.
-    fn add_numbered(&mut self, key: &str, text: &str) -> Option<()> {
+    fn add_numbered(&mut self, key: &'a str, text: &str) -> Option<()> {
         let mut numbers = key.split('.').filter_map(|part| part.parse().ok());
-        let message = self.numbered.entry(numbers.next()?).or_default();
+        let number = numbers.next()?;
+        let message = self.numbered.entry(key.split('.').next()?).or_default().entry(number).or_default();
         let (is_call, call) =
             (key.contains("tool_calls") || key.contains("function_call"), numbers.next().unwrap_or(0));
         match key.rsplit('.').next()? {
             last if is_call && last.ends_with("name") => message.calls.entry(call).or_default()[0] = text.into(),
             last if is_call && last.contains("arguments") => message.calls.entry(call).or_default()[1] = text.into(),
-            "role" => message.role = Kind::of(text),
-            "content" | "text" => message.texts.push(text.into()),
+            "role" => message.role = text.into(),
+            "content" | "text" | "refusal" | "user" => message.texts.push(text.into()),
+            last if last.parse::<u32>().is_ok() => message.texts.push(text.into()),
             _ => {}
         }
         Some(())
     }
+
+    /// `kind` is that of a message without a role.
+    async fn finish(mut self, kind: Kind, pace: &mut Pace) -> Option<Version> {
+        for (list, messages) in std::mem::take(&mut self.numbered) {
+            // OpenInference has keys for parts.
+            let (form, mut pieces) = (if list == "llm" { Form::Plain } else { Form::Content }, Vec::new());
+            for Numbered { role, texts, calls } in messages.into_values() {
+                let (kind, name) = Kind::of(&role).map_or((kind, &*role), |own| (own, ""));
+                for text in texts {
+                    let form = if kind == Kind::ToolResult { Form::Content } else { form };
+                    pieces.extend(pace.read(&text, kind, form).await?.pieces.into_iter().map(|it| it.named(name)));
+                }
+                pieces.extend(calls.into_values().map(|[name, text]| Piece::new(Kind::ToolCall, text).named(&name)));
+            }
+            self.offer(Version { is_chat: !pieces.is_empty(), pieces, typed: None });
+        }
+        let events = std::mem::take(&mut self.events);
+        self.offer(Version { is_chat: !events.pieces.is_empty(), ..events });
+        let at = if kind == Kind::User { 0 } else { self.best.pieces.len() };
+        // The messages may have the instructions or the calls too.
+        let near = if kind == Kind::User { 0 } else { at.saturating_sub(self.extras.len()) };
+        if !self.best.pieces[near..]
+            .iter()
+            .take(self.extras.len())
+            .map(Piece::gist)
+            .eq(self.extras.iter().map(Piece::gist))
+        {
+            self.best.pieces.splice(at..at, self.extras);
+        }
+        let is_said = |it: &Piece| !it.text.is_empty() || matches!(it.kind, Kind::ToolCall | Kind::ToolResult);
+        self.best.pieces.retain(is_said);
+        Some(self.best)
+    }
 }
 
-/// Counts the steps of reading a span, and lets others have a turn.
-struct Pace(usize);
+struct Sides<'a> {
+    actor: Actor,
+    /// Strands writes the content of every message as JSON.
+    has_json_content: bool,
+    both: [Side<'a>; 2],
+    pace: Pace,
+}
 
-impl Pace {
-    async fn step(&mut self, bytes: usize) -> Option<()> {
-        self.0 += 1;
-        if bytes > 16 << 10 || self.0.is_multiple_of(64) {
-            pause().await;
-        }
-        (self.0 <= MAX_STEPS).then_some(())
+fn get<'t>(attributes: &'t Attributes, key: &str) -> Option<&'t str> {
+    attributes.iter().find(|(own, _)| *own == key).map(|(_, text)| &**text)
+}
+
+/// The side and the speaker of a GenAI event or log record, if its name is that of one.
+fn speaker(event: &str) -> Option<(usize, Kind)> {
+    match event.strip_prefix("gen_ai.")? {
+        "choice" => Some((1, Kind::Assistant)),
+        role => Some((0, Kind::of(role.strip_suffix(".message")?)?)),
+    }
+}
+
+impl<'a> Sides<'a> {
+    fn is_tool(&self) -> bool {
+        matches!(self.actor, Actor::Tool { .. })
     }
 
-    /// What a text says: the pieces of its messages, or else itself.
-    async fn read(&mut self, text: &str, kind: Kind) -> Option<Version> {
-        let (mut reader, mut pieces) = (Reader::new(if is_json(text) { text } else { "[]" }, kind), Vec::new());
-        while let Some(piece) = reader.step() {
-            self.step(piece.as_ref().map_or(text.len() / 64, |piece| piece.text.len())).await?;
-            pieces.extend(piece);
-        }
-        if !reader.is_chat {
-            // MLflow, for one, sends a plain string as JSON.
-            let is_quoted = text.starts_with('"') && serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok();
-            pieces = vec![Piece {
-                kind,
-                name: String::new(),
-                text: if is_quoted { json::text(text) } else { text.into() }.into(),
-            }];
-        }
-        Some(Version { is_chat: reader.is_chat, pieces })
+    fn kind(&self, side: usize) -> Kind {
+        [[Kind::User, Kind::Assistant], [Kind::ToolCall, Kind::ToolResult]][usize::from(self.is_tool())][side]
     }
 
-    /// Takes the message of a GenAI event or log record, if its name is that of one.
-    async fn event(&mut self, name: &str, attributes: &[(&str, Cow<'_, str>)], sides: &mut [Side; 2]) -> Option<()> {
-        let (side, kind) = match name.strip_prefix("gen_ai.") {
-            Some("choice") => (1, Some(Kind::Assistant)),
-            role => (0, role.and_then(|role| Kind::of(role.strip_suffix(".message")?))),
+    async fn event(&mut self, name: &str, attributes: &Attributes<'_>) -> Option<()> {
+        let Some((side, kind)) = speaker(name) else { return Some(()) };
+        // Two keys may have the same calls.
+        let mut calls = HashSet::new();
+        for (key, text) in attributes.iter().filter(|(key, _)| EVENT_KEYS.contains(key)) {
+            // A text that is owned was sent as a structure.
+            let is_structure = matches!(text, Cow::Owned(_));
+            let is_json = *key != "content" || self.has_json_content || is_structure;
+            let form = if is_json { Form::Message } else { Form::Content };
+            let mut version = match self.is_tool() {
+                true => data(text, self.kind(side)),
+                false if is_structure && ["{}", "[]", "null"].contains(&&**text) => continue,
+                false => self.pace.read(text, Kind::of(key).unwrap_or(kind), form).await?,
+            };
+            version.pieces.retain(|piece| piece.kind != Kind::ToolCall || !calls.contains(&piece.gist()));
+            calls.extend(version.pieces.iter().filter(|piece| piece.kind == Kind::ToolCall).map(Piece::gist));
+            let events = &mut self.both[side].events;
+            events.typed = (side == 1 && version.is_chat && events.pieces.is_empty()).then(|| text.to_string());
+            events.pieces.extend(version.pieces);
+        }
+        Some(())
+    }
+
+    /// `is_text` says of each side whether OpenInference has marked its value so.
+    async fn attribute(&mut self, key: &'a str, sent: Cow<'_, str>, is_text: [bool; 2], is_root: bool) -> Option<()> {
+        let text = &*sent;
+        if let Some(&(_, side, kind)) = EXTRAS.iter().find(|(extra, ..)| *extra == key) {
+            let form = if text.starts_with('[') { Form::Message } else { Form::Plain };
+            let pieces = self.pace.read(text, kind, form).await?.pieces;
+            self.both[side].extras.extend(pieces.into_iter().filter(|_| text != "[]"));
+            return Some(());
+        }
+        let side = match key {
+            // The first has the whole run, as it stood at the end.
+            "pydantic_ai.all_messages" | "tool.result" => Some(1),
+            "ai.prompt.tools" | "ai.prompt.toolChoice" | "ai.prompt.format" => None,
+            "gcp.vertex.agent.llm_request" | "gcp.vertex.agent.llm_response" if self.is_tool() => None,
+            _ => ALIASES.iter().position(|alias| alias.contains(key)),
         };
-        let Some(kind) = kind else { return Some(()) };
-        for (key, text) in attributes {
-            if ["body", "content", "message", "tool_calls", "gen_ai.event.content"].contains(key) {
-                let kind = Kind::of(key).unwrap_or(kind);
-                // The event's name stands for its role.
-                let text = match text.strip_prefix('{').filter(|_| is_json(text) && *key != "content") {
-                    Some(members) => format!(r#"{{"type":"text",{members}"#).into(),
-                    None => text.clone(),
-                };
-                sides[side].events.extend(self.read(&text, kind).await?.pieces);
+        let Some(side) = side.filter(|&side| self.both[side].add_numbered(key, text).is_none()) else {
+            return Some(());
+        };
+        let form = match key {
+            "input.value" | "output.value" if is_text[side] => Form::Plain,
+            "llm.prompts" => Form::Message,
+            _ if PLAIN.contains(&key) => Form::Plain,
+            _ => Form::Messages,
+        };
+        let kind = self.kind(side);
+        let mut version = if self.is_tool() { data(text, kind) } else { self.pace.read(text, kind, form).await? };
+        if version.is_chat && !key.ends_with("messages") && matches!(sent, Cow::Borrowed(_)) {
+            version.typed = Some(text.to_string());
+            let has_others = version.pieces.iter().any(|piece| matches!(piece.kind, Kind::System | Kind::User));
+            if self.actor == Actor::Model && side == 1 && has_others {
+                version = Version::plain(kind, text);
             }
+        }
+        let is_state = matches!(self.actor, Actor::Step | Actor::Other) && !version.is_chat;
+        // A framework's steps pass their state along.
+        if !(is_state && form != Form::Plain && (text == "{}" || !is_root && is_json(text))) {
+            self.both[side].offer(version);
         }
         Some(())
     }
 }
 
-fn actor(span: &Span, attributes: &[(&str, Cow<'_, str>)]) -> Actor {
+async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut Pace) -> Option<Actor> {
     let mut reader = CallReader::default();
     for (key, text) in attributes {
         reader.add(Part::Attributes, key, Value::Text { text, at: 0 });
+        while let Some(nanos) = reader.step() {
+            pace.step(nanos).await?;
+        }
     }
     let call = reader.finish(span);
-    match call.tool {
-        Some(tool) => Actor::Tool(tool.into_owned()),
-        None if call == Default::default() => Actor::Other,
-        None => Actor::Model,
-    }
+    let is_step = |kind: &str| STEPS.iter().any(|step| step.eq_ignore_ascii_case(kind.trim_matches('"')));
+    Some(match call.tool {
+        Some(name) => Actor::Tool { name: name.into_owned(), is_mcp: get(attributes, "mcp.method.name").is_some() },
+        None if call != Default::default() || reader.is_cached() || ANSWERS.contains(&name) => Actor::Model,
+        None if speaker(name).is_some() => Actor::Record,
+        None if span.attributes_among(&KIND_KEYS).any(is_step) => Actor::Step,
+        None => Actor::Other,
+    })
 }
 
 /// What a span does, was given and gave. It is `None` if that is too much to read.
-pub async fn of(span: &Span) -> Option<(Actor, [Vec<Piece>; 2])> {
+pub async fn of(span: &Span) -> Option<(Actor, [Version; 2])> {
     if span.body.len() > MAX_BYTES {
         return None;
     }
     let mut attributes = Vec::from_iter(span.attribute_texts().take(MAX_STEPS));
-    let (actor, mut pace, mut sides) = (actor(span, &attributes), Pace(attributes.len()), <[Side; 2]>::default());
-    let own_name = attributes.iter().find(|(key, _)| *key == "event.name").map_or(span.name(), |(_, name)| name);
-    pace.event(own_name, &attributes, &mut sides).await?;
+    let (name, mut pace) = (get(&attributes, "event.name").unwrap_or(span.name()), Pace(attributes.len()));
+    let actor = actor(span, name, &attributes, &mut pace).await?;
+    let has_json_content =
+        ["gen_ai.system", "gen_ai.provider.name"].iter().any(|key| get(&attributes, key) == Some("strands-agents"));
+    let is_text = ["input.mime_type", "output.mime_type"].map(|key| get(&attributes, key) == Some("text/plain"));
+    let mut sides = Sides { actor, has_json_content, both: Default::default(), pace };
+    sides.event(name, &attributes).await?;
     let mut left = MAX_STEPS;
     let events = Vec::from_iter(span.event_texts().take(MAX_STEPS).map(|(name, own)| {
         let own = Vec::from_iter(own.take(left));
         left -= own.len();
         (name, own)
     }));
-    pace.0 += MAX_STEPS - left + events.len();
-    pace.step(span.body.len()).await?;
+    sides.pace.0 += MAX_STEPS - left + events.len();
+    sides.pace.step(span.body.len()).await?;
     for (name, own) in events {
-        pace.event(name, &own, &mut sides).await?;
+        sides.event(name, &own).await?;
         attributes.extend(own);
     }
-    let kinds =
-        if let Actor::Tool(_) = actor { [Kind::ToolCall, Kind::ToolResult] } else { [Kind::User, Kind::Assistant] };
     for (key, text) in attributes {
-        pace.step(0).await?;
-        if let Some(&(_, side, kind)) = EXTRAS.iter().find(|(extra, ..)| *extra == key) {
-            sides[side].extras.extend(pace.read(&text, kind).await?.pieces);
-            continue;
-        }
-        let side = match key {
-            // The first has the whole run, as it stood at the end.
-            "pydantic_ai.all_messages" | "tool.result" => Some(1),
-            "ai.prompt.tools" | "ai.prompt.toolChoice" | "ai.prompt.format" => None,
-            _ => ALIASES.iter().position(|alias| alias.contains(key)),
-        };
-        let Some(side) = side.filter(|&side| sides[side].add_numbered(key, &text).is_none()) else { continue };
-        let mut version = pace.read(&text, kinds[side]).await?;
-        match &actor {
-            // A tool's arguments and result are data, even if they look like messages. But LangChain wraps a result in one.
-            Actor::Tool(_)
-                if version.is_chat && (side == 0 || version.pieces.iter().any(|it| it.kind != Kind::ToolResult)) =>
-            {
-                version.pieces = vec![Piece { kind: kinds[side], name: String::new(), text: text.into_owned() }];
-            }
-            // The state that a framework's steps pass along.
-            Actor::Other if !version.is_chat && is_json(&text) && span.parent.is_some() => continue,
-            _ => {}
-        }
-        sides[side].offer(version);
+        sides.pace.step(text.len()).await?;
+        sides.attribute(key, text, is_text, span.parent.is_none()).await?;
     }
-    let mut both = [Vec::new(), Vec::new()];
-    for (at, mut side) in sides.into_iter().enumerate() {
-        let mut pieces = Vec::new();
-        for (_, Numbered { role, texts, calls }) in std::mem::take(&mut side.numbered) {
-            for text in texts {
-                pieces.extend(pace.read(&text, role.unwrap_or(kinds[at])).await?.pieces);
-            }
-            pieces.extend(calls.into_values().map(|[name, text]| Piece { kind: Kind::ToolCall, name, text }));
-        }
-        for pieces in [pieces, std::mem::take(&mut side.events)] {
-            side.offer(Version { is_chat: !pieces.is_empty(), pieces });
-        }
-        let (mut first, last) = if at == 0 { (side.extras, side.best.pieces) } else { (side.best.pieces, side.extras) };
-        first.extend(last);
-        first.retain(|piece| !piece.text.trim().is_empty() || !piece.name.is_empty());
-        both[at] = first;
-    }
-    if let Actor::Tool(tool) = &actor {
+    let kinds = [0, 1].map(|side| sides.kind(side));
+    let Sides { actor, both: [given, gave], mut pace, .. } = sides;
+    let mut both = [given.finish(kinds[0], &mut pace).await?, gave.finish(kinds[1], &mut pace).await?];
+    if let Actor::Tool { name, .. } = &actor {
         // A call has its place even if its arguments were not recorded.
-        let bare = both[0].is_empty().then(|| Piece { kind: Kind::ToolCall, name: String::new(), text: String::new() });
-        both[0].extend(bare);
-        both.iter_mut().flatten().for_each(|piece| piece.name = tool[..tool.floor_char_boundary(256)].to_owned());
+        let bare = both[0].pieces.is_empty().then(|| Piece::new(Kind::ToolCall, ""));
+        both[0].pieces.extend(bare);
+        for side in &mut both {
+            side.pieces = side.pieces.drain(..).map(|piece| piece.named(name)).collect();
+        }
     }
     Some((actor, both))
 }

@@ -1,0 +1,325 @@
+//! Has a call count once though two spans record it. No source can tell that, since the two may lie in different ones.
+//!
+//! A search that names `@call` therefore reads the calls around the spans that may be such, and finds the [`pairs`]. One of each is a
+//! *repeat*, and loses its `@call` fields. Sources are told only by the query, in terms that every release knows.
+//!
+//! | The search | The spans that are judged |
+//! |---|---|
+//! | A page of spans that a repeat can only leave | Its hits |
+//! | Any other | The newest [`SUSPECTS`] that may match, for as long as they have pairs, up to [`MOST_JUDGED`] |
+//!
+//! See `journal/bug-358-calls-recorded-twice.md`.
+
+mod pairs;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::FutureExt;
+use tidewrack_index::{Breakdown, Dimension, Filter, Grouping, Search, Values};
+use tidewrack_spans::{
+    SpanId, SpanKey, TraceId,
+    query::{CallField, Condition, Fields, Query, Traces},
+};
+
+use self::pairs::Record;
+use super::{
+    coordinator::HIT_MEMORY,
+    gathered::Room,
+    matches::{Hits, Matches, traces_of},
+    scan::Keyed,
+    snapshot::Snapshot,
+};
+use crate::{SearchRequest, base::fault::Outcome};
+
+/// The most spans that one search compares.
+const MOST_JUDGED: usize = 50_000;
+/// The first page of spans that is read for that, and each later one.
+const PAGES: (usize, usize) = (2_000, 8_000);
+/// Two spans of one call start within so many nanoseconds.
+const NEAR: u64 = 600_000_000_000;
+/// What a repeat adds to a query.
+const REPEAT_BYTES: usize = 40;
+
+/// The inner span of ADK's first schema, and the only one of its second with the stable conventions.
+const ADK: &str = "@name:generate_content @gcp.vertex.agent.event_id:* @gen_ai.system:* NOT @gen_ai.provider.name:*";
+/// One span of each pair matches one of these: for models, and for tools. An SDK that records twice does so for each call, so the
+/// newest spans of a kind show it. Those that are known for it stand apart, or others could crowd them out.
+const SUSPECTS: [&[&str]; 2] = [
+    &[
+        ADK,
+        "@name:anthropic_messages",
+        "@name:openai_response",
+        "@gen_ai.operation.name:* (@name:embeddings OR @name:rerank)",
+        "@gen_ai.response.id:*",
+    ],
+    &["@mcp.method.name:tools_call"],
+];
+/// Both match this, and so do the spans between them.
+const RELATIVES: [&str; 2] = ["@call.model:* OR @call.output_tokens:*", "@call.tool:* OR @mcp.method.name:tools_call"];
+
+fn any_of<'a>(queries: impl IntoIterator<Item = &'a str>) -> Query {
+    let parsed = |text| Query::parse(text).expect("the query is valid").with_mixed_fields();
+    Query::Or(queries.into_iter().map(parsed).collect())
+}
+
+fn not(query: Query) -> Query {
+    Query::Not(Box::new(query))
+}
+
+fn is_of_call(fields: &Fields) -> bool {
+    fields.base().call_field().is_some()
+}
+
+fn names_calls(query: &Query) -> bool {
+    query.fields().into_iter().any(is_of_call)
+}
+
+/// The query with each leaf changed, those in a `TRACE` too. `by` is told whether the leaf is negated.
+fn replaced(query: &Query, is_negated: bool, by: &impl Fn(&Query, bool) -> Option<Query>) -> Query {
+    let inner = |part: &Query| replaced(part, is_negated, by);
+    match query {
+        Query::Not(part) => not(replaced(part, !is_negated, by)),
+        Query::And(parts) => Query::And(parts.iter().map(inner).collect()),
+        Query::Or(parts) => Query::Or(parts.iter().map(inner).collect()),
+        Query::Trace(condition) => Query::Trace(Box::new(condition.map(&inner))),
+        leaf => by(leaf, is_negated).unwrap_or_else(|| leaf.clone()),
+    }
+}
+
+/// Whether the only effect of a repeat is that it may no longer match.
+fn only_loses(query: &Query) -> bool {
+    match query {
+        Query::And(parts) | Query::Or(parts) => parts.iter().all(only_loses),
+        Query::Not(_) | Query::Trace(_) => !names_calls(query),
+        _ => true,
+    }
+}
+
+fn id(key: &SpanKey) -> (TraceId, SpanId) {
+    (key.trace, key.span)
+}
+
+/// What a request has found out about repeats.
+pub struct Repeats<'a> {
+    snapshot: &'a Arc<Snapshot>,
+    /// Those indexes of [`SUSPECTS`] and [`RELATIVES`] that it asks about.
+    sides: BTreeSet<usize>,
+    /// Each with whether it is one of a pair.
+    judged: BTreeMap<(TraceId, SpanId), bool>,
+    found: BTreeSet<(TraceId, SpanId)>,
+    /// Set if [`ADK`] has too many repeats to list. All its spans are then taken for such.
+    has_all_of_adk: bool,
+    /// Whether there were pairs, and more spans than could be judged.
+    pub is_cut: bool,
+    /// How often the repeats stand in the query.
+    uses: usize,
+    room: Room<'a>,
+}
+
+impl<'a> Repeats<'a> {
+    pub fn new(snapshot: &'a Arc<Snapshot>, request: &SearchRequest) -> Self {
+        let conditions = request.query.fields();
+        let uses = 1 + conditions.iter().filter(|it| is_of_call(it)).count();
+        let named = conditions.into_iter().chain(&request.fields).chain(request.count_by.fields());
+        let sides = named.filter_map(|it| Some(usize::from(it.base().call_field()? == CallField::Tool))).collect();
+        let room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, 0);
+        let (judged, found, has_all_of_adk, is_cut) = Default::default();
+        Repeats { snapshot, sides, judged, found, has_all_of_adk, is_cut, uses, room }
+    }
+
+    /// Finds those that must be known before a search begins. Returns the search to make in its place, if there are any.
+    pub async fn before(&mut self, search: &Search, request: &SearchRequest) -> Outcome<Option<Box<Search>>> {
+        let is_page = !search.count && !search.by_trace && request.count_by == Default::default();
+        let is_needed = names_calls(&search.query) && !(is_page && only_loses(&search.query));
+        if !is_needed && !request.count_by.fields().into_iter().any(is_of_call) {
+            return Ok(None);
+        }
+        self.find_for(search).boxed().await?;
+        Ok((!self.found.is_empty()).then(|| self.applied_to(search).into()))
+    }
+
+    async fn find_for(&mut self, search: &Search) -> Outcome<()> {
+        let passing = |leaf: &Query, is_negated| {
+            let is_slow = leaf.may_read_all() && leaf.fields().iter().all(|it| it.note().is_none());
+            is_slow.then(|| if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
+        };
+        let mut scopes = vec![(replaced(&search.query, false, &passing), search.filter.clone())];
+        if search.query.trace_conditions().into_iter().flat_map(Condition::queries).any(names_calls) {
+            scopes.push((Query::And(Vec::new()), Filter { trace: search.filter.trace, ..Filter::default() }));
+        }
+        for (query, filter) in scopes {
+            if !self.has_suspects(Query::And(Vec::new()), &filter).await? {
+                continue;
+            }
+            for kind in self.suspects() {
+                let query = Query::And(vec![any_of([kind]), query.clone()]);
+                let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).await?;
+                self.has_all_of_adk |= kind == ADK && !is_whole && !self.is_cut && !self.found.is_empty();
+                self.is_cut |= !is_whole && !self.found.is_empty();
+            }
+        }
+        self.cover(0)
+    }
+
+    fn suspects(&self) -> Vec<&'static str> {
+        self.sides.iter().flat_map(|&side| SUSPECTS[side]).copied().collect()
+    }
+
+    async fn has_suspects(&self, among: Query, filter: &Filter) -> Outcome<bool> {
+        let query = Query::And(vec![among, any_of(self.suspects())]);
+        Ok(!self.read(&Search { filter: filter.clone(), ..Search::new(query, 1) }, &[]).await?.0.is_empty())
+    }
+
+    /// Judges a search's pages, until one has no pair. Returns false if it had to stop before that.
+    async fn walk(&mut self, mut search: Search) -> Outcome<bool> {
+        loop {
+            self.cover(search.limit * HIT_MEMORY)?;
+            let (hits, _) = self.read(&search, &[]).await?;
+            if !self.judge(&hits).await? {
+                return Ok(false);
+            }
+            let has_pairs = hits.iter().any(|(_, hit)| self.judged.get(&id(&hit.key)) == Some(&true));
+            if hits.len() < search.limit || !has_pairs {
+                return Ok(true);
+            }
+            (search.after, search.limit) = (hits.last().map(|(_, hit)| hit.key), PAGES.1);
+        }
+    }
+
+    /// Finds the repeats among the calls around some hits. Returns false if those were too many.
+    async fn judge(&mut self, hits: &Hits) -> Outcome<bool> {
+        let new = Vec::from_iter(hits.iter().map(|(_, hit)| hit.key).filter(|key| !self.judged.contains_key(&id(key))));
+        let (Some(first), Some(last)) = (new.iter().min(), new.iter().max()) else { return Ok(true) };
+        let filter =
+            Filter { start: first.start.saturating_sub(NEAR), end: last.start.checked_add(NEAR), ..Filter::default() };
+        let traces = Query::InTraces(traces_of(hits));
+        if !self.has_suspects(traces.clone(), &filter).await? {
+            return Ok(true);
+        }
+        let query = Query::And(vec![traces, any_of(self.sides.iter().map(|&side| RELATIVES[side]))]);
+        let (mut search, mut records) =
+            (Search { filter, ..Search::new(query, (8 * hits.len()).clamp(256, PAGES.1)) }, Vec::new());
+        let mut is_whole = false;
+        while !is_whole && self.judged.len() + records.len() <= MOST_JUDGED {
+            self.cover((hits.len() + search.limit) * HIT_MEMORY + (records.len() + search.limit) * Record::MEMORY)?;
+            let (page, values) = self.read(&search, &*pairs::FIELDS).await?;
+            records.extend(page.iter().zip(&values).map(|((_, hit), values)| Record::new(hit, values)));
+            is_whole = page.len() < search.limit;
+            (search.after, search.limit) = (page.last().map(|(_, hit)| hit.key), PAGES.1);
+        }
+        let most = self.snapshot.room_for_part() / REPEAT_BYTES / self.uses;
+        for (at, original) in pairs::originals(&mut records).await.into_iter().enumerate() {
+            let own = id(&records[at].key);
+            *self.judged.entry(own).or_default() |= original.is_some();
+            if let Some(original) = original {
+                self.judged.insert(id(&records[original].key), true);
+                is_whole &= self.found.len() < most;
+                self.found.extend((self.found.len() < most).then_some(own));
+            }
+        }
+        self.cover(hits.len() * HIT_MEMORY).map(|()| is_whole)
+    }
+
+    /// Covers what it holds, and so many bytes more.
+    fn cover(&mut self, more: usize) -> Outcome<()> {
+        let sent = self.found.len() * REPEAT_BYTES * (1 + self.uses * self.snapshot.copies());
+        self.room.cover(more + 64 * self.judged.len() + sent)
+    }
+
+    /// A page, with its values in some fields.
+    async fn read(&self, search: &Search, fields: &[Fields]) -> Outcome<(Hits, Vec<Values>)> {
+        let matches = &Matches::new(self.snapshot, search, false).boxed().await?;
+        let read = move |snapshot: Arc<Snapshot>| async move {
+            let hits = matches.page(&snapshot).await?;
+            snapshot.values(fields, &hits).await.map(|values| (hits, values))
+        };
+        self.snapshot.step(read).boxed().await
+    }
+
+    /// A query for the repeats.
+    fn query(&self) -> Query {
+        // Only a set of traces can rule segments out.
+        let traces = BTreeSet::from_iter(self.found.iter().map(|&(trace, _)| trace)).into_iter().collect();
+        let sets = [Traces::Among(traces), Traces::Spans(self.found.iter().copied().collect())];
+        let listed = Query::And(sets.map(Query::InTraces).into());
+        if self.has_all_of_adk { Query::Or(vec![listed, any_of([ADK])]) } else { listed }
+    }
+
+    /// The search in which no repeat meets a condition on `@call`.
+    fn applied_to(&self, search: &Search) -> Search {
+        let others = not(self.query());
+        let apply = |leaf: &Query, _| names_calls(leaf).then(|| Query::And(vec![leaf.clone(), others.clone()]));
+        Search { query: replaced(&search.query, false, &apply), ..search.clone() }
+    }
+
+    /// Judges a page that was found in a view. If that shows further repeats, it is found again without them.
+    pub async fn settle(&mut self, view: &Arc<Snapshot>, search: &Search, mut hits: Hits) -> Outcome<Hits> {
+        let (is_mended, mut limit) =
+            (names_calls(&search.query) && only_loses(&search.query) && !search.by_trace, search.limit);
+        while !self.sides.is_empty() {
+            let on_page = |found: &BTreeSet<_>| {
+                hits.iter().take(search.limit).filter(|(_, hit)| found.contains(&id(&hit.key))).count()
+            };
+            let known = on_page(&self.found);
+            let is_whole = self.judge(&hits).boxed().await?;
+            self.is_cut |= !is_whole && !self.found.is_empty();
+            if on_page(&self.found) == known || !is_mended {
+                break;
+            }
+            limit = (4 * limit).min(PAGES.1).max(search.limit);
+            self.cover(limit * HIT_MEMORY)?;
+            let further = Box::new(Search { limit, count: false, ..self.applied_to(search) });
+            hits = async { Matches::new(view, &further, false).await?.page(view).await }.boxed().await?;
+        }
+        hits.truncate(search.limit);
+        Ok(hits)
+    }
+
+    /// Takes the values of `@call` from the repeats on a page that has been settled.
+    pub fn blank(&self, hits: &Hits, fields: &[Fields], values: &mut [Values]) {
+        for (_, lists) in hits.iter().zip(values).filter(|((_, hit), _)| self.found.contains(&id(&hit.key))) {
+            lists.iter_mut().zip(fields).filter(|(_, fields)| is_of_call(fields)).for_each(|(list, _)| list.clear());
+        }
+    }
+
+    /// Like [`Matches::tally`]. A repeat is still a span, so those are counted by themselves, with blanks in the place of `@call`.
+    pub async fn tally(
+        &self,
+        matches: &Matches<'_>,
+        search: &Search,
+        asked: &Breakdown,
+        into: &mut Keyed<'_>,
+    ) -> Outcome<u64> {
+        if self.found.is_empty() || asked.groups.keys().all(|grouping| blanked(grouping) == *grouping) {
+            return Ok(matches.tally(asked, into).await?.0);
+        }
+        let total = self.tally_among(not(self.query()), search, asked, into).boxed().await?;
+        let groups = asked.groups.iter().map(|(grouping, first)| (blanked(grouping), first.clone())).collect();
+        let originals = BTreeMap::from_iter(asked.groups.keys().map(|grouping| (blanked(grouping), grouping)));
+        into.groups = std::mem::take(&mut into.groups).into_iter().map(|(key, spill)| (blanked(&key), spill)).collect();
+        let more = self.tally_among(self.query(), search, &Breakdown { groups, ..asked.clone() }, into).boxed().await?;
+        let restored =
+            std::mem::take(&mut into.groups).into_iter().map(|(key, spill)| (originals[&key].clone(), spill));
+        into.groups = restored.collect();
+        Ok(total + more)
+    }
+
+    async fn tally_among(&self, among: Query, search: &Search, asked: &Breakdown, into: &Keyed<'_>) -> Outcome<u64> {
+        let search = Search { query: Query::And(vec![among, search.query.clone()]), ..search.clone() };
+        Ok(Matches::new(self.snapshot, &search, true).await?.tally(asked, into).await?.0)
+    }
+}
+
+/// The grouping that gives a span's groups as if it had no `@call` fields.
+fn blanked(grouping: &Grouping) -> Grouping {
+    let mut grouping = grouping.clone();
+    let keys =
+        grouping.by.iter_mut().filter_map(|by| if let Dimension::Fields(fields) = by { Some(fields) } else { None });
+    for fields in keys.chain(grouping.numbers.iter_mut().map(|(fields, _)| fields)).filter(|it| is_of_call(it)) {
+        *fields = fields.blank();
+    }
+    grouping
+}

@@ -1,0 +1,112 @@
+//! Reads one attribute's text. Whether JSON there is the SDK's, or was typed by someone, depends on where it stands.
+
+use tidewrack_index::pause;
+use tidewrack_spans::query::json;
+
+use super::{
+    Kind,
+    messages::{self, Piece, Reader, text_of_part},
+    object::{Object, is_json, is_whole, unquoted},
+};
+
+/// A span with more attributes, events and parts of messages is not read.
+pub const MAX_STEPS: usize = 100_000;
+/// The members of the message in which LangChain wraps a tool's result.
+const TOOL_MESSAGE: &[&str] = &["role", "type", "content", "name", "id", "tool_call_id", "status"];
+
+/// What a text may be.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    /// What someone wrote, whatever it looks like.
+    Plain,
+    /// The same, or a list of parts. Only those that are all text are understood.
+    Content,
+    /// The JSON of one message or its parts, or else text.
+    Message,
+    /// That of any messages, or else text.
+    Messages,
+}
+
+/// One version of what a span was given, or gave.
+#[derive(Default)]
+pub struct Version {
+    pub is_chat: bool,
+    pub pieces: Vec<Piece>,
+    /// The text that the messages were read from, if someone may have typed it.
+    pub typed: Option<String>,
+}
+
+impl Version {
+    pub fn plain(kind: Kind, text: impl Into<String>) -> Version {
+        Version { pieces: vec![Piece::new(kind, text)], ..Version::default() }
+    }
+
+    pub fn chat(pieces: Vec<Piece>) -> Version {
+        Version { is_chat: true, pieces, typed: None }
+    }
+}
+
+/// Counts the steps of reading a span, and lets others have a turn.
+pub struct Pace(pub usize);
+
+impl Pace {
+    pub async fn step(&mut self, bytes: usize) -> Option<()> {
+        self.0 += 1;
+        if bytes > 16 << 10 || self.0.is_multiple_of(64) {
+            pause().await;
+        }
+        (self.0 <= MAX_STEPS).then_some(())
+    }
+
+    /// What a text says: the pieces of its messages, or else itself.
+    pub async fn read(&mut self, text: &str, kind: Kind, form: Form) -> Option<Version> {
+        let mut pieces = Vec::new();
+        match form {
+            Form::Content if text.starts_with('[') && is_whole(text) && kind == Kind::ToolResult => {
+                Some(Version::plain(kind, messages::result(text)))
+            }
+            Form::Content
+                if json::items(text).take(8).any(|it| text_of_part(it).is_some())
+                    && text.starts_with('[')
+                    && is_whole(text) =>
+            {
+                for part in json::items(text) {
+                    self.step(part.len()).await?;
+                    pieces.push(Piece::new(kind, json::text(text_of_part(part).unwrap_or(part))));
+                }
+                Some(Version::chat(pieces))
+            }
+            Form::Plain | Form::Content => Some(Version::plain(kind, text)),
+            _ if !is_json(text) => Some(Version::plain(kind, unquoted(text))),
+            _ => {
+                let mut reader = Reader::new(text, kind, form == Form::Message);
+                while let Some(piece) = reader.step() {
+                    self.step(piece.as_ref().map_or(text.len() / 64, |piece| piece.text.len())).await?;
+                    pieces.extend(piece);
+                }
+                Some(if reader.is_chat { Version::chat(pieces) } else { Version::plain(kind, text) })
+            }
+        }
+    }
+}
+
+/// A tool's arguments or result in its own span. They are data, even if they look like messages, so only an SDK's wrapping is taken off.
+pub fn data(text: &str, kind: Kind) -> Version {
+    if !is_json(text) || !is_whole(text) {
+        return Version::plain(kind, unquoted(text));
+    }
+    let object = Object::new(text);
+    if kind == Kind::ToolCall {
+        // Some SDKs record a function's positional and named arguments.
+        let named =
+            object.any(&["kwargs"]).filter(|_| object.has_only(&[&["kwargs"]]) && json::items(text).nth(4).is_none());
+        return Version::plain(kind, named.unwrap_or(text));
+    }
+    let is_message = |it: &Object| {
+        it.text(&["role", "type"]) == "tool" && it.get(&["tool_call_id"]).is_some() && it.has_only(&[TOOL_MESSAGE])
+    };
+    let inner =
+        object.find(&["data", "kwargs", "output"]).filter(|(name, _)| object.has_only(&[&[name, "type", "lc", "id"]]));
+    let message = inner.map_or(object, |(_, inner)| Object::new(inner));
+    Version::plain(kind, messages::result(message.any(&["content"]).filter(|_| is_message(&message)).unwrap_or(text)))
+}

@@ -1,0 +1,204 @@
+//! The `@call` fields count what happened. The spans have the shapes that `interop/calls.py` gets from each SDK.
+
+use serde_json::{Value, json};
+
+use crate::{client::*, cluster::SHARED};
+
+/// A span's name and attributes, and the spans inside it.
+#[derive(Clone)]
+struct Tree(&'static str, Value, Vec<Tree>);
+
+fn leaf(name: &'static str, own: Value) -> Tree {
+    Tree(name, own, Vec::new())
+}
+
+pub fn attributes(object: &Value) -> Value {
+    fn any(value: &Value) -> Value {
+        match value {
+            Value::Bool(_) => json!({"boolValue": value}),
+            Value::Number(_) => json!({"intValue": value}),
+            Value::Array(items) => json!({"arrayValue": {"values": Value::from_iter(items.iter().map(any))}}),
+            Value::Object(_) => json!({"kvlistValue": {"values": attributes(value)}}),
+            _ => json!({"stringValue": value.as_str().unwrap_or_default()}),
+        }
+    }
+    object.as_object().unwrap().iter().map(|(key, value)| json!({"key": key, "value": any(value)})).collect()
+}
+
+impl Tree {
+    /// Its spans are numbered from ten times the trace. They all overlap.
+    fn spans(&self, trace: u64) -> Vec<Value> {
+        let (mut spans, mut open) = (Vec::new(), vec![(self, 0)]);
+        while let Some((Tree(name, own, inside), parent)) = open.pop() {
+            let (at, second) = (spans.len() as u64, trace * 1_000_000_000);
+            spans.push(json!({
+                "traceId": trace_id(trace), "spanId": span_id(10 * trace + at), "parentSpanId": span_id(parent), "name": name,
+                "startTimeUnixNano": second + at, "endTimeUnixNano": second + 1000 - at, "attributes": attributes(own),
+            }));
+            open.extend(inside.iter().rev().map(|child| (child, 10 * trace + at)));
+        }
+        spans
+    }
+}
+
+fn chat(more: Value) -> Value {
+    let used = json!({"gen_ai.usage.input_tokens": 100, "gen_ai.usage.output_tokens": 10});
+    with(with(json!({"gen_ai.operation.name": "chat", "gen_ai.response.model": "small"}), used), more)
+}
+
+fn reply(name: &'static str, id: &str, inside: Vec<Tree>) -> Tree {
+    Tree(name, chat(json!({"gen_ai.response.id": id})), inside)
+}
+
+fn agent(inside: Vec<Tree>) -> Tree {
+    Tree("agent", json!({}), inside)
+}
+
+fn tool(more: Value, inside: Vec<Tree>) -> Tree {
+    Tree(
+        "execute_tool",
+        with(json!({"gen_ai.operation.name": "execute_tool", "gen_ai.tool.name": "pay"}), more),
+        inside,
+    )
+}
+
+/// Each run has its calls, their tokens in and out, and its payments.
+fn check(runs: Vec<(&str, Tree, [u64; 4])>) {
+    let team = SHARED.team();
+    team.save(runs.iter().zip(1..).flat_map(|((_, tree, _), trace)| tree.spans(trace)));
+    SHARED.fresh_and_sealed(|| {
+        let counted = |trace| {
+            let ask = |search| team.search(with(json!({"trace_id": trace_id(trace), "count": true}), search));
+            let sums = &ask(json!({"sum": ["@call.input_tokens", "@call.output_tokens"]}))["sums"];
+            let [calls, paid] = ["@call.model:*", "@call.tool:=pay"].map(|q| ask(json!({"q": q}))["total"].clone());
+            [&calls, &sums["@call.input_tokens"], &sums["@call.output_tokens"], &paid].map(|it| it.as_u64().unwrap())
+        };
+        let all = runs.iter().zip(1..).map(|((name, _, truth), trace)| (name, counted(trace), *truth));
+        assert_eq!(Vec::from_iter(all.filter(|(_, counted, truth)| counted != truth)), []);
+    });
+}
+
+#[test]
+fn one_span_tells_its_call() {
+    let langfuse = |usage: Value| {
+        let kind = json!({"langfuse.observation.type": "generation", "langfuse.observation.model.name": "small"});
+        leaf("ChatOpenAI", with(kind, json!({"langfuse.observation.usage_details": usage})))
+    };
+    let as_text = |usage: Value| langfuse(usage.to_string().into());
+    let parts = json!({"input": 40, "input_cache_read": 60, "output": 6, "output_reasoning": 4, "total": 110});
+    let cached = |input| json!({"input": input, "cache_read_input_tokens": 60, "output": 10, "total": 110});
+    let operation = |word| leaf("request", chat(json!({"gen_ai.operation.name": word})));
+    let asked = json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": "small"});
+    let streamed = leaf("streaming response from {model}", chat(json!({"logfire.span_type": "log"})));
+    let function = json!({"logfire.msg_template": "Function: {name}", "logfire.span_type": "span", "name": "pay"});
+    let llama = |name| leaf(name, json!({"openinference.span.kind": "LLM", "llm.model_name": "small"}));
+    let deferred = |why| tool(json!({"pydantic_ai.tool.deferral.name": why}), vec![]);
+    let (one, none, paid) = ([1, 100, 10, 0], [0; 4], [0, 0, 0, 1]);
+    check(vec![
+        ("parts", as_text(parts.clone()), one),
+        ("parts in a list", langfuse(parts), one),
+        ("cached apart", as_text(cached(40)), one),
+        ("cached within", as_text(cached(100)), one),
+        ("a stream", agent(vec![leaf("Chat Completion", asked), streamed]), one),
+        ("LiteLLM's word", operation("anthropic_messages"), one),
+        ("a new word", operation("summarize"), one),
+        ("a word for more", operation("agent_step"), none),
+        ("a function", leaf("Function: {name}", function), paid),
+        ("helpers", agent(["OpenAI.apredict", "OpenAI._prepare_chat_with_tools"].map(llama).into()), none),
+        ("no helpers", agent(["OpenAI.chat", "messages.stream"].map(llama).into()), [2, 0, 0, 0]),
+        ("a cache", leaf("litellm_request", chat(json!({"litellm.cache_hit": true}))), none),
+        ("an approval", deferred("ApprovalRequired"), none),
+        ("a later result", deferred("CallDeferred"), paid),
+    ]);
+    let team = SHARED.team();
+    team.save(leaf(r"execute_tool App\new", json!({"gen_ai.operation.name": "execute_tool"})).spans(1));
+    assert_eq!([r#"@call.tool:="App\\new""#, "@call.tool:new", "@call.tool:ew"].map(|q| team.count(q)), [1; 3]);
+}
+
+#[test]
+fn two_spans_of_one_call_count_once_and_two_calls_twice() {
+    let (one, two) = ([1, 100, 10, 0], [2, 200, 20, 0]);
+    let own = |id| reply("anthropic.messages.create", id, vec![]);
+    let adk = chat(json!({"gen_ai.system": "gemini", "gcp.vertex.agent.event_id": "e"}));
+    let generate = leaf("generate_content small", adk.clone());
+    let embed = json!({"gen_ai.operation.name": "embeddings", "gen_ai.request.model": "small"});
+    let request = leaf("embeddings small", with(embed.clone(), json!({"gen_ai.usage.input_tokens": 50})));
+    let mcp = json!({"mcp.method.name": "tools/call"});
+    let sent = Tree("MCP send", mcp.clone(), vec![tool(mcp, vec![])]);
+    check(vec![
+        ("side by side", agent(vec![reply("anthropic.chat", "a", vec![]), own("a")]), one),
+        ("nested", reply("openai.response", "a", vec![reply("openai.response", "a", vec![])]), one),
+        ("three", reply("chat", "a", vec![reply("request", "a", vec![own("a")])]), one),
+        ("one id", Tree("ChatOpenAI", chat(json!({})), vec![reply("chat", "a", vec![])]), one),
+        ("one id, side by side", agent(vec![leaf("ChatAnthropic", chat(json!({}))), own("a")]), one),
+        ("two ids", reply("chat", "a", vec![own("b")]), two),
+        ("a server with one id", agent(vec![reply("chat", "a", vec![]); 2]), two),
+        ("ADK's first schema", Tree("call_llm", adk, vec![generate.clone()]), one),
+        ("its second", agent(vec![generate]), one),
+        ("embedMany", Tree("embeddings small", embed.clone(), vec![request; 2]), [2, 100, 0, 0]),
+        ("no tokens", leaf("embeddings small", embed), [1, 0, 0, 0]),
+        ("a server of MCP", tool(json!({}), vec![sent.clone()]), [0, 0, 0, 1]),
+        ("asked twice", tool(json!({}), vec![sent.clone(); 2]), [0, 0, 0, 2]),
+        ("a plain client", agent(vec![tool(json!({}), vec![]), sent]), [0, 0, 0, 2]),
+    ]);
+}
+
+#[test]
+fn a_repeat_is_a_span_without_a_call_in_every_kind_of_answer() {
+    let (team, run) = (SHARED.team(), agent(vec![reply("outer", "a", vec![reply("inner", "a", vec![])])]));
+    team.save((1..=3).flat_map(|trace| run.spans(trace)));
+    SHARED.fresh_and_sealed(|| {
+        let first = team.search(json!({"q": "@call.model:small", "limit": 2}));
+        assert_eq!(
+            (numbers(&first["hits"]), &first["hits"][0]["snippets"][0]["text"]),
+            (vec![31, 21], &json!("small"))
+        );
+        assert_eq!(team.find(json!({"q": "@call.model:small", "cursor": first["next_cursor"]})), [11]);
+        assert_eq!(team.find(json!({"q": "NOT @call.model:*", "limit": 3})), [32, 30, 22]);
+        assert_eq!(team.find(json!({"q": "@call.model:*", "group_by": "trace"})), [31, 21, 11]);
+        assert_eq!(team.count("@name:agent TRACE(@call.model:* THEN @call.model:*)"), 0);
+        let hits = &team.search(json!({"fields": ["call.input_tokens"]}))["hits"];
+        assert_eq!([0, 1].map(|at| hits[at]["fields"]["call.input_tokens"].clone()), [json!([]), json!([100])]);
+        let table = json!({"by": ["@call.model"], "measures": ["spans", "traces", "sum(@call.input_tokens)"]});
+        let reply = team.search(json!({"aggregate": table, "count": true}));
+        let rows = json!([{"by": [null], "values": [6, 3, null]}, {"by": ["small"], "values": [3, 3, 300]}]);
+        assert_eq!((&reply["aggregate"]["rows"], &reply["total"], &reply["hint"]), (&rows, &json!(9), &Value::Null));
+    });
+}
+
+#[test]
+fn a_reply_says_so_if_it_could_not_compare_all_calls() {
+    let (team, run) = (SHARED.team(), reply("outer", "a", vec![reply("inner", "a", vec![])]));
+    team.save((1..=6_000).flat_map(|trace| run.spans(trace)));
+    let count = || team.search(json!({"q": "@call.model:*", "count": true, "hint": false}));
+    let all = count();
+    assert_eq!((&all["total"], &all["hint"]), (&json!(6_000), &Value::Null));
+    team.save((6_001..=30_000).flat_map(|trace| run.spans(trace)));
+    assert!(count()["hint"]["message"].as_str().unwrap().contains("may count twice"));
+}
+
+#[test]
+fn a_path_in_an_alias_leads_through_key_value_lists() {
+    let team = SHARED.team();
+    let pay = |arguments: Value| tool(json!({"gen_ai.tool.call.arguments": arguments}), vec![]);
+    let large = json!({"amount": 5000, "to": [{"name": "Ada Byron"}], "fee": {"amount": 1}});
+    team.save(agent(vec![pay(large), pay(r#"{"amount": 7}"#.into())]).spans(1));
+    SHARED.fresh_and_sealed(|| {
+        let found = ["@input->amount:>1000", "@tool->amount:=5000", "@tool->to.name:ada", "@input->fee.amount:*"];
+        assert_eq!(found.map(|q| team.find(json!({"q": q}))), [[11]; 4]);
+        assert_eq!(["@input->amount:=1", "@input->name:ada", "@output->amount:*"].map(|q| team.count(q)), [0; 3]);
+        assert_eq!(team.search(json!({"sum": ["@input->amount"]}))["sums"]["@input->amount"], 5007);
+    });
+}
+
+#[test]
+fn an_attribute_with_the_name_of_a_computed_field_gets_a_hint() {
+    let team = SHARED.team();
+    team.save(leaf("a", json!({"note.text": "refund", "call.model": "large", "a->b": "c"})).spans(1));
+    for q in ["@note.text:refund", "@span.root:=true @call.model:large", "@a->b:c"] {
+        assert_eq!(team.count(team.search(json!({"q": q}))["hint"]["q"].as_str().unwrap()), 1, "{q}");
+    }
+    let hint = &team.search(json!({"count_by": ["@call.model"]}))["hint"];
+    assert!(hint["message"].as_str().unwrap().contains(r#"@"call.model""#));
+    assert_eq!(team.search(json!({"q": "@span.root:=true"}))["hint"], Value::Null);
+}
