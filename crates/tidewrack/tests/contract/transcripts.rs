@@ -216,3 +216,10 @@ fn refusals_retries_steps_and_long_errors_are_told_truly() {
     );
     assert_eq!(entries[3]["size_bytes"], 3_000_000);
 }
+
+#[test]
+fn a_message_that_an_sdk_has_parsed_stays_whole() {
+    let (team, typed) = (SHARED.team(), json!({"prompt": "a cat", "size": 9}));
+    team.save([chat(1, 2, json!({"input.value": [{"role": "user", "content": typed}]}))]);
+    assert_eq!(transcript(&team, 1), [format!("user {typed}")]);
+}

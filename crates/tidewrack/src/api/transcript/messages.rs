@@ -91,9 +91,10 @@ impl Kind {
 /// The string of a part that has nothing but its text.
 pub fn text_of_part(json: &str) -> Option<&str> {
     let part = Object::new(json);
-    let (name, string) = part.find(&TEXTS).filter(|(_, value)| value.starts_with('"'))?;
+    let (_, string) = part.find(&TEXTS).filter(|(_, value)| value.starts_with('"'))?;
     let is_text = matches!(&*part.text(&["type"]), "text" | "input_text" | "output_text");
-    (part.has_only(&[&["text"]]) || is_text && part.has_only(&[&[name, "type"]])).then_some(string)
+    let members = part.len_without(&["annotations", "citations", "cache_control", "logprobs", "meta", "_meta"]);
+    (members == 1 + usize::from(is_text) && (is_text || part.get(&["text"]).is_some())).then_some(string)
 }
 
 /// What a tool gave: the texts of a list of such parts, or else the value.
@@ -120,6 +121,8 @@ struct Place<'a> {
     is_in_message: bool,
     /// Whether they are that message's list of calls.
     is_listed: bool,
+    /// Whether they are its text, which an SDK has parsed as JSON.
+    is_data: bool,
     /// That message's role, if it is none of the usual ones.
     role: &'a str,
 }
@@ -138,7 +141,8 @@ impl<'a> Reader<'a> {
     /// With `is_message`, the JSON is one message of that kind, or its parts.
     pub fn new(json: &'a str, kind: Kind, is_message: bool) -> Self {
         let mut reader = Reader { open: Vec::new(), calls: HashSet::new(), is_chat: is_message };
-        reader.enter(json.trim(), Place { kind, is_in_message: is_message, is_listed: false, role: "" });
+        reader
+            .enter(json.trim(), Place { kind, is_in_message: is_message, is_listed: false, is_data: false, role: "" });
         reader
     }
 
@@ -155,7 +159,7 @@ impl<'a> Reader<'a> {
         let (place, Some(value)) = (*place, values.next()) else { return self.open.pop().map(|_| None) };
         let plain = || Some(Piece::new(place.kind, text(value)).named(place.role));
         Some(match value.as_bytes().first() {
-            _ if self.open.len() > MAX_DEPTH => plain(),
+            _ if place.is_data || self.open.len() > MAX_DEPTH => plain(),
             Some(b'{') => self.object(value, place).unwrap_or_else(plain),
             Some(b'[') => {
                 self.enter(value, place);
@@ -173,8 +177,8 @@ impl<'a> Reader<'a> {
         let place = Place {
             kind: own.unwrap_or(outer.kind),
             is_in_message: outer.is_in_message || own.is_some() || role.is_some(),
-            is_listed: outer.is_listed,
             role: role.filter(|_| own.is_none()).unwrap_or(outer.role),
+            ..outer
         };
         let is_other_speaker = role.is_some() && own != Some(outer.kind);
         if outer.is_in_message && (is_other_speaker || !outer.kind.may_hold(place.kind)) {
@@ -257,7 +261,10 @@ impl<'a> Reader<'a> {
             return None;
         }
         for (name, value) in held.into_iter().flatten().rev() {
-            self.enter(value, Place { kind: kind(name), is_listed: name == "tool_calls", ..place });
+            let is_content = place.is_in_message && name == "content" && value.starts_with('{');
+            let is_data =
+                is_content && text_of_part(value).is_none() && !Object::new(value).has_only(&[&["role", "parts"]]);
+            self.enter(value, Place { kind: kind(name), is_listed: name == "tool_calls", is_data, ..place });
         }
         Some(None)
     }

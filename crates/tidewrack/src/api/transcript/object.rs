@@ -40,6 +40,12 @@ impl<'a> Object<'a> {
         text(self.get(names).unwrap_or_default())
     }
 
+    /// How many members it has, apart from those of some names that are empty.
+    pub fn len_without(&self, names: &[&str]) -> usize {
+        let counted = self.0.iter().filter(|(key, value)| !is_empty(value) || !names.contains(&&**key)).count();
+        if self.0.len() < MAX_MEMBERS { counted } else { usize::MAX }
+    }
+
     /// Whether all its other members are empty.
     pub fn has_only(&self, lists: &[&[&str]]) -> bool {
         let is_listed = |key: &str| lists.iter().any(|names| names.contains(&key));

@@ -20,6 +20,8 @@ use super::{
 
 /// A larger span is not read.
 const MAX_BYTES: usize = 8 << 20;
+/// So many versions of a side are searched for each other.
+const MAX_COMPARED: usize = 16;
 
 static ALIASES: LazyLock<[Fields; 2]> = LazyLock::new(|| ["input", "output"].map(Fields::new));
 /// Keys that add to the others of their side. Those are versions of each other.
@@ -77,6 +79,7 @@ struct Numbered {
 struct Side<'a> {
     /// The fullest version so far.
     best: Version,
+    versions: usize,
     extras: Vec<Piece>,
     /// Each list by the first part of its keys.
     numbered: BTreeMap<&'a str, BTreeMap<u32, Numbered>>,
@@ -86,10 +89,11 @@ struct Side<'a> {
 
 impl<'a> Side<'a> {
     fn offer(&mut self, version: Version) {
+        self.versions += 1;
         // Messages that are inside one of another version were typed.
         let is_inside = |inner: &Version, outer: &Version| {
             let has = |typed: &String| outer.pieces.iter().any(|piece| piece.text.contains(typed));
-            outer.is_chat && inner.typed.as_ref().is_some_and(has)
+            self.versions <= MAX_COMPARED && outer.is_chat && inner.typed.as_ref().is_some_and(has)
         };
         let is_fuller = (version.is_chat, version.pieces.len()) > (self.best.is_chat, self.best.pieces.len());
         if is_inside(&self.best, &version) || is_fuller && !is_inside(&version, &self.best) {
@@ -185,7 +189,8 @@ impl<'a> Sides<'a> {
         for (key, text) in attributes.iter().filter(|(key, _)| EVENT_KEYS.contains(key)) {
             // A text that is owned was sent as a structure.
             let is_structure = matches!(text, Cow::Owned(_));
-            let is_json = *key != "content" || self.has_json_content || is_structure;
+            let is_content = *key == "content" || *key == "body" && !text.starts_with('{');
+            let is_json = !is_content || self.has_json_content || is_structure;
             let form = if is_json { Form::Message } else { Form::Content };
             let mut version = match self.is_tool() {
                 true => data(text, self.kind(side)),
