@@ -70,15 +70,15 @@ def test_calls_that_an_earlier_release_stored_follow_todays_rules(network, rig):
 @bug(358)
 @takes(10)
 def test_old_calls_that_two_spans_record_count_once(rig):
-    """Only the oldest of 3,000 calls has two spans."""
+    """Only the oldest of 60,000 calls has two spans."""
     site = rig.site(seeds=1, latency="0", fail=0)
     site.serve(0)
     key = site.team("acme")
 
     def call(trace, number):
         reply = {"gen_ai.response.model": "m", "gen_ai.response.id": f"reply-{trace}"}
-        return span(trace, number, reply, name=f"tracer {number}", start=NOW - (4000 - trace) * SECOND)
+        return span(trace, number, reply, name=f"tracer {number}", start=NOW - (70_000 - trace) * SECOND)
 
-    site.put(key, [call(1, 2), *(call(trace, 1) for trace in range(1, 3001))])
+    site.put(key, [call(1, 2), *(call(trace, 1) for trace in range(1, 60_001))])
     got = site.count(key, "@call.model:*")
-    expect(got == 3000, f"3,000 calls count as {got}")
+    expect(got == 60_000, f"60,000 calls count as {got}")

@@ -14,10 +14,12 @@ Conditions on `@call` get a `NOT` of those spans. Counts take them apart, with b
 | Count distinct ids | Not every tracer has one, some servers give out few, and it mends no sum or page |
 | Compare all calls | Each count would read every call. The columns exist to avoid that |
 
-**Cost.** A search that names `@call` makes one more search, for such spans. If its team has them, a count reads at least the newest 2,000, and up to 50,000 if they have pairs.
+**Failed attempt.** At first any count stopped if its newest 2,000 calls had no pairs. A small team that had just turned one instrumentation off then kept its doubled totals.
+
+**Cost.** A search that names `@call` makes one more search, for such spans. If its team has them, a count reads up to 50,000, at about 15 µs each. If there are more, and the newest 2,000 have no pairs, it stops there.
 A count by model of 100,000 small sealed calls took 3 ms of CPU without ids, 47 ms with ids, and 750 ms with pairs (a debug build, three nodes, warm caches).
 
-**Still open.** Beyond 50,000 spans the older calls count twice, and a hint says so. Before the format is raised, a reply that another node has coordinated lacks that hint. If the newest calls have no pairs, older ones are not looked at,
+**Still open.** Beyond 50,000 spans the older calls count twice, and a hint says so. Before the format is raised, a reply that another node has coordinated lacks that hint. If the newest of that many have no pairs, older ones are not looked at,
 and nothing says so; the known kinds are sampled apart to make that rare. An exact answer at any size needs a column for the id and the parent, and a join by ranges of traces.
 
 **Test.** `two_spans_of_one_call_count_once_and_two_calls_twice` in `crates/tidewrack/tests/contract/calls.rs`, and the two tests after it. `test_old_calls_that_two_spans_record_count_once` in `faults/test_stored_calls.py` is marked as this open bug.

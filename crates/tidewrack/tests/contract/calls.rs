@@ -170,10 +170,11 @@ fn a_repeat_is_a_span_without_a_call_in_every_kind_of_answer() {
 fn a_reply_says_so_if_it_could_not_compare_all_calls() {
     let (team, run) = (SHARED.team(), reply("outer", "a", vec![reply("inner", "a", vec![])]));
     team.save((1..=6_000).flat_map(|trace| run.spans(trace)));
+    team.save((100_001..=103_000).flat_map(|trace| reply("alone", "a", vec![]).spans(trace)));
     let count = || team.search(json!({"q": "@call.model:*", "count": true, "hint": false}));
     let all = count();
-    assert_eq!((&all["total"], &all["hint"]), (&json!(6_000), &Value::Null));
-    team.save((6_001..=30_000).flat_map(|trace| run.spans(trace)));
+    assert_eq!((&all["total"], &all["hint"]), (&json!(9_000), &Value::Null));
+    team.save((200_001..=230_000).flat_map(|trace| run.spans(trace)));
     assert!(count()["hint"]["message"].as_str().unwrap().contains("may count twice"));
 }
 

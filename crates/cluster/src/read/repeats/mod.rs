@@ -6,7 +6,7 @@
 //! | The search | The spans that are judged |
 //! |---|---|
 //! | A page of spans that a repeat can only leave | Its hits |
-//! | Any other | The newest [`SUSPECTS`] that may match, for as long as they have pairs, up to [`MOST_JUDGED`] |
+//! | Any other | The newest [`SUSPECTS`] that may match, up to [`MOST_JUDGED`]. If there are more, only for as long as they have pairs |
 //!
 //! See `journal/bug-358-calls-recorded-twice.md`.
 
@@ -157,7 +157,8 @@ impl<'a> Repeats<'a> {
             for kind in self.suspects() {
                 let query = Query::And(vec![any_of([kind]), query.clone()]);
                 let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).await?;
-                self.has_all_of_adk |= kind == ADK && !is_whole && !self.is_cut && !self.found.is_empty();
+                self.has_all_of_adk |=
+                    kind == ADK && !is_whole && !self.is_cut && 3 * self.found.len() > self.judged.len();
                 self.is_cut |= !is_whole && !self.found.is_empty();
             }
         }
@@ -173,8 +174,9 @@ impl<'a> Repeats<'a> {
         Ok(!self.read(&Search { filter: filter.clone(), ..Search::new(query, 1) }, &[]).await?.0.is_empty())
     }
 
-    /// Judges a search's pages, until one has no pair. Returns false if it had to stop before that.
+    /// Judges a search's pages: all of them, or if they are too many, until one has no pair. Returns false if it had to stop before that.
     async fn walk(&mut self, mut search: Search) -> Outcome<bool> {
+        let mut are_few = false;
         loop {
             self.cover(search.limit * HIT_MEMORY)?;
             let (hits, _) = self.read(&search, &[]).await?;
@@ -182,8 +184,17 @@ impl<'a> Repeats<'a> {
                 return Ok(false);
             }
             let has_pairs = hits.iter().any(|(_, hit)| self.judged.get(&id(&hit.key)) == Some(&true));
-            if hits.len() < search.limit || !has_pairs {
+            if hits.len() < search.limit {
                 return Ok(true);
+            }
+            if !has_pairs && !are_few {
+                let (all, total) = (Search { after: None, ..search.clone() }, Breakdown::default());
+                let keyed = Keyed::new(self.snapshot, &total);
+                are_few =
+                    self.tally_among(Query::And(Vec::new()), &all, &total, &keyed).boxed().await? <= MOST_JUDGED as u64;
+                if !are_few {
+                    return Ok(true);
+                }
             }
             (search.after, search.limit) = (hits.last().map(|(_, hit)| hit.key), PAGES.1);
         }
