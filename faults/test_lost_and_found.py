@@ -227,18 +227,17 @@ def with_a_missing_segment(rig, *unsealed):
 
 
 @takes(45)
-def test_a_listed_span_is_backed_up_and_can_be_imported_or_discarded_after_a_restore(rig):
+def test_a_listed_span_is_backed_up_unless_it_is_discarded_and_is_saved_after_a_restore(rig):
     site, key = with_a_missing_segment(rig, [version(3, "kept", NOW - 2 * DAY - 2), version(4, "other", NOW - 2)])
     node, backup = site.at(3), site.store_url("backup")
     expect(listed(node, "acme") == [(3, "unchecked"), (4, "unchecked")], f"{listed(node, 'acme')} are listed")
+    site.must("lost-and-found", "discard", "acme", "--trace", f"{4:032x}", "--yes", node=3)
     site.cli("flush", "--retry-for", "1s", node=3)
     site.must("backup", "--store-url", site.bucket, "--to", backup, "--without-damaged")
     site.kill(3, 4, 5)
     site.wipe(*range(6))
     site.must("restore", "--store-url", backup, "--without-damaged", "--yes")
     site.serve(0, 1, 2, bucket=backup)
-    site.must("lost-and-found", "discard", "acme", "--trace", f"{4:032x}", "--yes", node=0)
-    site.must("lost-and-found", "import", "acme", node=0)
     expect(texts(site, key) == ["kept"] and not site.listed("acme"), f"the restored team has {texts(site, key)}")
 
 
@@ -308,7 +307,6 @@ def test_an_unfinished_recovery_of_format_4_opens_whole(network, rig, ledger):
     expect(listed(site, "left-out") == [(1, "unchecked")], f"the other lists {listed(site, 'left-out')}")
     expect(site.count(left_out, start=str(START + DAY)) == 2, "its other spans are gone")
     assert call(site.store_port(), "PUT", f"/live/{about['segment']}", body=(site.dir / "segment").read_bytes()).ok
-    site.must("lost-and-found", "import", "left-out", "--trace", f"{1:032x}", "--span", f"{1:016x}", node=0)
-    expect(texts(site, left_out) == whole, f"after the import it has {texts(site, left_out)}")
+    expect(texts(site, left_out) == whole, f"with its segment it has {texts(site, left_out)}")
     site.flush()
     expect(wait(lambda: site.metric("tidewrack_journal_bytes") == 0, 60), "the journal keeps the strays")

@@ -49,7 +49,7 @@ pub use segment::{Burial, Dead, Fingerprint, Segment, Written};
 pub use sightings::{Sighting, Sightings};
 pub use source::Source;
 pub use sum::Sum;
-pub use tail::{Draft, Lend, Lender, Loan, Prepared, Tail};
+pub use tail::{Draft, Lend, Lender, Loan, Prepared, Salvage, Salvaged, Tail};
 pub use threshold::with_shrunk_thresholds;
 pub use tidewrack_format::stored;
 

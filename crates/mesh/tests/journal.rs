@@ -146,12 +146,15 @@ async fn removed_text_leaves_files_that_other_streams_keep() {
     assert!(!has(&disk, "stream 1") && !has(&disk, "stream 4"));
     journal.append(0, 5, record(0, 5)).await.unwrap();
 
-    // Without its first record, a start does not know the stream.
+    // Without its first record, the others stay until the stream is removed.
     let mut file = disk.files()[FIRST_FILE].to_vec();
     let at = file.windows(17).position(|window| window == b"stream 2 record 0").unwrap();
     file[at] = 0;
     disk.open().write_atomic(FIRST_FILE, file.into()).await.unwrap();
     let journal = after_power_loss(&disk).await;
+    sleep(Duration::from_secs(21)).await;
+    assert!(!has(&disk, "tream 2 record 0") && has(&disk, "stream 2 record 1"));
+    journal.remove(2);
     sleep(Duration::from_secs(21)).await;
     assert!(!has(&disk, "tream 2"));
     drop(journal);
@@ -250,6 +253,29 @@ async fn corruption_costs_only_the_stream_that_it_hits() {
     assert_eq!([0, 1, 2].map(|stream| journal.len(stream)), [5, 2, 5]);
     fill(&journal, 3, 6).await;
     assert_intact(&after_power_loss(&disk).await).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_corrupt_record_costs_no_other_and_can_be_mended() {
+    for is_mended in [false, true] {
+        let (disk, journal) = fresh().await;
+        fill(&journal, 2, 5).await;
+        sleep(Duration::from_secs(61)).await;
+        let mut content = disk.files().remove(FIRST_FILE).unwrap();
+        let at = memchr::memmem::find(&content, b"stream 1 record 2").unwrap();
+        content[at] ^= 1;
+        disk.overwrite(FIRST_FILE, content);
+        assert!(journal.read(1, 2, MB).await.is_err() && journal.unreadable() == [(1, 2)]);
+        if is_mended {
+            journal.mend(1, 2, record(1, 2)).await.unwrap();
+            assert_eq!(journal.unreadable(), []);
+            assert_intact(&journal).await;
+        }
+        let journal = after_power_loss(&disk).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!((journal.len(1), journal.end(1)), (if is_mended { 5 } else { 2 }, 5));
+        assert_eq!(journal.read(1, 3, MB).await.unwrap(), [record(1, 3), record(1, 4)]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,7 +19,7 @@ pub enum Reason {
     Revoked,
     /// Its check for other copies needs an object that is missing or corrupt.
     Unchecked,
-    /// Its log record can't be turned into spans, and is kept as it is.
+    /// It lacks what it shared with a damaged log record, or its own can't be turned into spans and is kept as it is.
     Unreadable,
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Work};
-use tidewrack_index::{Object, Search, Source, Visible};
+use tidewrack_index::{Object, Salvaged, Search, Source, Visible};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{otlp::Span, query::Query};
 use tokio::sync::Semaphore;
@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use super::{
     notes::hash_of,
     object::{Draft, MOST_BYTES},
+    salvage::Salvager,
     sift::{Sifted, Wanted},
 };
 use crate::{
@@ -46,7 +47,13 @@ pub struct Keep {
     wanted: Vec<Wanted>,
     /// To copy the log records as they are, with those before them, whose text they may refer to.
     is_raw: bool,
+    /// Who else may have a record. They are sent in the payload, after the expiries.
+    #[serde(skip)]
+    holders: Vec<Addr>,
 }
+
+/// The batch and the hash of the key of each span that is [defaced](Claim::DEFACED). They are the reply's payload.
+type Defaced = Vec<(u32, u128)>;
 
 /// What was copied to the bucket, and read back from it.
 #[derive(Default)]
@@ -56,6 +63,7 @@ struct Kept {
     raw: Vec<u32>,
     /// How many of those no holder can read at all.
     lost: usize,
+    defaced: Defaced,
 }
 
 /// Returns the objects that have a team's wanted spans, and how many batches no holder can read. Each extent takes one of the `turns`.
@@ -73,8 +81,8 @@ pub async fn keep<'a>(
     while let Some(sifted) = next {
         let mut copies = Vec::new();
         for (&extent, wanted) in &sifted.wanted {
-            let (call, holders) =
-                (Keep { team, extent, job, wanted: wanted.clone(), is_raw: false }, holders_of(extent));
+            let holders = holders_of(extent);
+            let call = Keep { team, extent, job, wanted: wanted.clone(), is_raw: false, holders: holders.to_vec() };
             copies.extend(done.get(&extent).is_none_or(|(before, _)| before != wanted).then_some(async move {
                 let _turn = turns.acquire().await;
                 Outcome::Ok((extent, (wanted.clone(), keep_extent(cx, call, holders).boxed().await?)))
@@ -83,7 +91,10 @@ pub async fn keep<'a>(
         done.extend(try_join_all(copies).await?);
         let raw = done.iter().flat_map(|(&extent, (_, kept))| kept.raw.iter().map(move |&batch| (extent, batch)));
         let raw = BTreeSet::from_iter(raw);
-        next = cx.engine.work(team, Class::Upkeep).run(async move { sifted.without(&raw) }).await;
+        let defaced = BTreeSet::from_iter(
+            done.iter().flat_map(|(&id, (_, kept))| kept.defaced.iter().map(move |&(batch, key)| ((id, batch), key))),
+        );
+        next = cx.engine.work(team, Class::Upkeep).run(async move { sifted.without(&raw, &defaced) }).await;
     }
     let lost = done.values().map(|(_, kept)| kept.lost).sum();
     Ok((done.into_values().flat_map(|(_, kept)| kept.objects).collect(), lost))
@@ -100,7 +111,8 @@ async fn keep_extent(cx: &Context, mut call: Keep, holders: &[Addr]) -> Outcome<
                 break;
             }
             match copy_at(cx, holder, &call).await {
-                Ok((objects, unread)) => {
+                Ok(((objects, unread), defaced)) => {
+                    kept.defaced.extend(defaced);
                     kept.objects.extend(objects.into_iter().map(Arc::new));
                     call.wanted.retain(|wanted| unread.contains(&wanted.batch));
                 }
@@ -115,13 +127,13 @@ async fn keep_extent(cx: &Context, mut call: Keep, holders: &[Addr]) -> Outcome<
 }
 
 /// It reads the objects itself, since the holder may have been given another bucket.
-async fn copy_at(cx: &Context, holder: &Addr, call: &Keep) -> Outcome<<Keep as Call>::Reply> {
-    let expiries = postcard::to_stdvec(&Vec::from_iter(call.wanted.iter().map(|wanted| wanted.expiry)));
-    let ((objects, unread), _) = cx.send::<Keep>(holder, frame(call, expiries.map_err(Fault::elsewhere)?)).await?;
+async fn copy_at(cx: &Context, holder: &Addr, call: &Keep) -> Outcome<(<Keep as Call>::Reply, Defaced)> {
+    let more = postcard::to_stdvec(&(Vec::from_iter(call.wanted.iter().map(|wanted| wanted.expiry)), &call.holders));
+    let ((objects, unread), defaced) = cx.send::<Keep>(holder, frame(call, more.map_err(Fault::elsewhere)?)).await?;
     let check = |Object { id, len }| cx.engine.store().check(id, len, 0..len);
     let checks = Vec::from_iter(objects.iter().map(|found| check(found.object)));
     stream::iter(checks).buffered(CHECKS_AT_ONCE).try_collect::<()>().boxed().await?;
-    Ok((objects, unread))
+    Ok(((objects, unread), postcard::from_bytes(&defaced).unwrap_or_default()))
 }
 
 impl Call for Keep {
@@ -132,17 +144,18 @@ impl Call for Keep {
 
     async fn serve(mut self, replica: Arc<Replica>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         if !payload.is_empty() {
-            let expiries: Vec<_> = postcard::from_bytes(&payload).map_err(Fault::elsewhere)?;
+            let expiries: Vec<_>;
+            (expiries, self.holders) = postcard::from_bytes(&payload).map_err(Fault::elsewhere)?;
             self.wanted.iter_mut().zip(expiries).for_each(|(wanted, expiry)| wanted.expiry = expiry);
         }
         let (cx, work) = (&replica.cx, replica.cx.engine.work(self.team, Class::Upkeep));
         let mut out = Uploader::new(&work, self.team, self.job, cx.random.number(), Arc::default());
-        let reply = match self.is_raw {
+        let (reply, defaced) = match self.is_raw {
             false => self.copy_spans(&replica, &work, &mut out).await?,
-            true => self.copy_records(&replica, &work, &mut out).await?,
+            true => (self.copy_records(&replica, &work, &mut out).await?, Vec::new()),
         };
         out.stored().await?;
-        Ok((reply, Vec::new()))
+        Ok((reply, postcard::to_stdvec(&defaced).map_err(Fault::elsewhere)?))
     }
 }
 
@@ -152,7 +165,9 @@ impl Keep {
         replica: &Arc<Replica>,
         work: &Work,
         out: &mut Uploader,
-    ) -> Outcome<<Self as Call>::Reply> {
+    ) -> Outcome<(<Self as Call>::Reply, Defaced)> {
+        let (stream, mut salvager, mut defaced) =
+            (tails::stream(self.team, self.extent), Salvager::default(), Vec::new());
         let (mut drafts, mut found, mut unread) = (BTreeMap::<_, Draft>::new(), Vec::new(), Vec::new());
         let (memory, mut is_broken) = (work.charge(0), false);
         for Wanted { batch, claim, except, expiry } in self.wanted {
@@ -164,13 +179,20 @@ impl Keep {
                 Some(pinned) => unless_unreadable(spans_of(Arc::new(pinned), batch, work).await)?,
                 None => None,
             };
+            let spans = match spans {
+                Some(spans) => Some(spans.into_iter().map(|span| Salvaged { span, is_whole: true }).collect()),
+                None => salvager.batch((replica, work), (stream, batch), &self.holders).await?,
+            };
             let Some(spans) = spans else {
                 unread.push(batch);
                 continue;
             };
             let mut by_claim = BTreeMap::<_, Vec<_>>::new();
-            for span in spans {
-                let Some((loss, claim)) = *except.get(&hash_of(&span.key)).unwrap_or(&Some(claim)) else { continue };
+            for Salvaged { span, is_whole } in spans {
+                let key = hash_of(&span.key);
+                defaced.extend((!is_whole).then_some((batch, key)));
+                let Some((loss, claim)) = *except.get(&key).unwrap_or(&Some(claim)) else { continue };
+                let claim = if is_whole { claim } else { Claim::DEFACED };
                 if let Some(claim) = expiry.allows(claim, span.time()) {
                     by_claim.entry((loss, claim)).or_default().push(span);
                 }
@@ -183,12 +205,12 @@ impl Keep {
                     found.push(full.upload(work, out, claim).await?);
                 }
             }
-            memory.set(drafts.len() * MOST_BYTES);
+            memory.set(drafts.len() * MOST_BYTES + salvager.memory());
         }
         for (claim, draft) in drafts {
             found.push(draft.upload(work, out, claim).await?);
         }
-        Ok((found, unread))
+        Ok(((found, unread), defaced))
     }
 
     async fn copy_records(self, replica: &Replica, work: &Work, out: &mut Uploader) -> Outcome<<Self as Call>::Reply> {
@@ -196,7 +218,11 @@ impl Keep {
         let mut unread = Vec::from_iter(self.wanted.iter().map(|wanted| wanted.batch));
         let loss = self.wanted.iter().map(|wanted| wanted.claim.0).max();
         let claim = (loss.unwrap_or(0), Claim::None(Reason::Unreadable));
-        let (mut records, mut found, last) = (Vec::new(), Vec::new(), unread.last().copied().unwrap_or(0));
+        let (mut records, mut found, mut last) = (Vec::new(), Vec::new(), None);
+        for &batch in &unread {
+            last = replica.record(stream, batch).await.map(|_| batch).or(last);
+        }
+        let Some(last) = last else { return Ok((found, unread)) };
         for batch in 0..=last {
             if let Some(record) = replica.record(stream, batch).await {
                 unread.retain(|&other| other != batch);

@@ -3,11 +3,13 @@
 //! The holders' records have `notes`. From those, `sift` gives each span its claim, `expiry` its cutoff, and `keep` has the holders
 //! copy the spans to the bucket, in the format of `object`.
 
+mod awaited;
+mod committed;
 mod expiry;
 mod keep;
-mod losers;
 mod notes;
 pub mod object;
+mod salvage;
 mod sift;
 #[cfg(test)]
 mod tests;
@@ -15,10 +17,11 @@ mod tidy;
 #[path = "../earlier/found/v4.rs"]
 mod v4;
 
+pub use awaited::refuse_if_awaited;
+pub use committed::Committed;
 pub use expiry::Terms;
 pub use keep::{Keep, keep};
-pub use losers::Losers;
-pub use notes::{Note, Notes, Request, read_notes, tag};
+pub use notes::{Note, Notes, Request, tag, with_notes};
 pub use sift::{Doubtful, Evidence, Sifted, State, doubtful, sift};
 pub use tidy::tidy;
 pub use v4::move_strays;

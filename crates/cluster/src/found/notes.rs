@@ -13,15 +13,15 @@ use tidewrack_mesh::Addr;
 use tidewrack_spans::SpanKey;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::Terms;
+use super::{Doubtful, State, Terms};
 use crate::{
     base::{
         Context,
         fault::{Fault, Outcome},
         peer::{Call, Service, frame},
     },
-    ledger::{epoch::Epoch, found::Claim, v4},
-    tails::Replica,
+    ledger::{TeamId, epoch::Epoch, found::Claim, v4},
+    tails::{self, Replica},
 };
 
 /// Stored as postcard at the end of a log record, from format 4 on.
@@ -163,4 +163,20 @@ pub async fn read_notes(
         }
     }
     outcome.map(|()| noted)
+}
+
+/// These batches of an extent, each with what its record says.
+pub async fn with_notes(
+    cx: &Context,
+    (team, extent): (TeamId, u64),
+    states: BTreeMap<u32, State>,
+    holders: &[Addr],
+) -> Outcome<Doubtful> {
+    if states.is_empty() {
+        return Ok(Doubtful::new());
+    }
+    let (stream, numbers) = (tails::stream(team, extent), states.keys().copied().collect());
+    let mut noted = read_notes(cx, stream, numbers, holders).await?;
+    let with_note = |(batch, state)| ((extent, batch), (state, noted.remove(&batch).unwrap_or_default()));
+    Ok(states.into_iter().map(with_note).collect())
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use tidewrack_engine::{Permit, Reuse, Upload, Work};
 use tidewrack_index::{Output, Tail};
 use tidewrack_spans::{
-    TraceId,
-    note::is_note,
+    SpanKey,
+    note::STARTS,
     otlp::{self, Span},
 };
 
@@ -49,7 +49,11 @@ impl Draft {
     pub async fn of_records(records: &[Bytes], latest: u64) -> Outcome<Self> {
         let mut starts = Vec::new();
         for record in records {
-            starts.extend(traces_of(record, latest).await.into_iter().map(|(_, time)| time));
+            let time = |(key, ..): (SpanKey, _, _)| if STARTS.contains(&key.start) { latest } else { key.start };
+            match Tail::identities_of(record).await {
+                Ok(spans) => starts.extend(spans.into_iter().map(time)),
+                Err(_) => starts.push(latest),
+            }
         }
         let content = postcard::to_stdvec(&Vec::from_iter(records.iter().map(|record| &record[..])));
         let entries = vec![Entry::Listed(Reason::Unreadable); records.len()];
@@ -94,16 +98,6 @@ impl Draft {
             damaged: false,
         })
     }
-}
-
-/// The trace of each of a log record's spans, if they can be decoded, and the time that a retention goes by. Where the record
-/// does not tell that, it is `latest`.
-pub async fn traces_of(record: &[u8], latest: u64) -> Vec<(Option<TraceId>, u64)> {
-    let Ok(spans) = Tail::identities_of(record).await else { return vec![(None, latest)] };
-    spans
-        .into_iter()
-        .map(|(key, end, _)| (Some(key.trace), if is_note(&key, end) { latest } else { key.start }))
-        .collect()
 }
 
 async fn content_of(found: &FoundObject, work: &Work) -> Outcome<(Bytes, Permit)> {

@@ -95,13 +95,31 @@ pub struct Sifted {
 }
 
 impl Sifted {
-    /// Chooses again if these batches, which can't be turned into spans, had a part in the choice.
-    pub(super) fn without(mut self, unreadable: &BTreeSet<(u64, u32)>) -> Option<Self> {
+    /// Chooses again among these too.
+    pub(super) fn with(mut self, more: Vec<Candidate>) -> Self {
+        self.candidates.extend(more);
+        self.candidates.sort_by_key(|candidate| candidate.place);
+        Self { longer: self.longer, ..choose(self.candidates) }
+    }
+
+    /// Chooses again if these batches, which can't be turned into spans, or these spans of batches had a part in the choice.
+    pub(super) fn without(
+        mut self,
+        unreadable: &BTreeSet<(u64, u32)>,
+        defaced: &BTreeSet<((u64, u32), u128)>,
+    ) -> Option<Self> {
         let mut had_a_part = false;
-        for candidate in self.candidates.iter_mut().filter(|it| unreadable.contains(&it.place)) {
-            had_a_part |= candidate.spans.take().is_some();
-            // It may be readable the next time.
-            candidate.claim.1 = candidate.claim.1.max(Claim::None(Reason::Conflict));
+        for Candidate { place, spans, limits, claim, .. } in &mut self.candidates {
+            if unreadable.contains(place) {
+                had_a_part |= spans.take().is_some();
+                // It may be readable the next time.
+                claim.1 = claim.1.max(Claim::None(Reason::Conflict));
+            }
+            let Some(spans) = spans else { continue };
+            for print in spans.extract_if(.., |print| defaced.contains(&(*place, print.key))) {
+                limits.insert(print.key, Some(Claim::None(Reason::Conflict)));
+                had_a_part = true;
+            }
         }
         had_a_part.then(|| choose(self.candidates))
     }
@@ -126,8 +144,8 @@ pub(super) struct Candidate {
     pub place: (u64, u32),
     /// `None` if they can't be decoded.
     pub spans: Option<Vec<Print>>,
-    /// The hashes of the keys of its other spans, which are not to be kept.
-    pub unwanted: Vec<u128>,
+    /// By the hashes of their keys, the most that some of its spans may claim. Those with none are not among the `spans`.
+    pub limits: BTreeMap<u128, Option<Claim>>,
     pub rank: Rank,
     pub claim: (Epoch, Claim),
     pub expiry: Expiry,
@@ -191,7 +209,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
         };
         let is_gone = !evidence.view.extents.contains_key(&place.0) && !evidence.view.may_issue(place.0);
         let expiry = retentions.expiry(state, noted.note, is_gone);
-        candidates.push(Candidate { place, spans: noted.spans, unwanted: Vec::new(), rank, claim, expiry });
+        candidates.push(Candidate { place, spans: noted.spans, limits: BTreeMap::new(), rank, claim, expiry });
     }
     Sifted { longer: retentions.longer, ..choose(candidates) }
 }
@@ -222,9 +240,12 @@ pub(super) fn choose(candidates: Vec<Candidate>) -> Sifted {
             }
         }
     }
-    for &Candidate { place, claim, expiry, ref unwanted, .. } in &candidates {
+    for &Candidate { place, claim, expiry, ref limits, .. } in &candidates {
         let mut except = exceptions.remove(&place).unwrap_or_default();
-        except.extend(unwanted.iter().map(|&key| (key, None)));
+        for (&key, &most) in limits {
+            let own: &mut Option<(Epoch, Claim)> = except.entry(key).or_insert(Some(claim));
+            *own = own.zip(most).map(|((loss, own), most)| (loss, own.max(most)));
+        }
         sifted.wanted.entry(place.0).or_default().push(Wanted { batch: place.1, claim, except, expiry });
     }
     Sifted { candidates, ..sifted }

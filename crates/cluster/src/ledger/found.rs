@@ -24,6 +24,10 @@ pub enum Claim {
 }
 
 impl Claim {
+    /// That of spans which lack what they shared with a lost log record, or come from a raw object. They are listed as
+    /// [`Reason::Unreadable`], but a claim with that reason means that an object is raw.
+    pub const DEFACED: Self = Self::None(Reason::Unchecked);
+
     /// The sequence numbers of the copies with the same end that it replaces, unless it saves nothing.
     pub fn replaces(self, loss: Epoch) -> Option<Range<u64>> {
         match self {
@@ -68,7 +72,7 @@ pub struct FoundObject {
     pub stage: Stage,
     /// It holds no trace of the team's deletions up to this number.
     pub purged_through: u64,
-    /// It is missing or corrupt, so nothing waits for it.
+    /// It is missing or corrupt, so only the searches that need it wait for it.
     pub damaged: bool,
 }
 
@@ -76,6 +80,15 @@ impl FoundObject {
     /// Whether it has log records that could not be turned into spans.
     pub fn is_raw(&self) -> bool {
         self.claim == Claim::None(Reason::Unreadable)
+    }
+
+    /// Whether an entry may have been acknowledged, and is replayed once a damaged object is back.
+    pub fn awaits(&self, entry: Entry) -> bool {
+        !matches!(self.claim, Claim::None(_)) && matches!(entry, Entry::Due | Entry::Listed(Reason::Unchecked))
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.entries.iter().any(|&entry| self.awaits(entry))
     }
 
     /// How many of its entries are not cleared.

@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::TraceId;
+use tidewrack_spans::{TraceId, note};
 
 use super::{
     Done, Part, Refusal, Swap, View,
@@ -52,7 +52,9 @@ impl View {
     pub fn is_untidy(&self, found: &FoundObject) -> bool {
         let is_behind = found.purged_through < self.deletions && !self.purging.is_empty();
         let may_shrink = found.left() < found.entries.len() || found.starts.0 < self.kept_of(found);
-        found.stage == Stage::Final && !found.damaged && (is_behind || may_shrink)
+        // Release 0.3.0 dated raw annotations by their keys.
+        let is_undated = found.is_raw() && note::STARTS.contains(&found.starts.1);
+        found.stage == Stage::Final && !found.damaged && (is_behind || may_shrink || is_undated)
     }
 }
 

@@ -69,7 +69,8 @@ impl Ledger {
 impl View {
     /// Only the spans that are unsealed here, or were until these seals.
     pub fn unsealing(&self, seals: &[Arc<Unsecured>]) -> Self {
-        let mut view = Self { segments: Arc::default(), directories: Arc::default(), ..self.clone() };
+        let mut view =
+            Self { segments: Arc::default(), directories: Arc::default(), found: Arc::default(), ..self.clone() };
         for seal in seals {
             if !view.extents.contains_key(&seal.id) {
                 view.extents.insert(seal.id, seal.extent.clone());

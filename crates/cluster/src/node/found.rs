@@ -52,9 +52,14 @@ impl Selection {
     }
 }
 
-/// Why the requests of an object's spans were turned down, if they may have been. It outweighs an entry's own reason.
+/// Why an object's spans are imported only if they are asked for: their requests may have been turned down, or they are not as
+/// they were sent. It outweighs an entry's own reason.
 fn refusal_of(found: &FoundObject) -> Option<Reason> {
-    [Reason::Refused, Reason::Revoked].into_iter().find(|&reason| found.claim == Claim::None(reason))
+    match found.claim {
+        Claim::None(reason @ (Reason::Refused | Reason::Revoked)) => Some(reason),
+        Claim::DEFACED => Some(Reason::Unreadable),
+        _ => None,
+    }
 }
 
 /// An upkeep job or a rival request has changed the object since it was read.
@@ -163,10 +168,7 @@ impl Node {
             let left = self.0.writing.import(&page.view, &found, spans, revision).await.map_err(overtaken)?;
             (handled.cleared, handled.left) = (handled.cleared + count - left, handled.left + left);
         }
-        // An import has no receipt, so only a checkpoint shows that it replaced a copy. An earlier try may have saved the span.
-        if is_named {
-            self.0.checkpoint(self.0.ledger.group_of(page.view.team)).await?;
-        }
+        self.secure(&page).await?;
         self.0.lease.may_acknowledge().await?;
         Ok(Handled { next_cursor: page.cursor, ..handled })
     }
@@ -184,7 +186,13 @@ impl Node {
             let command = TeamCommand::Found { object: found.object.id, command: FoundCommand::Discard { entries } };
             self.0.ledger.propose(page.view.team, command).await.map_err(overtaken)?;
         }
+        self.secure(&page).await?;
         Ok(Handled { cleared, left: 0, next_cursor: page.cursor })
+    }
+
+    /// Only a checkpoint keeps a second loss from listing the cleared spans again. An earlier try may have cleared them.
+    async fn secure(&self, page: &Page<'_>) -> Outcome<()> {
+        self.0.checkpoint(self.0.ledger.group_of(page.view.team)).await
     }
 
     /// It fails until the replay has shown what stays listed.

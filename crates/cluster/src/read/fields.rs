@@ -149,6 +149,7 @@ impl Snapshot {
         while let Some(first) = &next {
             let page = async |snapshot: Arc<Self>| {
                 let all = plain_search(Query::And(Vec::new()), snapshot.retained(&Filter::default()), Order::Newest, 1);
+                snapshot.refuse_if_awaited(&all.filter).await?;
                 let (extents, segments) = snapshot.sources(&all.filter);
                 let operation = Operation::Fields { first: first.clone(), room: snapshot.room_for_keys() };
                 Ok(snapshot.scatter(operation, &[extents, segments].concat()).await?.fields.into_page())

@@ -89,6 +89,11 @@ impl Snapshot {
         }
         Ok(confirmed)
     }
+
+    /// Fails if its sources lack spans of the lost and found that are yet to be saved.
+    pub async fn refuse_if_awaited(&self, filter: &tidewrack_index::Filter) -> Outcome<()> {
+        crate::found::refuse_if_awaited(&self.current.view, filter, &self.work).await
+    }
 }
 
 impl<'a> Plan<'a> {
@@ -126,6 +131,7 @@ impl<'a> Plan<'a> {
         if self.search.limit == 0 {
             return Ok(Vec::new());
         }
+        self.snapshot.refuse_if_awaited(&self.search.filter).await?;
         let _calls = scopeguard::guard((), |()| self.started.drop_unanswered());
         let others = self.started.all_tails().then(|_| pending());
         tokio::select! {
@@ -364,6 +370,7 @@ impl<'a> Plan<'a> {
 
     /// The number of matching spans, and their facets. Every candidate is read.
     pub async fn tally(&self, facets: Option<Breakdown>) -> Outcome<(u64, Facets)> {
+        self.snapshot.refuse_if_awaited(&self.search.filter).await?;
         let search = Search {
             limit: 0,
             after: None,

@@ -157,7 +157,10 @@ impl RunningJob {
         let view = &current.view;
         let work = async {
             match &self.inputs {
-                Inputs::Extent(extent) => self.seal(job, view, *extent).await,
+                Inputs::Extent(extent) => {
+                    let outputs = self.seal(job, view, *extent).await?;
+                    worker.keep_losers(view, job, *extent).boxed().await.map(|()| outputs)
+                }
                 Inputs::Segments(ids) => self.merge_segments(job, view, ids).await,
                 Inputs::DeletedIds => self.archive(job, view).await,
                 Inputs::Found if view.settings.awaits_strays() => {

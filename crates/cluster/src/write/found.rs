@@ -1,14 +1,19 @@
 //! Saves spans from the [lost and found](crate::ledger::found): by itself after a loss, and later for the operator.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Class;
 use tidewrack_spans::{SpanKey, TraceId, otlp::Span};
+use tokio::time::Instant;
 
 use super::{Writing, split, wire::Content, writer::Write};
 use crate::{
-    Error,
+    Error, Reason,
     base::fault::{Fault, Outcome},
     found::{Note, object},
     ledger::{
@@ -20,6 +25,8 @@ use crate::{
 };
 
 const ROUND: Duration = Duration::from_millis(500);
+/// How often unchecked spans are tried again while their team's objects stay the same.
+const RECHECK: Duration = Duration::from_secs(5);
 const TEAMS_AT_ONCE: usize = 4;
 
 /// Spans, each with its place in their object.
@@ -27,12 +34,18 @@ pub type Placed = Vec<(u32, Span)>;
 
 /// Replays what is due in the groups that this node leads.
 pub async fn replay(writing: Arc<Writing>) {
+    let mut checked = BTreeMap::<_, Instant>::new();
     loop {
         writing.cx.tasks.pause_until_awake(ROUND).await;
+        checked.retain(|_, at| at.elapsed() < RECHECK);
+        let mut has_work = |view: &View| {
+            let is_new = |key| !checked.contains_key(&key) && checked.insert(key, Instant::now()).is_none();
+            let waits = writing.in_order(view).iter().any(|found| found.is_awaited());
+            writing.next_due(view).is_some() || waits.then_some((view.team, view.layout)).is_some_and(is_new)
+        };
         let mut teams = Vec::new();
         for ledger in (0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.leading(group)) {
-            teams
-                .extend(ledger.views().filter(|(view, _)| writing.next_due(view).is_some()).map(|(view, _)| view.team));
+            teams.extend(ledger.views().filter(|(view, _)| has_work(view)).map(|(view, _)| view.team));
         }
         let replay = async |team| {
             if let Err(fault) = writing.replay_team(team).await {
@@ -45,17 +58,22 @@ pub async fn replay(writing: Arc<Writing>) {
 
 impl Writing {
     /// A team takes no commits until it is repaired. And until the roster has leapt too, the lost nodes would be chosen as holders.
+    fn in_order(&self, view: &View) -> Vec<Arc<FoundObject>> {
+        let may_replay =
+            |it: &&Arc<FoundObject>| !it.damaged && view.settings.lost.is_empty() && !self.members.is_leaping();
+        let mut objects = Vec::from_iter(view.found.values().filter(may_replay).cloned());
+        objects.sort_by_key(FoundObject::precedence);
+        objects
+    }
+
     fn next_due(&self, view: &View) -> Option<Arc<FoundObject>> {
-        let due = view.found.values().filter(|found| found.stage == Stage::Due && !found.damaged);
-        due.min_by_key(|found| found.precedence())
-            .filter(|_| view.settings.lost.is_empty() && !self.members.is_leaping())
-            .cloned()
+        self.in_order(view).into_iter().find(|found| found.stage == Stage::Due)
     }
 
     async fn replay_team(self: &Arc<Self>, team: TeamId) -> Outcome<()> {
         loop {
             let view = self.views.latest(team).await?.view;
-            let Some(found) = self.next_due(&view) else { return Ok(()) };
+            let Some(found) = self.next_due(&view) else { return self.replay_unchecked(&view).boxed().await };
             let (spans, _memory) = object::spans_of(&found, &self.cx.engine.work(team, Class::Upkeep)).await?;
             let due = (0..).zip(spans).filter(|&(at, _)| found.entries[at as usize] == Entry::Due);
             for spans in rounds(due.collect()) {
@@ -64,6 +82,27 @@ impl Writing {
                 self.ledger.propose(team, TeamCommand::Found { object: found.object.id, command }).await?;
             }
         }
+    }
+
+    /// Does what their claims allow with the unchecked spans that need no damaged object any more.
+    async fn replay_unchecked(self: &Arc<Self>, view: &View) -> Outcome<()> {
+        for found in self.in_order(view) {
+            let Some(replaces) = found.claim.replaces(found.loss).filter(|_| found.is_awaited()) else { continue };
+            let (spans, _memory) = object::spans_of(&found, &self.cx.engine.work(view.team, Class::Upkeep)).await?;
+            let (mut spans, mut checkable) = (Placed::from_iter((0..).zip(spans)), BTreeSet::new());
+            spans.retain(|&(at, _)| found.awaits(found.entries[at as usize]));
+            let expired = Placed::from_iter(spans.extract_if(.., |(_, span)| span.time() < view.cutoff_of(&found)));
+            if !expired.is_empty() {
+                let command = FoundCommand::Discard { entries: expired.into_iter().map(|(at, _)| at).collect() };
+                self.ledger.propose(view.team, TeamCommand::Found { object: found.object.id, command }).await?;
+            }
+            for spans in rounds(spans.clone()) {
+                checkable.extend(self.part_of(view, (&found, Claim::None(Reason::Conflict)), spans).boxed().await?.0);
+            }
+            spans.retain(|(at, _)| checkable.contains(at));
+            self.import(view, &found, spans, replaces.end.saturating_sub(1)).await?;
+        }
+        Ok(())
     }
 
     /// Saves listed spans, which replace copies of equal end up to the `revision`. Returns how many of them are still listed.

@@ -14,6 +14,7 @@ mod pressure;
 mod receipt;
 mod replica;
 mod room;
+mod scrub;
 mod split;
 mod standstill;
 mod tick;
@@ -109,6 +110,8 @@ impl Writing {
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(self.replica.clone().keep_standbys());
         self.cx.tasks.keep_running(found::replay(self.clone()));
+        self.cx.tasks.keep_running(scrub::read_back(self.clone()));
+        self.cx.tasks.keep_running(scrub::mend(self.clone()));
         self.cx.tasks.keep_running(standstill::watch(self.clone()));
     }
 }

@@ -18,6 +18,7 @@ mod paths;
 mod pauses;
 mod rewrite;
 mod rounds;
+mod salvage;
 mod samples;
 mod shelf;
 mod sizes;

@@ -16,13 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Disk;
 use format::{Fragment, Place};
-use state::{Position, State};
+use state::{Mend, Position, State};
 use writer::Writer;
 
 /// Records that wait for the disk. A larger record takes all of it but the share kept for small ones.
@@ -93,7 +93,8 @@ impl Drop for WriterTask {
 }
 
 impl Journal {
-    /// Opens the journal in a folder, keeping each stream's longest valid prefix whatever is torn or corrupt.
+    /// Opens the journal in a folder, whatever is torn or corrupt. Each stream's longest valid prefix counts as saved.
+    /// The records behind that are *stranded*: they can still be read.
     pub async fn open(disk: Arc<dyn Disk>) -> io::Result<Journal> {
         let (state, next_file) = recover::recover(&*disk).await?;
         let room = Arc::new(Semaphore::new(QUEUE_BYTES));
@@ -147,16 +148,38 @@ impl Journal {
         saved.await.unwrap_or(Err(JournalError::Gap))
     }
 
-    /// Reads saved records from `from` on: at least one if there is one, and more while they fit in `max_bytes`.
+    /// Writes a saved record again, in the place of a copy that can't be read.
+    pub async fn mend(&self, stream: u128, index: u32, record: Bytes) -> Result<(), JournalError> {
+        let record_len = u32::try_from(record.len()).map_err(|_| JournalError::Corrupt)?;
+        let fragments = (0..format::parts(record_len)).map(|part| Fragment { stream, index, record_len, part });
+        let fragments = fragments.map(|fragment| (fragment, record.slice(fragment.range()))).collect();
+        let (done, mended) = oneshot::channel();
+        self.shared.state.lock().mends.push_back(Mend { fragments, done });
+        self.shared.work.notify_one();
+        mended.await.unwrap_or(Err(JournalError::Gap))
+    }
+
+    /// The streams and indexes of the saved records whose last read failed.
+    pub fn unreadable(&self) -> Vec<(u128, u32)> {
+        self.shared.state.lock().unreadable.iter().copied().collect()
+    }
+
+    /// Reads saved or stranded records from `from` on: at least one if there is one, and more while they fit in `max_bytes`.
     ///
     /// They end before a record that can't be read. It fails only if that is the first.
     pub async fn read(&self, stream: u128, from: u32, max_bytes: usize) -> Result<Vec<Bytes>, JournalError> {
         let mut records = Vec::new();
         // The disk fails a whole read for one bad sector, which may be a later record's.
+        let mut outcome = Ok(());
         if self.read_into(&mut records, stream, from, max_bytes).await.is_err() && records.is_empty() {
-            self.read_into(&mut records, stream, from, 0).await?;
+            outcome = self.read_into(&mut records, stream, from, 0).await;
         }
-        Ok(records)
+        let mut state = self.shared.state.lock();
+        match outcome.is_err() && from < state.len(stream) {
+            true => state.unreadable.insert((stream, from)),
+            false => state.unreadable.remove(&(stream, from)),
+        };
+        outcome.map(|()| records)
     }
 
     async fn read_into(
@@ -168,7 +191,7 @@ impl Journal {
     ) -> Result<(), JournalError> {
         let mut places: Vec<Place> = Vec::new();
         let mut bytes = 0;
-        for record in self.shared.state.lock().records(stream, from) {
+        for record in self.shared.state.lock().any_records(stream, from) {
             bytes += record.iter().map(Place::part_len).sum::<usize>();
             if bytes > max_bytes && !places.is_empty() {
                 break;
@@ -210,12 +233,17 @@ impl Journal {
         self.shared.state.lock().len(stream)
     }
 
+    /// One more than the index of a stream's last record, saved or stranded.
+    pub fn end(&self, stream: u128) -> u32 {
+        self.shared.state.lock().end(stream)
+    }
+
     /// The lengths of a stream's saved records from `from` on.
     pub fn record_lengths(&self, stream: u128, from: u32) -> Vec<usize> {
         self.shared.state.lock().records(stream, from).map(|record| record.iter().map(Place::part_len).sum()).collect()
     }
 
-    /// The streams with records saved or queued, in order.
+    /// The streams with records saved, stranded or queued, in order.
     pub fn streams(&self) -> Vec<u128> {
         self.shared.state.lock().streams()
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::time::Instant;
 
 use super::format::{self, Place, parts};
-use super::state::{FileUse, State};
+use super::state::{FileUse, State, Stranded};
 use crate::Disk;
 
 /// By stream, index and record length, the parts that were found.
@@ -16,14 +16,10 @@ type Found = BTreeMap<(u128, u32, u32), BTreeMap<u32, Place>>;
 /// Returns the journal's state, and the first file number that is free.
 pub(super) async fn recover(disk: &dyn Disk) -> io::Result<(State, u64)> {
     let (mut state, mut found, mut next_file) = (State::default(), Found::new(), 0);
-    let mut is_whole = true;
     for file in disk.list().await? {
         let Some(number) = format::file_number(&file.name) else { continue };
         next_file = number.saturating_add(1);
-        let Some(content) = read_durable(disk, &file.name).await? else {
-            is_whole = false;
-            continue;
-        };
+        let Some(content) = read_durable(disk, &file.name).await? else { continue };
         format::check_version(&file.name, &content)?;
         state.files.insert(number, FileUse { len: file.len, live: 0, littered: Some(Instant::now()) });
         let damaged = format::scan(number, &content, |fragment, place| {
@@ -35,10 +31,11 @@ pub(super) async fn recover(disk: &dyn Disk) -> io::Result<(State, u64)> {
         }
     }
     for ((stream, index, record_len), places) in found {
-        if index == state.len(stream) && places.len() == parts(record_len) as usize {
+        let is_whole = places.len() == parts(record_len) as usize;
+        if index == state.len(stream) && is_whole {
             state.recovered(stream, places.into_values());
-        } else if !is_whole {
-            state.strand(stream, places.into_values());
+        } else {
+            state.strand(stream, index, Stranded { places: places.into_values().collect(), is_whole });
         }
     }
     Ok((state, next_file))

@@ -1,6 +1,6 @@
 //! What the journal knows in memory: where each saved record is, and what waits to be written.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -24,8 +24,23 @@ pub(super) struct State {
     /// When the next write should begin: the earliest time that any queued record asks for.
     pub due: Option<Instant>,
     pub files: BTreeMap<u64, FileUse>,
-    /// By stream, fragments whose predecessors may be in a file that could not be read. They are kept for a later start.
-    stranded: BTreeMap<u128, Vec<Place>>,
+    /// By stream and index, what was found of the records from a gap on. They may be all that is left of their spans.
+    stranded: BTreeMap<u128, BTreeMap<u32, Stranded>>,
+    /// The saved records whose last read failed.
+    pub unreadable: BTreeSet<(u128, u32)>,
+    pub mends: VecDeque<Mend>,
+}
+
+pub(super) struct Stranded {
+    pub places: Vec<Place>,
+    /// If not, it was torn, or its other parts are in a file that a later start may be able to read.
+    pub is_whole: bool,
+}
+
+/// A saved record that waits to be written again.
+pub(super) struct Mend {
+    pub fragments: Vec<(Fragment, Bytes)>,
+    pub done: oneshot::Sender<Result<(), JournalError>>,
 }
 
 #[derive(Default)]
@@ -105,6 +120,19 @@ impl State {
         self.streams.get(&stream).into_iter().flat_map(move |stream| {
             (from as usize..stream.ends.len()).map(|index| &stream.places[stream.start_of(index)..stream.ends[index]])
         })
+    }
+
+    /// One more than the last index of a whole record.
+    pub fn end(&self, stream: u128) -> u32 {
+        let last = self.stranded.get(&stream).and_then(|all| all.iter().rfind(|(_, record)| record.is_whole));
+        self.len(stream).max(last.map_or(0, |(index, _)| index.saturating_add(1)))
+    }
+
+    /// The same as [`Self::records`], but past the saved ones it gives the stranded ones up to the next gap.
+    pub fn any_records(&self, stream: u128, from: u32) -> impl Iterator<Item = &[Place]> {
+        let stranded = self.stranded.get(&stream).filter(|_| from >= self.len(stream));
+        let whole = move |index| Some(&stranded?.get(&index).filter(|record| record.is_whole)?.places[..]);
+        self.records(stream, from).chain((from..=u32::MAX).map_while(whole))
     }
 
     pub fn position(&mut self, stream: u128, index: u32) -> Position {
@@ -205,17 +233,32 @@ impl State {
         stream.ends.push(stream.places.len());
     }
 
-    /// Keeps fragments that can't be read in their stream, until it is removed.
-    pub fn strand(&mut self, id: u128, places: impl Iterator<Item = Place>) {
-        for place in places {
-            self.stranded.entry(id).or_default().push(place);
-            self.files.entry(place.file).or_default().live += 1;
+    /// Keeps the fragments of a record that is not whole, or lies behind a gap, until its stream is removed.
+    pub fn strand(&mut self, id: u128, index: u32, record: Stranded) {
+        record.places.iter().for_each(|place| self.files.entry(place.file).or_default().live += 1);
+        let other = self.stranded.entry(id).or_default().insert(index, record);
+        other.iter().for_each(|other| self.release(&other.places));
+    }
+
+    /// Puts the fragments of one record in the place of those that it had, unless its stream has been removed.
+    pub fn mended(&mut self, fragments: &[(Fragment, Place)]) {
+        let Fragment { stream, index, .. } = fragments[0].0;
+        let mut places = Vec::from_iter(fragments.iter().map(|&(_, place)| place));
+        places.iter().for_each(|place| self.files.entry(place.file).or_default().live += 1);
+        self.unreadable.remove(&(stream, index));
+        if let Some(stream) = self.streams.get_mut(&stream)
+            && let Some(&end) = stream.ends.get(index as usize)
+            && let start = stream.start_of(index as usize)
+            && end - start == places.len()
+        {
+            stream.places[start..end].swap_with_slice(&mut places);
         }
+        self.release(&places);
     }
 
     pub fn remove(&mut self, id: u128) {
-        let stranded = self.stranded.remove(&id).unwrap_or_default();
-        self.release(&stranded);
+        self.stranded.remove(&id).unwrap_or_default().values().for_each(|record| self.release(&record.places));
+        self.unreadable.retain(|&(stream, _)| stream != id);
         let Some(stream) = self.streams.remove(&id) else { return };
         if !stream.queue.is_empty() {
             self.ready.retain(|&other| other != id);
@@ -238,7 +281,8 @@ impl State {
                 used.insert(number, vec![0..FILE_HEADER as u64, file.len..file.len]);
             }
         }
-        for place in self.streams.values().map(|stream| &stream.places).chain(self.stranded.values()).flatten() {
+        let stranded = self.stranded.values().flat_map(BTreeMap::values).map(|record| &record.places);
+        for place in self.streams.values().map(|stream| &stream.places).chain(stranded).flatten() {
             used.entry(place.file).and_modify(|used| used.push(place.offset..place.end()));
         }
         for ranges in used.values_mut() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 
 use super::format::{self, Fragment, Place};
-use super::state::FileUse;
+use super::state::{FileUse, Mend};
 use super::{JournalError, Shared};
 use crate::Appender;
 
@@ -54,6 +54,7 @@ impl Writer {
                     Err(error) => self.shared.state.lock().failed(&batch, &error),
                 }
             }
+            self.mend().await;
             let due = self.shared.state.lock().due;
             self.delete_unused(batch.is_empty() && due.is_none());
             if erased.elapsed() >= ERASE_EVERY {
@@ -62,6 +63,14 @@ impl Writer {
             if batch.is_empty() {
                 timeout_at(due.unwrap_or(erased + ERASE_EVERY), self.shared.work.notified()).await.ok();
             }
+        }
+    }
+
+    async fn mend(&mut self) {
+        let mends = std::mem::take(&mut self.shared.state.lock().mends);
+        for Mend { fragments, done } in mends {
+            let written = self.write(&fragments).await;
+            done.send(written.map(|places| self.shared.state.lock().mended(&places))).ok();
         }
     }
 

@@ -117,8 +117,10 @@ pub async fn run(Args { command, admin }: Args) -> Result<()> {
         }
         Command::Show { team, version } => {
             let which = Which { team, trace: None, span: None, version: Some(version), reason: None };
-            let span = which.list(&client).await?.spans.into_iter().find_map(|span| span.otlp);
-            print_text(span.context("no span with that version is listed")?.get())
+            match which.list(&client).await?.spans.pop().context("no span with that version is listed")? {
+                FoundSpan { otlp: Some(otlp), .. } => print_text(otlp.get()),
+                FoundSpan { annotation, .. } => print_text(&serde_json::to_string(&annotation)?),
+            }
         }
         Command::Import { which } => match which.change(&client, "import").await? {
             (0, 0) => print("No such span is listed."),

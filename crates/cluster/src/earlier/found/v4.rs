@@ -29,7 +29,7 @@ pub async fn move_strays(cx: &Context, view: &View, job: u64) -> Outcome<Outputs
         Candidate {
             place: (stray.extent, stray.batch),
             spans,
-            unwanted: Vec::new(),
+            limits: Default::default(),
             rank,
             claim,
             expiry: Default::default(),

@@ -1,4 +1,4 @@
-//! Copies the doubtful spans and the [losers](found::Losers) to the bucket, before any group goes on and so lets their holders drop them.
+//! Copies the doubtful spans and the [losers](found::Committed) to the bucket, before any group goes on and so lets their holders drop them.
 
 use futures::{FutureExt, future::try_join_all};
 use tokio::sync::Semaphore;

@@ -12,12 +12,15 @@ use tidewrack_mesh::{
     raft::{Left, Machine, Remains},
 };
 
-use super::{Parts, report, roll::Roll};
+use super::{
+    Parts, report,
+    roll::{Held, Roll},
+};
 use crate::{
     Error,
     base::fault::{Fault, Outcome},
     bucket::sound,
-    found::{self, Doubtful, Evidence, Losers, Sifted, State, Terms},
+    found::{self, Committed, Doubtful, Evidence, Sifted, Terms},
     ledger::{
         Answer, Checkpoint, Command, ExtentSummary, Holdings, Ledger, Query, TeamId, View,
         epoch::{self, Epoch},
@@ -38,14 +41,19 @@ pub struct Plan {
     pub recalled: BTreeSet<Addr>,
     /// The batches that the groups list, and no node that answers holds.
     pub missing: u32,
+    /// How many of those are damaged, and not just absent.
+    pub holes: usize,
     /// How many of those are format 4's strays, which the leap itself gives up.
     pub missing_strays: u32,
     /// By team, the spans that such nodes hold, and whose commits, if they had any, are lost with the ends of the logs.
+    /// Also those that are committed, and lie behind a hole.
     pub doubtful: BTreeMap<TeamId, Sifted>,
     /// For the teams that give up batches, the held copies that may have lost to those.
     pub losers: BTreeMap<TeamId, Sifted>,
     /// The teams that get back a longer retention, of which only receipts are left.
     pub lengthened: BTreeSet<String>,
+    /// By stream.
+    pub journaled: BTreeMap<u128, Held>,
 }
 
 pub struct Group {
@@ -96,35 +104,53 @@ impl Plan {
         let silent = roll.silent(groups.iter().flat_map(|group| &group.remains.voters).chain(&root.voters));
         roll.refuse_other_releases(&silent)?;
         let recalled = if silent.is_empty() { BTreeSet::new() } else { roll.needed_again() };
-        let (doubtful, losers, lengthened) = Default::default();
-        let mut plan =
-            Self { root, groups, silent, recalled, missing: 0, missing_strays: 0, doubtful, losers, lengthened };
+        let (doubtful, losers, lengthened, journaled) = Default::default();
+        let mut plan = Self {
+            root,
+            groups,
+            silent,
+            recalled,
+            missing: 0,
+            holes: 0,
+            missing_strays: 0,
+            doubtful,
+            losers,
+            lengthened,
+            journaled,
+        };
         let damaged = &plan.from(Source::Damaged) - given_up;
         if !damaged.is_empty() {
             return Err(Fault::Final(Error::Invalid(report::damage(&damaged))));
         }
         let journaled = roll.journaled().await?;
-        let left = |team, extent| journaled.get(&tails::stream(team, extent)).map_or(0, |&(batches, _)| batches);
+        let nothing = Held::default();
+        let left = |team, extent| journaled.get(&tails::stream(team, extent)).unwrap_or(&nothing);
         let unsaved = plan.groups.iter().flat_map(|group| &group.unsaved);
-        let is_missing = unsaved.flat_map(|it| it.batches.iter().map(|&batch| batch >= left(it.team, it.extent)));
+        let is_missing = unsaved.flat_map(|it| it.batches.iter().map(|&batch| batch >= left(it.team, it.extent).end));
         plan.missing_strays = is_missing.map(u32::from).sum();
         plan.missing = plan.missing_strays;
         let mut bereft = BTreeSet::new();
         for held in plan.groups.iter().flat_map(|group| &group.extents) {
-            let missing = held.batches.saturating_sub(left(held.team, held.extent));
+            let missing = left(held.team, held.extent).missing(held.batches);
             plan.missing += missing;
+            plan.holes += left(held.team, held.extent).holes.range(..held.batches).count();
             bereft.extend((missing > 0).then_some(held.team));
         }
-        for (stream, held) in journaled {
+        for (&stream, held) in &journaled {
             let group = &mut plan.groups[parts.ledger.group_of(team_of(stream)) as usize];
-            group.holdings.extents.insert((team_of(stream), stream as u64), held);
+            group.holdings.extents.insert((team_of(stream), stream as u64), (held.end, held.holders.clone()));
         }
         plan.sift(parts).boxed().await?;
-        let group_of = |team| &plan.groups[parts.ledger.group_of(team) as usize];
-        let sifts =
-            Vec::from_iter(bereft.into_iter().map(|team| group_of(team).losers(parts, team, plan.doubtful.get(&team))));
-        let losers = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
-        plan.losers = losers;
+        let sifts = Vec::from_iter(bereft.into_iter().map(|team| {
+            let group = &plan.groups[parts.ledger.group_of(team) as usize];
+            group.sift_committed(parts, team, plan.doubtful.remove(&team).unwrap_or_default(), &journaled)
+        }));
+        let sifted: Vec<_> = stream::iter(sifts).buffered(TEAMS_AT_ONCE).try_collect().boxed().await?;
+        for (team, doubtful, losers) in sifted {
+            plan.doubtful.extend((!doubtful.wanted.is_empty()).then_some((team, doubtful)));
+            plan.losers.insert(team, losers);
+        }
+        plan.journaled = journaled;
         Ok(plan)
     }
 
@@ -228,7 +254,7 @@ impl Group {
         let mut batches = Doubtful::new();
         for (extent, (held, holders)) in self.holdings.of(team).filter(|&(id, _)| !self.seals.contains(&(team, id))) {
             let states = found::doubtful(&view, &settled, extent, *held);
-            batches.extend(with_notes(parts, (team, extent), states, holders).await?);
+            batches.extend(found::with_notes(&parts.cx, (team, extent), states, holders).await?);
         }
         let committed = settled.sequence.max(epoch::start(view.epoch()));
         let evidence = Evidence {
@@ -248,19 +274,27 @@ impl Group {
         Ok((team, work.run(async move { found::sift(batches, &evidence) }).await))
     }
 
-    /// The same for its held copies that never stood, but for those that are `doubtful`.
-    async fn losers(&self, parts: &Parts, team: TeamId, doubtful: Option<&Sifted>) -> Outcome<(TeamId, Sifted)> {
-        let view = match self.source {
-            Source::Majority => View::clone(&parts.views.latest(team).await?.view),
-            _ => self.views.get(&team).cloned().unwrap_or_default(),
+    /// For a team that gives up batches: adds the copies behind holes to the `doubtful` ones, and returns those and its losers.
+    async fn sift_committed(
+        &self,
+        parts: &Parts,
+        team: TeamId,
+        doubtful: Sifted,
+        journaled: &BTreeMap<u128, Held>,
+    ) -> Outcome<(TeamId, Sifted, Sifted)> {
+        let takes_writes = self.source == Source::Majority;
+        let view = match takes_writes {
+            true => View::clone(&parts.views.latest(team).await?.view),
+            false => self.views.get(&team).cloned().unwrap_or_default(),
         };
-        let (losers, mut batches) = (Losers::of(&view, doubtful), Doubtful::new());
+        let whole = |id| journaled.get(&tails::stream(team, id)).map_or(0, Held::whole);
+        let (committed, mut batches) = (Committed::of(&view, &doubtful, whole), Doubtful::new());
         for (id, (held, holders)) in self.holdings.of(team) {
-            let states = view.extents.get(&id).map(|extent| losers.batches(id, extent, *held));
-            batches.extend(with_notes(parts, (team, id), states.unwrap_or_default(), holders).await?);
+            batches.extend(found::with_notes(&parts.cx, (team, id), committed.batches(id, *held), holders).await?);
         }
-        let work = parts.cx.engine.work(team, Class::Upkeep);
-        Ok((team, work.run(async move { losers.sift(batches) }).await))
+        let sift =
+            async move { (team, committed.cut_off(&batches, doubtful, takes_writes), committed.losers(&batches)) };
+        Ok(parts.cx.engine.work(team, Class::Upkeep).run(sift).await)
     }
 
     /// Has a team go on with a longer retention, and returns its name. The first tick would expire spans by the old one, so
@@ -295,19 +329,4 @@ impl Group {
         };
         Command::GoOn { epoch, checkpoint: None, holdings: Arc::new(holdings) }
     }
-}
-
-async fn with_notes(
-    parts: &Parts,
-    (team, extent): (TeamId, u64),
-    states: BTreeMap<u32, State>,
-    holders: &[Addr],
-) -> Outcome<Doubtful> {
-    if states.is_empty() {
-        return Ok(Doubtful::new());
-    }
-    let (stream, numbers) = (tails::stream(team, extent), states.keys().copied().collect());
-    let mut noted = found::read_notes(&parts.cx, stream, numbers, holders).await?;
-    let with_note = |(batch, state)| ((extent, batch), (state, noted.remove(&batch).unwrap_or_default()));
-    Ok(states.into_iter().map(with_note).collect())
 }

@@ -26,7 +26,7 @@ pub(super) use self::{
 };
 use self::{
     look::{Plan, Source},
-    roll::Roll,
+    roll::{Held, Roll},
 };
 use super::Parts;
 use crate::{
@@ -43,6 +43,7 @@ use crate::{
         root::RootCommand,
     },
     members::Leaping,
+    tails::stream,
 };
 
 /// How long nodes have to hear that the groups are about to be forced.
@@ -219,7 +220,8 @@ impl Parts {
         self.members.refresh_roster().await?;
         let mut lost = plan.missing_strays + unreadable;
         for held in self.ledger.extents(None).await? {
-            match self.give_up_missing(&held, roll, epoch).await {
+            let read = plan.journaled.remove(&stream(held.team, held.extent)).unwrap_or_default();
+            match self.give_up_missing(&held, &read, roll, epoch).await {
                 Err(Fault::Ledger(Refusal::NoTeam)) => {}
                 missing => lost += missing?,
             }
@@ -227,7 +229,8 @@ impl Parts {
         Ok(lost)
     }
 
-    async fn give_up_missing(&self, held: &ExtentSummary, roll: &Roll<'_>, epoch: Epoch) -> Outcome<u32> {
+    /// Returns how many of the batches were past the end of what was `read`. The copy has counted the holes.
+    async fn give_up_missing(&self, held: &ExtentSummary, read: &Held, roll: &Roll<'_>, epoch: Epoch) -> Outcome<u32> {
         let (group, subject) = (self.ledger.group_of(held.team), Subject::Extent(held.team, held.extent));
         let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await? else {
             return Err(Fault::garbled());
@@ -235,12 +238,12 @@ impl Parts {
         if seen.epoch() != epoch {
             return Err(Fault::unavailable("another accept-loss has overtaken this one"));
         }
-        let batches = roll.batches_left(held).await?;
+        let batches = roll.batches_left(held, read).await?;
         if batches < held.batches {
             self.ledger
                 .propose_at(held.team, subject, seen, TeamCommand::GiveUp { extent: held.extent, batches })
                 .await?;
         }
-        Ok(held.batches.saturating_sub(batches))
+        Ok(held.batches.saturating_sub(batches.max(read.end)))
     }
 }

@@ -96,6 +96,12 @@ fn sources(plan: &Plan) -> String {
             plan.doubtful.values().map(|sifted| sifted.spans).sum::<usize>()
         );
     }
+    if let holes @ 1.. = plan.holes {
+        lines += &format!(
+            "{holes} log records are damaged on every remaining node that had them. The spans of the records after those go \
+             through the lost and found. Those that shared text with a damaged record stay listed as `unreadable`.\n"
+        );
+    }
     if let by_clocks @ 1.. = plan.doubtful.values().map(|sifted| sifted.by_clocks).sum::<usize>() {
         lines += &format!(
             "For {by_clocks} spans they have several versions with the same end, and nothing shows which was acknowledged. The \

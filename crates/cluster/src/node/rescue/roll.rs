@@ -18,7 +18,7 @@ use crate::{
     Error,
     base::{
         fault::{Fault, Outcome},
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     bucket::roll_call::{self, Reply},
     ledger::{
@@ -29,7 +29,8 @@ use crate::{
     tails::{Holds, Replica, stream},
 };
 
-/// Asks a node how many batches it holds of each extent.
+/// Asks a node how many batches it holds of each extent. With a payload, it also reads them all, and its own payload has the
+/// [holes](Replica::holes) of each. Release 0.3.0 gives none.
 #[derive(Serialize, Deserialize)]
 pub struct Journaled;
 
@@ -38,9 +39,44 @@ impl Call for Journaled {
     type Server = Replica;
     type Reply = Vec<(u128, u32)>;
 
-    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let journal = &replica.journal;
-        Ok((journal.streams().into_iter().map(|stream| (stream, journal.len(stream))).collect(), Vec::new()))
+    async fn serve(self, replica: Arc<Replica>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (streams, mut read) = (replica.journal.streams(), Vec::new());
+        if !payload.is_empty() {
+            for &stream in &streams {
+                read.push(replica.holes(stream).await);
+            }
+        }
+        let lengths = streams.into_iter().map(|stream| (stream, replica.journal.len(stream))).collect();
+        Ok((lengths, postcard::to_stdvec(&read).map_err(Fault::elsewhere)?))
+    }
+}
+
+/// What the nodes that answer have of an extent, between them.
+#[derive(Default)]
+pub struct Held {
+    /// One more than the last batch.
+    pub end: u32,
+    /// The batches before that which none of them can read.
+    pub holes: BTreeSet<u32>,
+    pub holders: Vec<Addr>,
+}
+
+impl Held {
+    fn add(&mut self, holder: &Addr, end: u32, holes: &BTreeSet<u32>) {
+        let both_lack = |at: &u32| (*at >= end || holes.contains(at)) && (*at >= self.end || self.holes.contains(at));
+        self.holes = self.holes.union(holes).copied().filter(both_lack).collect();
+        self.end = self.end.max(end);
+        self.holders.push(holder.clone());
+    }
+
+    /// How many batches can stay in the extent.
+    pub fn whole(&self) -> u32 {
+        self.holes.first().copied().unwrap_or(self.end)
+    }
+
+    /// How many of its first `batches` are gone.
+    pub fn missing(&self, batches: u32) -> u32 {
+        batches.saturating_sub(self.end) + self.holes.range(..batches).count() as u32
     }
 }
 
@@ -166,25 +202,30 @@ impl<'a> Roll<'a> {
         self.roster.members.get(node).is_some_and(|member| member.standing == Standing::Left)
     }
 
-    /// For each extent in the journals of the nodes that answer: the most batches that one of them holds, and who has any.
-    pub async fn journaled(&self) -> Outcome<BTreeMap<u128, (u32, Vec<Addr>)>> {
-        let calls = Vec::from_iter(self.answering.iter().map(|node| self.parts.cx.call(node, &Journaled)));
-        let mut held = BTreeMap::<_, (u32, Vec<_>)>::new();
-        for (node, streams) in self.answering.iter().zip(try_join_all(calls).await?) {
-            for (stream, batches) in streams.into_iter().filter(|&(_, batches)| batches > 0) {
-                let (most, holders) = held.entry(stream).or_default();
-                *most = batches.max(*most);
-                holders.push(node.clone());
+    /// Has the nodes that answer read their journals.
+    pub async fn journaled(&self) -> Outcome<BTreeMap<u128, Held>> {
+        let ask = |node| self.parts.cx.send::<Journaled>(node, frame(&Journaled, vec![1]));
+        let replies = try_join_all(Vec::from_iter(self.answering.iter().map(ask))).await?;
+        let mut held = BTreeMap::<_, Held>::new();
+        for (node, (streams, payload)) in self.answering.iter().zip(replies) {
+            let mut read = postcard::from_bytes::<Vec<_>>(&payload).unwrap_or_default().into_iter();
+            for (stream, batches) in streams {
+                if let (end @ 1.., holes) = read.next().unwrap_or((batches, BTreeSet::new())) {
+                    held.entry(stream).or_default().add(node, end, &holes);
+                }
             }
         }
         Ok(held)
     }
 
-    /// How many of an extent's batches a node that answers holds.
-    pub async fn batches_left(&self, held: &ExtentSummary) -> Outcome<u32> {
-        let holds = Holds(stream(held.team, held.extent));
-        let holders = held.replicas.iter().filter(|node| self.answering.contains(node));
+    /// How many of an extent's batches can stay in it. It may have grown since it was `read`.
+    pub async fn batches_left(&self, extent: &ExtentSummary, read: &Held) -> Outcome<u32> {
+        if !read.holes.is_empty() {
+            return Ok(read.whole());
+        }
+        let holds = Holds(stream(extent.team, extent.extent));
+        let holders = extent.replicas.iter().filter(|node| self.answering.contains(node));
         let lengths = Vec::from_iter(holders.map(|node| self.parts.cx.call(node, &holds)));
-        Ok(try_join_all(lengths).await?.into_iter().max().unwrap_or(0))
+        Ok(try_join_all(lengths).await?.into_iter().fold(read.end, u32::max))
     }
 }

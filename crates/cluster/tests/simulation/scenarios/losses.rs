@@ -7,6 +7,7 @@ mod old_disks;
 mod repairs;
 mod replays;
 mod rescues;
+mod rot;
 mod versions;
 
 use futures::future::join_all;

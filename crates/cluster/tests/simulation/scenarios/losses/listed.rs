@@ -55,12 +55,16 @@ impl World {
         self.found_objects().await.iter().any(|(_, content)| content.windows(body.len()).any(|it| it == body))
     }
 
+    async fn spans_from(&self, start: u64) -> Vec<Version> {
+        let question = || Question { filter: Filter { start, ..Filter::default() }, ..Question::everything() };
+        self.until("recent spans are found", async || self.search(TEAM, &self.any(), question()).await).await
+    }
+
     async fn until_erased(&self, span: Version) {
         self.until("the span has left the bucket", async || (!self.bucket_has(span).await).then_some(())).await;
     }
 
-    async fn assert_the_update_is_imported(&self) {
-        assert_eq!(self.import(named(update())).await.cleared, 1);
+    async fn assert_the_update_is_replayed(&self) {
         assert_eq!(self.spans().await, [update(), recent(2), recent(3)]);
     }
 }
@@ -74,10 +78,7 @@ fn play_with_a_missing_segment(more: &[Version], scenario: impl AsyncFnOnce(&Wor
         world.save(TEAM, &[renamed(span(1), 70)]).await;
         world.save(TEAM, &[update(), recent(3)]).await;
         let put_back = world.lose_the_voters_in_a_power_cut(&machines, &segment).await;
-        let filter = Filter { start: recent(2).key.start, ..Filter::default() };
-        let question = || Question { filter: filter.clone(), ..Question::everything() };
-        let found =
-            world.until("recent spans are found", async || world.search(TEAM, &machines[3], question()).await).await;
+        let found = world.spans_from(recent(2).key.start).await;
         assert!(found.contains(&recent(2)) && found.contains(&recent(3)));
         assert!(world.listed().await.contains(&(update(), Reason::Unchecked)) && world.bucket_has(update()).await);
         // It seals the new copies.
@@ -90,15 +91,12 @@ fn play_with_a_missing_segment(more: &[Version], scenario: impl AsyncFnOnce(&Wor
 }
 
 #[test]
-fn a_listed_version_replaces_a_committed_one_only_if_the_operator_names_it() {
+fn no_search_lacks_an_unchecked_version_once_its_segment_is_back() {
     play_with_a_missing_segment(&[], async |world, machines, put_back| {
         assert_eq!(world.team_statuses().await[TEAM].lost_and_found, 1);
         assert_eq!(world.import(named(update())).await, Handled { cleared: 0, left: 1, next_cursor: None });
         put_back.await;
-        assert_eq!(world.import(Selection::default()).await, Handled { cleared: 0, left: 1, next_cursor: None });
-        assert_eq!(world.spans().await, [span(1), recent(2), recent(3)]);
-        assert_eq!(world.listed().await, [(update(), Reason::Conflict)]);
-        world.assert_the_update_is_imported().await;
+        world.assert_the_update_is_replayed().await;
         assert_eq!(world.team_statuses().await[TEAM].lost_and_found, 0);
         world.flush_via(&machines[3]).await;
         world.until("no object is left", async || world.found_objects().await.is_empty().then_some(())).await;
@@ -115,7 +113,21 @@ fn a_discarded_span_leaves_the_bucket_and_the_others_stay() {
         assert_eq!(world.listed().await, [(update(), Reason::Unchecked)]);
         world.until_erased(other).await;
         put_back.await;
-        world.assert_the_update_is_imported().await;
+        world.assert_the_update_is_replayed().await;
+    });
+}
+
+#[test]
+fn what_was_discarded_is_not_listed_again_after_a_second_loss() {
+    play_with_a_missing_segment(&[], async |world, machines, _| {
+        let name = world.team_name().await;
+        let discarded = machines[3].ask(async move |node| node.discard_found(&name, &Selection::default()).await).await;
+        assert_eq!(discarded.unwrap().unwrap().cleared, 1);
+        world.cut_the_power();
+        let restored = world.restore("r", world.bucket.clone(), true).await;
+        assert_eq!(restored.listed().await, []);
+        assert_eq!(restored.spans().await, [recent(2), recent(3)]);
+        restored.forget_reads();
     });
 }
 
@@ -130,7 +142,7 @@ fn a_deletion_is_pending_until_its_trace_has_left_the_lost_and_found() {
         world.until("the deletion is done", is_purged).await;
         assert!(!world.bucket_has(deleted).await);
         put_back.await;
-        world.assert_the_update_is_imported().await;
+        world.assert_the_update_is_replayed().await;
     });
 }
 
@@ -162,8 +174,6 @@ fn a_backup_without_the_segment_is_restored_with_the_listed_spans() {
         let backup = crate::bucket::Bucket::new(world.sim.rng());
         tidewrack_cluster::backup(&world.bucket.store(None), &backup.store(None), 1, true).await.unwrap();
         let restored = world.restore("r", backup, true).await;
-        assert_eq!(restored.spans().await, [recent(2), recent(3)]);
-        assert_eq!(restored.import(Selection::default()).await.cleared, 1);
         assert_eq!(restored.spans().await, [update(), recent(2), recent(3)]);
         restored.forget_reads();
     });
@@ -183,7 +193,7 @@ fn listed_spans_outlast_all_of_their_holders() {
         put_back.await;
         let told = world.accept_loss_via(&machines[0], true).await.unwrap();
         assert!(told.contains("Gave up 0 unsealed batches"), "{told}");
-        world.assert_the_update_is_imported().await;
+        world.assert_the_update_is_replayed().await;
     });
 }
 
@@ -197,17 +207,17 @@ fn a_missing_leaf_has_only_the_spans_in_its_range_listed_and_revives_no_trace() 
         let [deleted, waiting, free] = [2, 3, 13].map(|number| Version::new(number, 1, number << 40));
         world.save(TEAM, &[deleted, waiting, free]).await;
         let put_back = world.lose_the_voters_in_a_power_cut(&machines, &leaf).await;
-        assert_eq!(world.spans().await, [free]);
+        assert_eq!(world.spans_from(free.key.start).await, [free]);
+        assert_eq!(world.spans_via(&machines[3]).await, None);
         assert!(world.listed().await.contains(&(waiting, Reason::Unchecked)));
         put_back.await;
-        assert_eq!(world.import(Selection::default()).await.left, 0);
         assert_eq!(world.spans().await, [waiting, free]);
         world.forget_reads();
     });
 }
 
 #[test]
-fn a_missing_object_of_the_lost_and_found_holds_up_no_search_and_is_replayed_once_it_is_back() {
+fn a_missing_object_of_the_lost_and_found_refuses_only_the_searches_that_need_it_and_is_replayed_once_it_is_back() {
     play_with_ledger_nodes(async |world, machines| {
         world.seal_each([1]).await;
         world.checkpoint_no_more().await;
@@ -216,7 +226,8 @@ fn a_missing_object_of_the_lost_and_found_holds_up_no_search_and_is_replayed_onc
         let put_back = world.take_away(&world.found_objects().await[0].0).await;
         world.restart_all().await;
         world.let_everything_pass();
-        assert_eq!(world.spans().await, [span(1)]);
+        assert_eq!(world.spans_from(recent(2).key.start).await, []);
+        assert_eq!(world.spans_via(&machines[3]).await, None);
         assert_eq!(world.team_statuses().await[TEAM].damaged_objects.len(), 1);
         assert!(machines[3].ask(async |node| node.flush().await).await.unwrap().is_err());
         put_back.await;

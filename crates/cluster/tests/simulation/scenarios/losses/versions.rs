@@ -70,7 +70,7 @@ impl World {
     }
 
     /// The last file of each holder's journal, with its length.
-    fn journal_ends(&self, holders: &[Rc<Machine>]) -> Vec<(String, usize)> {
+    pub(super) fn journal_ends(&self, holders: &[Rc<Machine>]) -> Vec<(String, usize)> {
         let end = |holder: &Rc<Machine>| {
             let mut files = self.sim.disk(&holder.addr).files().into_iter();
             files.rfind(|(path, _)| path.starts_with("journal/")).map(|(path, content)| (path, content.len())).unwrap()
@@ -82,6 +82,10 @@ impl World {
     async fn restart_and_rot(&self, holders: &[Rc<Machine>], ends: Vec<(String, usize)>) {
         holders.iter().for_each(|holder| self.boot(holder));
         wait(2_000).await;
+        self.rot(holders, ends);
+    }
+
+    pub(super) fn rot(&self, holders: &[Rc<Machine>], ends: Vec<(String, usize)>) {
         for (holder, (path, end)) in holders.iter().zip(ends) {
             let disk = self.sim.disk(&holder.addr);
             let mut content = disk.files().remove(&path).unwrap();
@@ -277,9 +281,9 @@ fn a_version_is_not_dropped_for_one_that_turns_out_to_be_unreadable() {
             world.checkpoint_no_more().await;
             world.save_via(via, &[update]).await;
             world.seal_unnoticed(via).await;
-            world.save_via(via, &[span(3)]).await;
+            world.save_via(via, &[renamed(span(3), later.name)]).await;
             wait(1_000).await;
-            // Once the record of span 3 has rotted, the next tells its spans' keys and not their text.
+            // Once the record of span 3 has rotted, the next lacks the name that they share.
             let ends = world.journal_ends(holders);
             world.save_via(via, &[later]).await;
             wait(1_000).await;
@@ -317,7 +321,7 @@ fn a_damaged_record_takes_none_of_the_sound_ones_before_it_along() {
             world.bucket.release();
             for _ in 0..2 {
                 assert_eq!(world.spans().await, [1, 2, 3].map(span), "{is_logged}");
-                assert!(world.team_statuses().await[TEAM].lost_and_found > 0);
+                assert_eq!(world.team_statuses().await[TEAM].lost_and_found, 0);
                 world.flush().await;
             }
             world.forget_reads();

@@ -1,0 +1,117 @@
+//! A log record that rots costs only its own spans, and the text that later ones shared with it.
+
+use super::*;
+use crate::spans::trace;
+
+/// It shares no text with another, and is alone in its trace.
+fn own(id: u64) -> Version {
+    renamed(Version::new(id, id, 1_000 * id), 100 + id)
+}
+
+impl World {
+    /// Saves each request, and returns where its record ends on each holder.
+    async fn save_each(&self, holders: &[Rc<Machine>], requests: &[&[Version]]) -> Vec<Vec<(String, usize)>> {
+        let mut ends = Vec::new();
+        for spans in requests {
+            self.save_via(&holders[0], spans).await;
+            wait(1_000).await;
+            ends.push(self.journal_ends(holders));
+        }
+        ends
+    }
+}
+
+#[test]
+fn the_spans_behind_a_rotten_record_are_saved_or_listed_one_by_one() {
+    for (keeps_voters, is_checkpointed, rots_first) in
+        [(true, true, true), (true, true, false), (false, true, true), (false, true, false), (false, false, true)]
+    {
+        play_with_ledger_nodes(async |world, machines| {
+            let (holders, sharing) = (&machines[3..], [5, 6].map(|id| renamed(own(id), own(2).name)));
+            if !is_checkpointed {
+                world.checkpoint_no_more().await;
+            }
+            let requests: [&[_]; 5] = [&[own(1)], &[own(2)], &[own(3), own(4)], &sharing, &[renamed(own(3), 70)]];
+            let ends = world.save_each(holders, &requests).await.remove(1);
+            if is_checkpointed {
+                assert!(world.delete(TEAM, &holders[0], trace(99)).await);
+                wait(7_000).await;
+            }
+            world.cut_the_power();
+            holders[1..].iter().for_each(|holder| world.switch_off(holder));
+            if rots_first {
+                world.rot(&holders[..1], ends.clone());
+            }
+            world.boot(&holders[0]);
+            for voter in &machines[..3] {
+                if keeps_voters { world.boot(voter) } else { world.switch_off(voter) }
+            }
+            wait(if rots_first { 30_000 } else { 100 }).await;
+            if !rots_first {
+                world.rot(&holders[..1], ends);
+            }
+            wait(3_000).await;
+            let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+            assert!(report.contains("Gave up 1 unsealed"), "{report}");
+            world.bucket.release();
+            let listed = async || {
+                let name = world.team_name().await;
+                let list = async || {
+                    let name = name.clone();
+                    holders[0].ask(async move |node| node.list_found(&name, &Selection::default()).await).await?.ok()
+                };
+                let page = world.until("they are listed", list).await;
+                let (unreadable, others): (Vec<_>, Vec<_>) =
+                    page.spans.into_iter().partition(|it| it.reason == Reason::Unreadable);
+                // Without its commit, nothing shows that the first version of span 3 was replaced.
+                assert_eq!((page.unreadable.len(), others.len()), (0, usize::from(!is_checkpointed)), "{others:?}");
+                Vec::from_iter(unreadable.into_iter().map(|it| (it.key, it.name)))
+            };
+            assert_eq!(listed().await, sharing.map(|span| (span.key, "???".to_owned())));
+            assert_eq!(world.import(Selection::default()).await.cleared, 0);
+            assert!(world.delete(TEAM, &holders[0], trace(5)).await);
+            world.flush().await;
+            let is_purged = async || (world.team_statuses().await[TEAM].deletions_pending == 0).then_some(());
+            world.until("the deletion is done", is_purged).await;
+            assert_eq!(listed().await, [(sharing[1].key, "???".to_owned())]);
+            assert_eq!(world.spans().await, [own(1), renamed(own(3), 70), own(4)]);
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
+fn holders_with_different_rotten_records_lose_nothing() {
+    for loses_voters in [false, true] {
+        play_with_ledger_nodes(async |world, machines| {
+            let (holders, all) = (&machines[3..], [1, 2, 3, 4].map(own));
+            let ends = world.save_each(holders, &Vec::from_iter(all.chunks(1))).await;
+            world.cut_the_power();
+            for (at, ends) in ends.iter().take(3).enumerate() {
+                world.rot(&holders[at..=at], vec![ends[at].clone()]);
+            }
+            if loses_voters {
+                holders.iter().for_each(|holder| world.boot(holder));
+                wait(2_000).await;
+                assert!(world.lose_the_voters(&machines).await.contains("Gave up 0 unsealed"));
+            } else {
+                world.start_all().await;
+            }
+            assert_eq!(world.spans().await, all);
+        });
+    }
+}
+
+#[test]
+fn a_record_that_rots_on_one_holder_after_another_in_a_long_outage_is_mended_in_time() {
+    play_with_ledger_nodes(async |world, machines| {
+        let (holders, all) = (&machines[3..], [1, 2, 3].map(own));
+        let ends = world.save_each(holders, &Vec::from_iter(all.chunks(1))).await.remove(1);
+        for (at, end) in ends.into_iter().enumerate() {
+            world.rot(&holders[at..=at], vec![end]);
+            wait(130_000).await;
+        }
+        world.restart_all().await;
+        assert_eq!(world.spans().await, all);
+    });
+}
