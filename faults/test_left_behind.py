@@ -1,18 +1,21 @@
 """What only one node still has, after a loss or a stop of the others, is saved, and expires like all else."""
 
 import os
+import re
 import time
 from contextlib import closing
 
 import pytest
 
-from rig import bug, expect, missed, takes, wait
-from rig.files import flip_bit, holding
+from rig import expect, takes, wait
+from rig.files import flip_bit, holding, matches
 from rig.otlp import request, span
 from rig.proxies import StoreProxy
 from test_lost_and_found import HOLDING, START, VOTING, listed, texts, version
 
 FOUR_HOLDERS = range(3, 7)
+FRAGMENT = rb"(?s)\xf7TW\xc1(.{16})(.{4})"
+"""The start of a record in a journal, with its stream and index. Its content is compressed."""
 
 
 def new_site(rig, *flags):
@@ -24,13 +27,23 @@ def apart(site, holders):
     site.start(0, 1, 2, flags=VOTING)
     site.start(*holders, flags=HOLDING)
     assert site.ready(0, 1, 2, *holders)
+    # Until every node has the whole roster, a voter may be made a holder.
+    time.sleep(3)
     key = site.team("acme")
     site.flush()
     return site, key
 
 
-def holders_of(site, nodes, text):
-    return [node for node in nodes if holding(site.folder(node) / "journal", text)]
+def streams(site, node):
+    return {stream for found in matches(site.folder(node) / "journal", FRAGMENT).values() for stream, _ in found}
+
+
+def rot(site, node, index):
+    for path in (site.folder(node) / "journal").iterdir():
+        for fragment in re.finditer(FRAGMENT, path.read_bytes()):
+            if int.from_bytes(fragment[2], "little") == index:
+                return flip_bit(path, fragment.start() + 45)
+    raise AssertionError(f"the journal has no record {index}")
 
 
 def refuse_seals(method, target):
@@ -50,7 +63,6 @@ def test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed(rig, alone
         lose_the_winner(site, key, alone)
 
 
-@bug(443)
 @takes(40)
 @pytest.mark.parametrize("alone", [False, True])
 def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
@@ -66,9 +78,8 @@ def lose_the_winner(site, key, alone):
         for text, length in (("finished", 2000), ("running", 1000))
     )
     site.put(key, [finished])
-    if not wait(lambda: len(holders_of(site, nodes, trace)) == 3, 5):
-        missed("the finished version has not three holders")
-    first = holders_of(site, nodes, trace)
+    assert wait(lambda: sum(bool(streams(site, node)) for node in nodes) == 3, 30)
+    first = [node for node in nodes if streams(site, node)]
     (remaining,) = set(nodes) - set(first)
     site.kill(first[0])
     assert wait(lambda: not all(node["up"] for node in site.admin("GET", "/status")["nodes"]), 30)
@@ -78,8 +89,7 @@ def lose_the_winner(site, key, alone):
         site.put(key, spans)
     site.put(key, [version(3, "replaced")])
     site.put(key, [version(3, "last")])
-    if not wait(lambda: holders_of(site, [remaining], other), 5):
-        missed("the remaining node lacks the running version")
+    assert wait(lambda: streams(site, remaining), 30)
     time.sleep(1)
     site.kill(*first[1:])
     site.outage(False)
@@ -91,31 +101,28 @@ def lose_the_winner(site, key, alone):
 
 
 @takes(35)
-def test_annotations_that_are_kept_raw_expire(rig):
+def test_annotations_behind_a_rotten_record_are_listed_and_expire(rig):
     nodes = range(3, 6)
     site, key = apart(new_site(rig), nodes)
     site.outage(True)
-    traces = [os.urandom(16) for _ in range(10)]
-    for trace in traces:
-        note = {"trace_id": trace.hex(), "name": "secret", "value": os.urandom(20).hex()}
+    for _ in range(10):
+        note = {"trace_id": os.urandom(16).hex(), "name": "secret", "value": 1, "comment": f"why{os.urandom(8).hex()}"}
         assert site.ask("POST", "/v1/annotations", key, {"annotations": [note]}).ok
     time.sleep(1)
-    remaining = min(nodes, key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
+    holders = [node for node in nodes if streams(site, node)]
+    remaining = min(holders, key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
     site.kill(*set(range(6)) - {remaining})
     site.outage(False)
-    journal = site.folder(remaining) / "journal"
-    for name in holding(journal, traces[2]):
-        flip_bit(journal / name, (journal / name).read_bytes().index(traces[2]))
+    # They all share their name with the first.
+    rot(site, remaining, 0)
     site.must("accept-loss", "--yes", node=remaining)
     node = site.at(remaining)
-
-    def raw():
-        return node.admin("GET", "/teams/acme/lost-and-found")["unreadable"]
-
-    if not raw():
-        missed("nothing was kept raw")
+    found = node.listed("acme")
+    expect([note["reason"] for note in found] == 9 * ["unreadable"], f"{found} are listed")
+    shown = site.cli("lost-and-found", "show", "acme", found[0]["version"], node=remaining)
+    expect(b'"why' in shown.stdout, f"`show` gives {shown}")
     node.retain("acme", 1)
-    expect(wait(lambda: not raw(), 90), f"{raw()} outlive the retention")
+    expect(wait(lambda: not node.status("acme")["lost_and_found"], 90), "they outlive the retention")
 
 
 @takes(25)

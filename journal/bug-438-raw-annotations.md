@@ -6,6 +6,6 @@ A model tester found it, with a rotted bit in the last holder's journal.
 
 **Fix.** Both count as being from the time of `accept-loss`, and a rewrite goes by the object's last time (`found/object.rs`, `found/tidy.rs`). It costs nothing.
 
-**What is left.** They expire one retention after the loss, and not after they were saved. A raw object with annotations that 0.3.0 wrote keeps its dates until it is rewritten, as after a deletion. `lost-and-found discard --reason unreadable` removes it.
+**Second fix.** That made them expire one retention after the loss. Since [bug 330](bug-330-records-behind-a-gap.md) they are listed one by one, with their own times. A raw object with annotations that 0.3.0 wrote is taken apart at once.
 
-**Test.** `test_annotations_that_are_kept_raw_expire` in `faults/test_left_behind.py`, which fails on 0.3.0.
+**Test.** `test_annotations_behind_a_rotten_record_are_listed_and_expire` in `faults/test_left_behind.py`.

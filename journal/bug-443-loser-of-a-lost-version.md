@@ -4,7 +4,7 @@ A model tester found it. A span's running version was acknowledged after its fin
 
 **Cause.** A copy that loses at its commit is void, or has a mark that names only itself. Nothing says what it lost to, so the repair could not bring it back, and a seal dropped it.
 
-**Fix.** When a team gives up batches, `accept-loss` copies all its unsealed losers to the lost and found as unproven (`found/losers.rs`). Those whose winners remain lose again in the replay.
+**Fix.** When a team gives up batches, `accept-loss` copies all its unsealed losers to the lost and found as unproven (`found/committed.rs`). Those whose winners remain lose again in the replay.
 No record or command changed, so it works before the raise.
 A mark that names the winner was considered and not tried: segments and the check for duplicates both take the copy that was saved last for the one that stands.
 
@@ -12,6 +12,10 @@ A mark that names the winner was considered and not tried: segments and the chec
 
 **Failed attempt.** A seal of an extent with losers waited while no holder of another extent answered. One resend then kept unrelated spans out of the bucket, and a second fault lost them (bug 483). That was undone.
 
-**Still open.** A loser whose extent is sealed before `accept-loss` is gone, as in 0.3.0. With a healthy bucket and ledger, that is the usual case. A seal could copy its losers to the bucket; that was not tried.
+**Second fix.** A loser was still gone if its extent was sealed before `accept-loss`, which is the usual case. Now a seal with losers asks the holders of the team's other extents. If one of those has none that answers,
+it copies its losers to the lost and found as replayed and cleared (`worker/losers.rs`). Giving up a batch makes them due, and otherwise they leave with the last seal. That uses only commands of 0.3.0.
+Until then each of the team's requests costs a receipt, and the copy may have spans that arrived for a deleted trace.
 
-**Test.** `test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_stands` lets them through, and is marked as this open bug.
+**Left.** If the winner's holders are lost only after that seal, no node holds the loser any more, and it is gone.
+
+**Test.** `test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_stands` lets them through.
