@@ -130,6 +130,14 @@ impl<'a> Gathered<'a> {
     }
 }
 
+/// Charges a step's hits before its reservation ends, if they are large. They may wait long for the turn in which they are gathered.
+pub fn keep_long_hits(work: &Work, response: &Response) {
+    let bytes = hits_memory(&response.hits);
+    if bytes > COVERED.0 + response.hits.len() * COVERED.1 {
+        work.keep_results(bytes);
+    }
+}
+
 pub fn hits_memory(hits: &[(u32, Hit)]) -> usize {
     let own = |hit: &Hit| hit.name.len() + hit.service.len() + snippets_memory(hit.snippets.iter().flatten());
     let all: usize = hits.iter().map(|(_, hit)| own(hit)).sum();

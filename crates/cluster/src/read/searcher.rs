@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::{
     Reading,
     first_wave::{FirstWave, TailPage},
-    gathered::Gathered,
+    gathered::{Gathered, keep_long_hits},
     pace::Pace,
     recall::Recalling,
     target::{Stored, Target, places},
@@ -332,6 +332,8 @@ impl Reading {
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 }
             };
+            let payer = work.without_place();
+            let operation = operation.inspect_ok(move |response| keep_long_hits(&payer, response));
             pace.clone().measure(work.without_place(), at, operation)
         };
         metered_where(!is_light(&question.operation), work, USUAL_MEMORY, operation).await

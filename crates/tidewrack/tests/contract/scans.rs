@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 
 use crate::{
     client::*,
-    cluster::{Cluster, SHARED},
+    cluster::{Cluster, SHARED, eventually},
 };
 
 fn attribute(key: &str, value: Any) -> KeyValue {
@@ -183,26 +183,32 @@ fn a_table_by_long_names_stays_inside_the_memory_limit() {
 fn long_groups_that_recur_through_all_time_are_counted() {
     let cluster = Cluster::start(&["--nodes", "1"]);
     let (team, prompts) = (cluster.team(), Vec::from_iter((0..900).map(|at| format!("{at:03}{}", "-".repeat(1_950)))));
-    save(&team, (1..=90_000).map(|at| protobuf_text(at, at, &prompts[at as usize % 900])));
+    save(&team, (1..=135_000).map(|at| protobuf_text(at, at, &prompts[at as usize % 900])));
     let distinct = (0..15).map(|field| format!("distinct(@f{field})"));
     let measures = Vec::from_iter(["spans".to_owned()].into_iter().chain(distinct));
     let reply =
         team.search(json!({"limit": 0, "aggregate": {"by": ["@output.value"], "limit": 900, "measures": measures}}));
     let rows = reply["aggregate"]["rows"].as_array().unwrap().iter();
-    assert!(rows.map(|row| json!([row["by"][0], row["values"][0]])).eq(prompts.iter().map(|text| json!([text, 100]))));
+    assert!(rows.map(|row| json!([row["by"][0], row["values"][0]])).eq(prompts.iter().map(|text| json!([text, 150]))));
 }
 
 #[test]
 fn a_percentile_of_long_arrays_is_answered() {
     let cluster = Cluster::start(&["--nodes", "1"]);
     let team = cluster.team();
-    let array = |at: u64| (0..800).map(move |item| AnyValue { value: Some(Any::IntValue(item + at as i64 % 2)) });
+    let array =
+        |at: u64| (0..1_000).map(move |item| AnyValue { value: Some(Any::DoubleValue((item + at % 2) as f64 + 0.5)) });
     for first in (1..=12_000).step_by(500) {
         let span = |at| protobuf_span(at, at, Any::ArrayValue(ArrayValue { values: array(at).collect() }));
         save(&team, (first..first + 500).map(span));
     }
+    cluster.flush();
+    cluster.admin().post("/v1/admin/compact", json!({})).ok();
+    eventually("the merges", || {
+        (cluster.admin().get("/v1/admin/status").ok()["compactions_pending"] == 0).then_some(())
+    });
     let reply = team.search(json!({"limit": 0, "aggregate": {"measures": ["p50(@output.value)"]}}));
-    assert_eq!(reply["aggregate"]["rows"][0]["values"], json!([400]));
+    assert_eq!(reply["aggregate"]["rows"][0]["values"], json!([500.5]));
 }
 
 #[test]
