@@ -43,6 +43,8 @@ const BYTES_PER_SLOT: usize = 48 << 10;
 const BYTES_BESIDE_PAGES: usize = 8 << 20;
 /// The most copies of one request in flight.
 const MOST_COPIES: usize = 3;
+/// A read that has failed so often may be of an object that the store can't give out.
+const SUSPICIOUS: u32 = 5;
 /// A longer read is not sent twice from the start: its bytes would cost more than its latency.
 const LONGEST_COPIED: usize = 256 << 10;
 /// A request this slow is sent again even if no hedge is allowed, and one twice as slow is given up.
@@ -300,7 +302,13 @@ impl Flights {
                     match result {
                         Ok(stored) => return Ok(stored),
                         Err(StoreError::Corrupt(_)) if damaged + 1 < MOST_DAMAGED => damaged += 1,
-                        Err(StoreError::Unavailable(cause)) => *self.last_failure.lock() = Some((Instant::now(), cause)),
+                        Err(StoreError::Unavailable(cause)) => {
+                            // A second look would add to the load of a store that asks for less.
+                            if failures == SUSPICIOUS && !self.store.is_pushing_back() {
+                                self.suspect(run);
+                            }
+                            *self.last_failure.lock() = Some((Instant::now(), cause));
+                        }
                         Err(error) => {
                             self.suspect(run);
                             return Err(error);

@@ -2,9 +2,15 @@
 //!
 //! The general client takes any 404 for a missing object, and any XML for a listing. But a proxy without its backend
 //! says 404 too, and S3 may put an error inside a 200. Here those become failures, and so are tried again.
+//!
+//! It also fails a whole listing for one key that is no path, such as `data//x`. None of ours is like that, so those are left out.
 
+use bytes::Bytes;
 use http::{Method, StatusCode};
-use object_store::client::{HttpError, HttpRequest, HttpResponse};
+use object_store::{
+    client::{HttpError, HttpRequest, HttpResponse},
+    path::Path,
+};
 use serde::{Deserialize, de::IgnoredAny};
 
 use super::{ranged::error_code, redaction::failure};
@@ -51,6 +57,7 @@ impl Subject {
         }
         let (head, body) = reply.into_parts();
         let body = body.bytes().await?;
+        let body = if is_page { without_foreign_keys(body) } else { body };
         let is_absent =
             self == Self::Object && matches!(error_code(&body), Some("NoSuchKey" | "NoSuchUpload" | "NoSuchVersion"));
         if (is_page && is_listing(&body)) || is_absent {
@@ -58,6 +65,24 @@ impl Subject {
         }
         Err(failure(status, &body))
     }
+}
+
+fn without_foreign_keys(page: Bytes) -> Bytes {
+    const END: &str = "</Contents>";
+    let is_foreign = |entry: &str| {
+        let key = entry.split_once("<Key>").and_then(|(_, rest)| rest.split_once("</Key>"));
+        let is_path = |key| quick_xml::escape::unescape(key).is_ok_and(|key| Path::parse(key).is_ok());
+        entry.ends_with(END) && key.is_some_and(|(key, _)| !is_path(key))
+    };
+    let text = String::from_utf8_lossy(&page);
+    if !text.split_inclusive(END).any(is_foreign) {
+        return page;
+    }
+    let kept = text.split_inclusive(END).map(|entry| match entry.split_once("<Contents>") {
+        Some((before, _)) if is_foreign(entry) => before,
+        _ => entry,
+    });
+    String::from_iter(kept).into()
 }
 
 /// Whether this is a whole page, after which the rest can be asked for.

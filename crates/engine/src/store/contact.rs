@@ -8,6 +8,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::unreadable::Unreadable;
+
 /// More than a jumbo frame. Longer reads show no more.
 const TELLING: u64 = 16 << 10;
 
@@ -37,6 +39,7 @@ pub(super) struct Contact {
     /// Whether it has forbidden a write, or failed one again and again, since it last passed a test of that.
     pub has_refused: bool,
     pub honours_conditions: bool,
+    pub unreadable: Unreadable,
 }
 
 impl Contact {

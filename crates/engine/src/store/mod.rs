@@ -25,6 +25,7 @@ mod signed;
 mod stamps;
 mod throttle;
 mod unfinished;
+mod unreadable;
 mod upload;
 mod versions;
 
@@ -342,10 +343,10 @@ impl Store {
         let flying = self.throttle.send((range.end - range.start) as usize);
         endpoint.contact.lock().sent(&asked);
         let read = match &endpoint.ranged {
-            Some(client) => client.get(id, &name, range).await,
+            Some(client) => client.get(id, &name, range.clone()).await,
             None => endpoint
                 .objects
-                .get_range(&endpoint.path(&name), range)
+                .get_range(&endpoint.path(&name), range.clone())
                 .await
                 .map(|bytes| (bytes, Duration::ZERO))
                 .map_err(|error| match error {
@@ -353,7 +354,11 @@ impl Store {
                     error => StoreError::failed(error),
                 }),
         };
-        endpoint.contact.lock().ended(&asked, read.is_ok());
+        let read = {
+            let mut contact = endpoint.contact.lock();
+            contact.ended(&asked, read.is_ok());
+            contact.unreadable.judge(id, &range, read)
+        };
         match &read {
             Ok((_, queued)) => flying.answered(*queued),
             Err(StoreError::Unavailable(cause)) if cause.contains(SLOW_DOWN) => {
@@ -419,9 +424,20 @@ impl Store {
                 answer => Ok(answer),
             }
         };
-        let backoff = &self.endpoints[self.endpoint_of(run.id)].backoff;
+        let endpoint = &self.endpoints[self.endpoint_of(run.id)];
         for _ in 0..MOST_DAMAGED {
-            let stored = backoff.persist(Timeout::moving(run.stored_len()), get).await??;
+            let stored = match endpoint.backoff.persist(Timeout::moving(run.stored_len()), get).await {
+                Ok(answer) => answer?,
+                Err(failure) => {
+                    let (path, range) = (self.locate(run.id).1, run.stored());
+                    let Some(at) = endpoint.unreadable_byte("data", &path, range.clone()).boxed().await else {
+                        return Err(failure);
+                    };
+                    let unreadable = &mut endpoint.contact.lock().unreadable;
+                    unreadable.note(run.id, at);
+                    return unreadable.judge(run.id, &range, Err(failure));
+                }
+            };
             if run.verify(&stored) {
                 return Ok(stored);
             }

@@ -120,7 +120,8 @@ impl Store {
 }
 
 impl Endpoint {
-    /// The length is not known beforehand, so a reply may take any time, and is given up only when it falls silent.
+    /// The length is not known beforehand, so a reply may take any time, and is given up only when it falls silent. An object
+    /// whose replies keep breaking off at an [unreadable](super::unreadable) byte has no bytes, and so fails its checksum.
     async fn read_whole(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, StoreError> {
         let open = || async {
             match self.objects.get(path).await {
@@ -143,7 +144,8 @@ impl Endpoint {
                 }
             };
             if failing_since.get_or_insert_with(Instant::now).elapsed() >= PATIENCE {
-                return Err(failure);
+                let unreadable = Box::pin(self.unreadable_byte("named", path, 0..version.size)).await;
+                return unreadable.map(|_| Some((version, Bytes::new()))).ok_or(failure);
             }
             failures += 1;
             sleep(self.backoff.after(failures)).await;

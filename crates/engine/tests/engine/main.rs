@@ -14,6 +14,7 @@ mod scripted;
 mod store;
 mod throttling;
 mod unfinished;
+mod unreadable;
 
 use std::sync::Arc;
 

@@ -107,6 +107,19 @@ async fn only_a_whole_listing_is_one() {
     assert_eq!(store.list().try_collect().await, Ok(Vec::new()));
 }
 
+#[tokio::test]
+async fn a_listing_passes_over_keys_that_are_no_paths() {
+    let entry = |key| {
+        format!(
+            "<Contents><Key>named/{key}</Key><Size>4</Size><LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+        )
+    };
+    let entries = ["/x", "a", "../x", "x&#x9;y", "b&amp;c", "./x"].map(entry).concat();
+    let page = format!("<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>");
+    let (store, _) = answering(&[(200, page.as_bytes())]).await;
+    assert_eq!(store.list_named("").await, Ok(vec!["a".into(), "b&c".into()]));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_record_is_read_once_however_slowly_it_flows_and_again_if_it_stops() {
     let backend = Scripted::new();

@@ -31,6 +31,8 @@ pub trait Judge: std::fmt::Debug + Send {
     fn fate(&mut self) -> Fate;
 }
 
+type Reads = fn(&str, &Range<u64>) -> bool;
+
 #[derive(Debug, Default)]
 pub struct Scripted {
     pub objects: InMemory,
@@ -39,6 +41,8 @@ pub struct Scripted {
     pub always: Mutex<Option<Fate>>,
     /// Decides in place of `always`.
     pub judge: Mutex<Option<Box<dyn Judge>>>,
+    /// What happens to the reads of certain paths and ranges.
+    pub only: Mutex<Option<(Reads, Fate)>>,
     reads: Mutex<Vec<Range<u64>>>,
 }
 
@@ -71,10 +75,11 @@ impl std::fmt::Display for Scripted {
 #[async_trait::async_trait]
 impl ObjectStore for Scripted {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let mut fate = self.fate();
         if let Some(GetRange::Bounded(range)) = &options.range {
             self.reads.lock().push(range.clone());
+            fate = self.only.lock().filter(|(is_met, _)| is_met(path.as_ref(), range)).map_or(fate, |(_, fate)| fate);
         }
-        let fate = self.fate();
         sleep(if let Fate::Take(time) | Fate::SlowDown(time) = fate { time } else { LATENCY }).await;
         if let Fate::SlowDown(_) = fate {
             return Err(Error::Generic { store: "scripted", source: "SlowDown".into() });
