@@ -25,7 +25,8 @@ def test_the_log_keeps_the_reads_of_a_node_that_loses_its_peers_before_it_hears_
     assert gateway.search(acme, q="marker").status == 503
     time.sleep(4)
     site.resume(0, 1, 2)
-    expect(wait(lambda: site.count(ops, "marker") == 2, 30), f"{site.count(ops, 'marker')} of 2 reads are logged")
+    reads = "marker @tidewrack.team:=acme"
+    expect(wait(lambda: site.count(ops, reads) == 2, 30), f"{site.count(ops, reads)} of 2 reads are logged")
 
 
 def test_the_command_changes_only_the_limits_that_it_names(rig: Rig) -> None:
