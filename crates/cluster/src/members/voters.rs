@@ -42,8 +42,8 @@ struct Cost {
     load: usize,
 }
 
-/// The voters that the groups should have next. Each group gains or loses at most one, so that callers who know the
-/// new list can still find the old leader.
+/// The voters that the groups should have next. Each group gains at most one, so that callers who know the new list can
+/// still find the old leader. One that has too many loses two at once where a zone would have half of those in between.
 ///
 /// `seated` has the voters that groups' leaders report. One that has not reached its list changes only to shed a voter
 /// that is `dead`, leaving or stuck. Voters move for balance alone only if the roster is `calm`.
@@ -98,7 +98,10 @@ pub fn next(
         } else {
             swaps.next().unzip()
         };
-        if let Some(leaves) = leaves {
+        let rest = Vec::from_iter(voters.iter().filter(|voter| Some(*voter) != leaves.as_ref()).cloned());
+        let is_unsafe = leaves.is_some() && rest.len() > placement.replicas && placement.rule.is_crowded(&rest);
+        let follows = rest.iter().filter(|_| is_unsafe).max_by_key(|voter| (cost(voter, &rest), *voter)).cloned();
+        for leaves in leaves.into_iter().chain(follows) {
             voters.retain(|voter| *voter != leaves);
             *load.entry(leaves).or_insert(1) -= 1;
         }
@@ -153,6 +156,23 @@ mod tests {
         }
         for voters in placement.roster.voters.iter() {
             assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2), "{voters:?}");
+        }
+    }
+
+    #[test]
+    fn a_group_that_sheds_its_founders_bears_the_loss_of_any_zone_at_each_step() {
+        for founders in [5, 6, 7, 8] {
+            let mut placement = Placement::new(placement(9, 3, 2).roster, Some(3));
+            placement.roster.voters =
+                Arc::new(vec![placement.roster.members.keys().take(founders).cloned().collect(); 3]);
+            for _ in 0..founders {
+                placement.roster.voters = Arc::new(next(&placement, &all_seated(&placement), |_| false, true));
+                for voters in placement.roster.voters.iter() {
+                    let in_zone = |voter| 1 + placement.neighbours(voter, voters);
+                    assert!(voters.iter().all(|voter| 2 * in_zone(voter) < voters.len()), "{voters:?}");
+                }
+            }
+            assert!(placement.roster.voters.iter().all(|voters| voters.len() == 3));
         }
     }
 
