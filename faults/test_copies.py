@@ -4,7 +4,7 @@ import os
 import shutil
 from contextlib import closing
 
-from rig import bug, expect, takes, wait
+from rig import expect, takes, wait
 from rig.api import ADMIN, PATIENCE
 from rig.files import holding
 from rig.otlp import batch, blob, span
@@ -67,14 +67,14 @@ def test_a_full_second_bucket_stops_neither_accept_loss_nor_erasure(rig):
     expect(wait(lambda: not own & segments(), 180), "the deleted team's segments stay")
 
 
-@bug(489)
 @takes(30)
 def test_a_holder_keeps_the_spans_of_a_seal_that_is_missing_at_its_checkpoint(rig):
     """So it is if the store fails over, just then, to a replica that lags."""
     site, proxy = with_proxy(rig, 1)
     site.serve(0, bucket=proxy.url("/live"))
     noise = os.urandom(20_000)
-    site.put(site.team("acme"), [span(1, 1, blob("noise", noise))])
+    key = site.team("acme")
+    site.put(key, [span(1, 1, blob("noise", noise))])
     assert holding(site.folder(0) / "journal", noise[5000:5016])
 
     def lose_segments(method, target):
@@ -86,3 +86,5 @@ def test_a_holder_keeps_the_spans_of_a_seal_that_is_missing_at_its_checkpoint(ri
     site.once("POST", "/v1/admin/flush", ADMIN, {})
     is_dropped = wait(lambda: not holding(site.folder(0) / "journal", noise[5000:5016]), 30)
     expect(not is_dropped, "the journal has dropped the only copy")
+    rescued = site.cli("export", "--unsealed", "--url", f"http://127.0.0.1:{site.port(0)}", "--key", key)
+    expect(rescued.returncode == 0 and f"{1:032x}".encode() in rescued.stdout, rescued.stderr)

@@ -2,12 +2,11 @@
 
 import time
 
-from rig import bug, expect, takes, wait
+from rig import expect, takes, wait
 from rig.clock import shifted
 from rig.otlp import span
 
 
-@bug(477)
 @takes(30)
 def test_a_first_retention_under_a_wrong_date_erases_nothing(rig):
     ahead, site = shifted("+40d"), rig.single(fail=0)

@@ -1,4 +1,4 @@
-# Bug 477: A first retention under a wrong date at a start erases spans (open)
+# Bug 477: A first retention under a wrong date at a start erases spans
 
 **Found by** a model tester, on real processes.
 
@@ -8,6 +8,8 @@
 
 **Attempts.** Two ways were thought through, and neither was built. With every first retention on probation, all that it removes would stay stored for up to a day, on clusters with right clocks too. The team's newest span is no witness of the time, since backfills are old and senders' clocks may be wrong.
 
-**What a fix needs.** Each group would record the time while it runs, even if no team has a retention, and doubt a gap in that for a day.
+**Fix** (`ledger/calendar.rs`). Each group keeps the date, which its leader compares with the clocks once a minute. A leap is doubted for a day of running. A first retention in that time is on probation from the date without the leap.
 
-**Tests.** `test_a_first_retention_under_a_wrong_date_erases_nothing` in `faults/test_wrong_dates.py`, which is marked as failing.
+**Cost.** Format 6. For a day after a stop of over a minute, what a first retention removes stays stored as long as any probation lasts. A restored cluster has no date to go by.
+
+**Tests.** `test_a_first_retention_under_a_wrong_date_erases_nothing` in `faults/test_wrong_dates.py`, which fails without the fix.

@@ -1,11 +1,15 @@
-# Bug 489: holders drop a seal that the replica lacks (open)
+# Bug 489: holders drop a seal that the replica lacks
 
 **Found by** a model tester. Release 0.3.0 has it too.
 
-**How it shows.** Between a seal and its checkpoint, the store fails over for all nodes to a replica that lacks the segment. The holders drop their copies, so the spans are only in the store that failed.
+**How it showed.** Between a seal and its checkpoint, the store fails over for all nodes to a replica that lacks the segment. The holders drop their copies, so the spans are only in the store that failed.
 
 **Cause.** A leader looks only for the successors of objects that have left. A seal replaces no object.
 
-**Considered, not built.** The leader could hold back `Secured` while a new segment is missing. The journals would stay, but nothing seals them again, and the group's other journals and deletions would wait too. A fix must undo that one seal.
+**Fix** (`upkeep/checkpoints.rs`, `ledger/unsecured.rs`). After a checkpoint, the leader looks for the segments of its new seals, and leaves those that it does not see out of its report. Their holders keep the extents, and `export --unsealed` gives their spans. That ends when the segment is back, has expired or is given up.
 
-**Test.** `faults/test_copies.py`, marked as an open bug.
+**Turned down.** Holding back the whole report would make every journal of the group grow. Undoing the seal would need no operator, but the ledger has by then forgotten the identities of the extent's spans, so resends would be saved twice.
+
+**Cost.** Format 6, and about one HEAD for each seal. Searches that need the segment fail until an operator acts.
+
+**Test.** `test_a_holder_keeps_the_spans_of_a_seal_…` in `faults/test_copies.py`, which fails without the fix.

@@ -69,6 +69,8 @@ pub struct Ledger {
     pub(super) common: Common,
     #[serde(with = "tidewrack_index::stored::since_6")]
     pub terms: Option<Terms>,
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub calendar: super::calendar::Calendar,
 }
 
 /// What a cluster can be rebuilt from.
@@ -106,6 +108,7 @@ impl Ledger {
                 durable: checkpoint.durable,
                 clock: self.clock,
                 rule: self.rule.take(),
+                calendar: self.calendar,
                 common: checkpoint.common,
                 ..Self::new(self.group, self.groups)
             };
@@ -248,6 +251,9 @@ impl Ledger {
         }
         self.living(team)?;
         if let TeamCommand::OnProbation { time, sure, command } = command {
+            // A team with a retention has its cutoff to go by.
+            let has_cutoff = self.living(team)?.view.settings.retention.is_some();
+            let sure = if has_cutoff { sure } else { sure.min(self.calendar.sure_at(self.clock)) };
             self.edit(team, |account| account.begin_probation(time, sure));
             return self.team_command(team, *command);
         }
@@ -414,7 +420,9 @@ impl Machine for Ledger {
             }
             Command::Leap { .. } | Command::GoOn { .. } => {}
             Command::Stopped => self.abandoned += 1,
-            Command::Secured(durable) => self.secure(durable),
+            Command::Secured(durable) => self.secure(durable, &[]),
+            Command::SecuredBut(durable, unseen) => self.secure(durable, &unseen),
+            Command::Date(time) => self.calendar.note(time, self.clock),
             Command::Forgo(epoch) => (self.forgone, self.abandoned) = (self.forgone.max(epoch), self.abandoned + 1),
             Command::Count => self.durable += 1,
             Command::Terms(terms) => self.terms = Some(terms),
@@ -457,7 +465,8 @@ impl Machine for Ledger {
                 Answer::Extents(self.extents(holder.as_ref()).into_iter().chain(originals).collect())
             }
             Query::Sealed(extents) => {
-                let extents = extents.iter().copied().filter(|&(team, id)| self.is_sealed(team, id)).collect();
+                let (unseen, mut extents) = (self.unseen_seals(), extents.clone());
+                extents.retain(|&(team, id)| self.is_sealed(team, id) && !unseen.contains(&(team, id)));
                 Answer::Sealed { extents, durable: self.durable, secured: self.secured }
             }
             Query::Unsecured { team } => Answer::Unsecured(self.unsecured_of(*team)),

@@ -11,6 +11,7 @@ pub mod allowance;
 pub mod archive;
 pub mod assignment;
 mod burial;
+mod calendar;
 mod commit;
 pub mod common;
 pub mod epoch;

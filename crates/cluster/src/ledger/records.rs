@@ -72,6 +72,10 @@ pub enum Command {
     Common(CommonCommand),
     /// From format 6 on.
     Terms(super::allowance::Terms),
+    /// A [`Self::Secured`] that leaves out the seals of these teams' extents, since the bucket may lack their segments. Format 6.
+    SecuredBut(u64, Vec<(TeamId, u64)>),
+    /// Says what time it is, in Unix nanoseconds. Format 6.
+    Date(u64),
 }
 
 /// A command about one team.

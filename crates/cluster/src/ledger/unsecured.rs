@@ -1,7 +1,8 @@
 //! The seals that no checkpoint in the bucket is known to have.
 //!
 //! A restore does not bring them back, and its cluster deletes their segments. So the ledger remembers their extents, which
-//! holders keep for as long, and a rescue reads those as if they were unsealed.
+//! holders keep for as long, and a rescue reads those as if they were unsealed. The same goes for a seal that a checkpoint has,
+//! if its segment was not seen in the bucket afterwards.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::Mark;
 use tidewrack_spans::TraceId;
 
-use super::{Extent, Ledger, Swap, TeamId, View};
+use super::{Extent, Ledger, Swap, TeamId, View, object_id};
 
 /// An extent that was sealed, with what hid some of its copies and has left the view.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,10 +45,35 @@ impl Ledger {
         }
     }
 
-    /// The bucket has a checkpoint with this number.
-    pub(super) fn secure(&mut self, durable: u64) {
+    /// The bucket has a checkpoint with this number, and the segments of its seals apart from the `unseen`.
+    pub(super) fn secure(&mut self, durable: u64, unseen: &[(TeamId, u64)]) {
         self.secured = self.secured.max(Some(durable));
-        self.unsecured.retain(|seal| seal.durable > durable);
+        self.unsecured.retain(|seal| seal.durable > durable || unseen.contains(&(seal.team, seal.id)));
+    }
+
+    /// The teams and extents of the seals that a reported checkpoint has, and whose segments were not seen.
+    pub fn unseen_seals(&self) -> Vec<(TeamId, u64)> {
+        self.unsecured
+            .iter()
+            .filter(|seal| Some(seal.durable) <= self.secured)
+            .map(|seal| (seal.team, seal.id))
+            .collect()
+    }
+
+    /// Those of the seals that the checkpoint with this number has, each with the segments that may hold its spans.
+    pub fn seals_through(&self, durable: u64) -> Vec<((TeamId, u64), Vec<u128>)> {
+        let segments_of = |seal: &Unsecured| {
+            let (first, last) = seal.extent.bounds().saved;
+            let later =
+                self.accounts.get(&seal.team).map(|it| it.view.segments.range(object_id(seal.team, seal.id, 0)..));
+            let later = later.into_iter().flatten();
+            later
+                .filter(|(_, it)| it.segment.first_saved <= last && first <= it.segment.last_saved)
+                .map(|(&id, _)| id)
+                .collect()
+        };
+        let seals = self.unsecured.iter().filter(|seal| seal.durable <= durable);
+        seals.map(|seal| ((seal.team, seal.id), segments_of(seal))).collect()
     }
 
     /// How many marks those seals and the teams' histories keep, which may be gone from every view.

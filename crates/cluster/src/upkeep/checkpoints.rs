@@ -1,9 +1,9 @@
 //! Keeps a group's newest checkpoint in the bucket, and no other unless that could [stand in](successors) for a missing object.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, future::ready, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, TryFutureExt, future::OptionFuture};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::OptionFuture, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, StoreError};
 use tidewrack_index::Object;
@@ -26,6 +26,7 @@ use crate::{
 
 /// A quiet group's checkpoint is read back this often, since it may be lost, or an older one may land late.
 const TRUSTED_FOR: Duration = Duration::from_secs(60);
+const LOOKS_AT_ONCE: usize = 16;
 
 /// A checkpoint's segments, and its other objects that can't be made again.
 type Objects = Arc<BTreeSet<u128>>;
@@ -146,13 +147,27 @@ impl Upkeep {
         Ok(needed.map(|(object, was_damaged)| Needed { object, was_damaged }).collect())
     }
 
-    /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
+    /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news. The store may have failed over
+    /// to a replica since a seal, so the holders keep an extent until its segment has been seen beside the checkpoint.
     pub(super) async fn report_checkpoint(&self, group: u32) {
-        let stored =
-            self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
-        let is_news = |&stored: &u64| self.ledger.groups.leading(group).is_some_and(|it| it.secured < Some(stored));
-        if let Some(durable) = stored.filter(is_news) {
-            self.ledger.groups.propose(group, Command::Secured(durable)).await.ok();
+        let stored = self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
+        let Some(ledger) = self.ledger.groups.leading(group) else { return };
+        // A group remembers its seals only from its first report on.
+        let durable = stored.unwrap_or(0);
+        let seals = if tidewrack_format::current() < 6 { Vec::new() } else { ledger.seals_through(durable) };
+        let (secured, unseen_before) = (ledger.secured, ledger.unseen_seals());
+        drop(ledger);
+        let store = self.cx.engine.store();
+        let look = |id| store.missing(vec![id]).map(move |missing| missing.is_ok_and(|it| it.is_empty()).then_some(id));
+        let looks =
+            stream::iter(BTreeSet::from_iter(seals.iter().flat_map(|(_, segments)| segments.clone()))).map(look);
+        let seen: BTreeSet<_> = looks.buffer_unordered(LOOKS_AT_ONCE).filter_map(ready).collect().boxed().await;
+        let lacking = seals.into_iter().filter(|(_, segments)| !segments.iter().all(|id| seen.contains(id)));
+        let unseen = Vec::from_iter(lacking.map(|(seal, _)| seal));
+        if secured < Some(durable) || (secured == Some(durable) && unseen != unseen_before) {
+            let report =
+                if unseen.is_empty() { Command::Secured(durable) } else { Command::SecuredBut(durable, unseen) };
+            self.ledger.groups.propose(group, report).await.ok();
         }
     }
 

@@ -8,11 +8,12 @@ use tokio::time::{Instant, sleep};
 use super::Upkeep;
 use crate::{
     base::fault::Outcome,
-    ledger::{TeamId, View, retention::Now},
+    ledger::{Command, TeamId, View, retention::Now},
     views::LAG,
 };
 
 const ROUND: Duration = Duration::from_secs(2);
+const DATING: Duration = Duration::from_secs(60);
 
 /// For each team, its retention and the time that its cutoff stood for at an instant.
 type Paces = BTreeMap<TeamId, (Duration, u64, Instant)>;
@@ -37,6 +38,22 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
             tracing::debug!(group, %fault, "retention could not catch up");
         }
         sleep(ROUND).await;
+    }
+}
+
+/// Tells a group the date whenever its own count of the time has strayed from it.
+pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
+    let tell = async || {
+        (tidewrack_format::current() >= 6).then_some(())?;
+        let time = upkeep.members.steady_now().await?.earliest;
+        let (calendar, clock) = upkeep.ledger.groups.leading(group).map(|ledger| (ledger.calendar, ledger.clock))?;
+        if calendar.is_in_doubt() || !calendar.expects(time, clock) {
+            upkeep.ledger.groups.propose(group, Command::Date(time)).await.ok()?.ok()?;
+        }
+        Some(())
+    };
+    loop {
+        sleep(if tell().await.is_some() { DATING } else { ROUND }).await;
     }
 }
 

@@ -26,6 +26,8 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
                 duties.spawn(upkeep.cx.tasks.watched(tick(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(expiry::watch(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(count_commits(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(report_checkpoints(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(expiry::keep_date(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(planner::plan(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::purge(upkeep.clone(), group, cleared.clone())));
                 duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared)));
@@ -43,12 +45,18 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
     }
 }
 
+async fn report_checkpoints(upkeep: Arc<Upkeep>, group: u32) {
+    loop {
+        upkeep.report_checkpoint(group).await;
+        sleep(TICK).await;
+    }
+}
+
 /// Has the next checkpoint list the latest commits. If every voter is lost, the holders' batches count only as far as that does.
 async fn count_commits(upkeep: Arc<Upkeep>, group: u32) {
     let mut counted = Vec::new();
     loop {
         sleep(TICK).await;
-        upkeep.report_checkpoint(group).await;
         let unsealed = upkeep.ledger.led_views(group).into_iter().filter(|view| view.sealed_through() < view.sequence);
         let now = Vec::from_iter(unsealed.map(|view| (view.team, view.sequence)));
         if now != counted && (now.is_empty() || upkeep.ledger.groups.propose(group, Command::Count).await.is_ok()) {

@@ -19,6 +19,7 @@ impl From<&old::Ledger> for Ledger {
     fn from(old: &old::Ledger) -> Self {
         Self {
             terms: None,
+            calendar: Default::default(),
             group: old.group,
             groups: old.groups,
             epoch: 0,
