@@ -76,3 +76,29 @@ def test_a_grpc_call_that_waited_through_a_pause_replaces_nothing(rig):
     code = late.code()
     expect(site.count(key, "newer") == 1, f"the late call got {code}")
     expect(code == grpc.StatusCode.UNAVAILABLE, "a client that still waits must be told to send it again")
+
+
+@pytest.mark.parametrize(("version", "field"), [(a_span, "@text"), (an_annotation, "@note.state")])
+@pytest.mark.parametrize("other_node", [0, 2])
+def test_a_slow_write_replaces_what_was_saved_before_it_and_nothing_later(rig, version, field, other_node):
+    site = rig.quick_cluster()
+    key = site.team("acme")
+
+    def send_slowly(text, meanwhile):
+        path, body = version(text)
+        whole = raw_post(path, key, body)
+        connection = rig.enter_context(socket.create_connection(("127.0.0.1", site.port(2)), timeout=60))
+        connection.sendall(whole[:-1])
+        time.sleep(2)
+        meanwhile()
+        connection.sendall(whole[-1:])
+        reply = HTTPResponse(connection)
+        reply.begin()
+        return reply.status
+
+    save(site.at(other_node), key, *a_span("first"))
+    save(site.at(other_node), key, *version("earlier"))
+    expect(send_slowly("slow", lambda: None) == 200, "a slow write must replace an earlier version")
+    expect(site.count(key, f"{field}:slow") == 1, "the slow write does not stand")
+    status = send_slowly("abandoned", lambda: save(site.at(other_node), key, *version("later")))
+    expect((status, site.count(key, f"{field}:later")) == (503, 1), f"the slow write got {status}")

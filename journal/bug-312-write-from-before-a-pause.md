@@ -8,7 +8,7 @@
 
 **Fix** (`cluster/src/write/standstill.rs`). A node takes its pulse every 200 ms, by the steady clock and the wall clock. A gap of 500 ms is a standstill. A request is in doubt if it arrived before the end of one, or within twice its length after it, up to 2 s. Its commit says that it has seen nothing, so the ledger lets it replace no copy with the same end. If it would, the client gets a 503, and the refusal is logged for `accept-loss`. New spans, later ends and exact resends are saved as usual.
 
-The check comes before each proposal and takes the pulse itself, so it covers a request that was under way, whichever task wakes first. Spans, log records and annotations share that code, over HTTP, gRPC and MCP. No record or message changes.
+[Bugs 469](bug-469-cut-off-gateway.md) to 471 were other ways to the same loss. The check comes before each proposal that may replace a copy, and takes the pulse itself, so it covers a request that was under way, whichever task wakes first. Spans, log records and annotations share that code, over HTTP, gRPC and MCP. No record or message changes.
 
 **Turned down.** Letting such a request replace what the node had seen before it stood still. That spares some retries, but needs each team's sequence number as of each standstill.
 

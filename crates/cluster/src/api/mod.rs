@@ -143,9 +143,9 @@ pub struct Caller {
     /// A sequence number of the team. Its spans are [refused](Error::Stale) if one would replace a later copy with the same end.
     #[serde(skip)]
     pub seen: Option<u64>,
-    /// When its request reached this node. If the node may have stood still with it, it replaces no copy with the same end.
+    /// When its request reached this node. It replaces no copy with the same end that may be much later.
     #[serde(skip)]
-    pub arrived: Option<tokio::time::Instant>,
+    pub arrived: Option<crate::Arrival>,
     /// Whether its spans may wait a little, to be logged together with others. See [`crate::Connection::is_patient`].
     #[serde(skip)]
     pub is_patient: bool,

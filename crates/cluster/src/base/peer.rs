@@ -68,6 +68,8 @@ pub enum Service {
     Uploaded,
     Rescuing,
     Detour,
+    Timeline,
+    Uptime,
 }
 
 impl Service {

@@ -71,7 +71,7 @@ pub struct Members {
     /// The most that one merge may take here.
     merge_memory: usize,
     /// Tells this run of the node from earlier ones.
-    boot: u64,
+    pub boot: u64,
     /// The first roster version that was seen to list this run.
     listed_at: Mutex<Option<u64>>,
     /// Whether the cluster has been founded. Nothing is saved before.

@@ -21,6 +21,7 @@ use tokio::{
 
 use super::{
     Packed, Writing,
+    horizon::Horizon,
     limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, TICK},
     receipt::Receipt,
     split::{self, PartPlan, Slot},
@@ -106,6 +107,7 @@ struct Attempt {
     work: Work,
     gate: Arc<Gate>,
     request: found::Request,
+    horizon: Option<Horizon>,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
     /// As far as the floor may rise while it is staged.
@@ -217,6 +219,7 @@ impl Writing {
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
         }
+        let horizon = Horizon::of(caller, gate.advice.lock().sequence);
         if !gate.advised.swap(true, Ordering::Relaxed) || gate.advice.lock().width == 0 {
             let advice = self.ask_advice(caller.team).await?;
             *gate.advice.lock() = advice;
@@ -235,6 +238,7 @@ impl Writing {
                 work: work.clone(),
                 gate: gate.clone(),
                 request,
+                horizon,
                 staged: false,
                 floor: 0,
                 is_in_line: false,
@@ -343,12 +347,10 @@ impl Attempt {
 
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
-        let mut seen = self.caller.seen.unwrap_or(self.request.seen);
+        // Few requests replace a copy with an equal end, so only those have their horizon looked at.
+        let mut seen = self.caller.seen.unwrap_or(if self.horizon.is_some() { 0 } else { self.request.seen });
         let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
-            // This comes after `seen` was read, which may have been since a standstill.
-            let may_be_abandoned = self.caller.seen.is_none() && self.writing.standstills.may_have_held(&self.caller);
-            seen = if may_be_abandoned { 0 } else { seen };
             let commit = TeamCommand::Commit {
                 request,
                 key,
@@ -378,17 +380,7 @@ impl Attempt {
                     // Others have committed meanwhile, and would overtake a next try that did not name their revision.
                     return Err(Error::Stale(self.writing.ask_advice(self.caller.team).await?.sequence).into());
                 }
-                Done::Overtaken(_) if may_be_abandoned => {
-                    self.is_in_line = true;
-                    self.withdraw();
-                    self.write_refusal().await?;
-                    return Err(Fault::unavailable(
-                        "this node has stood still, and the request may be older than a version that it would replace, so \
-                         nothing was saved. Send it again",
-                    ));
-                }
-                // Its client is still waiting, so it may come after what has overtaken it.
-                Done::Overtaken(Advice { sequence, .. }) => (seen, self.is_in_line) = (sequence, true),
+                Done::Overtaken(Advice { sequence, .. }) => seen = Box::pin(self.overtaken(seen, sequence)).await?,
                 _ => return Err(Fault::garbled()),
             }
         };
@@ -407,6 +399,20 @@ impl Attempt {
             }
         }
         Ok(applied)
+    }
+
+    /// Returns what the next proposal has seen, unless the request may not come after what has overtaken it.
+    async fn overtaken(&mut self, seen: u64, latest: u64) -> Outcome<u64> {
+        self.is_in_line = true;
+        let Some(horizon) = &mut self.horizon else { return Ok(latest) };
+        if let Some(seen) = horizon.advance(&self.writing, seen, latest).await {
+            return Ok(seen);
+        }
+        self.withdraw();
+        self.write_refusal().await?;
+        Err(Fault::unavailable(
+            "the request was held up, and may be older than a version that it would replace, so nothing was saved. Send it again",
+        ))
     }
 
     /// Lifting a cutoff closes the team's extents, so none was lifted between the opening of this one and its commit.

@@ -6,6 +6,7 @@ mod connection;
 mod extent;
 mod found;
 mod gateway;
+mod horizon;
 mod inflow;
 mod lane;
 mod limits;
@@ -18,12 +19,13 @@ mod scrub;
 mod split;
 mod standstill;
 mod tick;
+mod timeline;
 mod wire;
 mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use connection::Connection;
+pub use connection::{Arrival, Connection};
 pub use packed::{Codec, Packed};
 use parking_lot::Mutex;
 use tidewrack_mesh::Addr;
@@ -63,6 +65,7 @@ pub struct Writing {
     inflow: inflow::Inflow,
     rooms: room::Rooms,
     standstills: standstill::Standstills,
+    timelines: timeline::Timelines,
     plain: wire::PlainBudget,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
@@ -96,6 +99,7 @@ impl Writing {
             inflow: Default::default(),
             rooms: Default::default(),
             standstills: standstill::Standstills::new(cx),
+            timelines: Default::default(),
             plain: wire::PlainBudget::new(cx.config.cores),
             at_all_writers: Default::default(),
         }
@@ -106,6 +110,8 @@ impl Writing {
         self.cx.serve::<room::Room>(self);
         self.cx.serve::<receipt::Receipt>(self);
         self.cx.serve::<replica::Append>(self);
+        self.cx.serve::<standstill::Uptime>(self);
+        self.cx.serve::<timeline::Timeline>(self);
         self.cx.serve::<Holds>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(self.replica.clone().keep_standbys());
@@ -113,5 +119,7 @@ impl Writing {
         self.cx.tasks.keep_running(scrub::read_back(self.clone()));
         self.cx.tasks.keep_running(scrub::mend(self.clone()));
         self.cx.tasks.keep_running(standstill::watch(self.clone()));
+        self.cx.tasks.keep_running(standstill::keep_witnesses(self.clone()));
+        self.cx.tasks.keep_running(timeline::record(self.clone()));
     }
 }

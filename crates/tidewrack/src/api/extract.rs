@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
 use tidewrack_cluster::{Advance, Caller, Covered, Limit, Node, Scope, Seen};
 use tidewrack_engine::{Class, Work};
-use tokio::time::Instant;
 
 use super::{
     Api,
@@ -26,7 +25,7 @@ use super::{
 
 tokio::task_local! {
     /// When the request whose handler is running came off its socket. It may have waited long for a turn since.
-    pub static ARRIVED: Instant;
+    pub static ARRIVED: tidewrack_cluster::Arrival;
 }
 
 /// The bearer token in a value of `Authorization`.
@@ -66,7 +65,8 @@ pub struct Team {
 
 impl Team {
     pub async fn authenticate(api: &Api, headers: &HeaderMap, needs: Scope) -> Result<Team> {
-        let (key, arrived) = (bearer(headers)?, ARRIVED.try_get().unwrap_or_else(|_| Instant::now()));
+        let (key, arrived) =
+            (bearer(headers)?, ARRIVED.try_get().unwrap_or_else(|_| tidewrack_cluster::Arrival::now()));
         let mut caller = match api.node.recognize(key, needs) {
             Some(caller) => {
                 api.node.learn_controls().await;

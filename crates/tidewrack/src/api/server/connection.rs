@@ -21,6 +21,7 @@ use futures::{FutureExt, future::BoxFuture, poll};
 use hyper::{body::Body, server::conn::http1, service::Service};
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use parking_lot::Mutex;
+use tidewrack_cluster::Arrival;
 use tokio::{
     io::AsyncWriteExt,
     net::TcpStream,
@@ -32,7 +33,7 @@ use super::{
     bodies::{Download, Unread, Upload},
     http2,
     lobby::Client,
-    socket::{Outflow, Socket, Stream},
+    socket::{Outflow, Pipeline, Socket, Stream},
 };
 use crate::api::{bouncer::Verdict, extract::ARRIVED, follow::RECEIVED};
 
@@ -246,6 +247,7 @@ pub struct Routes {
     unframed: Arc<AtomicBool>,
     writes: Arc<tidewrack_cluster::Connection>,
     taken: Arc<AtomicUsize>,
+    pipeline: Arc<Pipeline>,
     /// When its first request arrived, if that has had to wait for a turn.
     first_arrived: Mutex<Option<Instant>>,
 }
@@ -258,6 +260,7 @@ impl Routes {
             unframed: socket.unframed.clone(),
             writes: socket.writes.clone(),
             taken: socket.taken.clone(),
+            pipeline: socket.pipeline.clone(),
             first_arrived: Mutex::default(),
         }
     }
@@ -271,7 +274,9 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
     fn call(&self, mut request: Request<B>) -> Self::Future {
         request.extensions_mut().insert(self.writes.clone());
         let busy = self.client.busy();
-        let arrived = self.first_arrived.lock().take().unwrap_or_else(Instant::now);
+        let at = self.first_arrived.lock().take().unwrap_or_else(Instant::now);
+        let arrived = Arrival { at, queued_since: self.pipeline.queued_since().unwrap_or(at) };
+        let pipeline = (request.version() != Version::HTTP_2).then(|| self.pipeline.clone());
         let unread = match request.version() {
             Version::HTTP_2 => Unread::Abandon,
             _ if request.headers().contains_key(header::EXPECT) => Unread::DrainIfStarted,
@@ -293,6 +298,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
         let response = TowerToHyperService::new(self.server.router.clone()).call(request);
         Box::pin(async move {
             let response = ARRIVED.scope(arrived, RECEIVED.scope(head.into(), response)).await?;
+            pipeline.inspect(|pipeline| pipeline.note_reply(arrived.queued_since));
             if let Some(unframed) = unframed {
                 unframed.store(response.body().size_hint().exact().is_none(), Ordering::Relaxed);
             }

@@ -14,11 +14,13 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tidewrack_cluster::Connection;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf},
     net::TcpStream,
+    time::Instant,
 };
 use tokio_rustls::server::TlsStream;
 
@@ -60,11 +62,49 @@ impl Outflow {
     }
 }
 
+/// Whether requests wait in a socket behind the one that is being served.
+#[derive(Default)]
+pub struct Pipeline(Mutex<Backlog>);
+
+#[derive(Default, PartialEq)]
+enum Backlog {
+    /// The last read had to wait.
+    #[default]
+    None,
+    Possible,
+    /// No read has had to wait since before the reply to a request that had been queued since then.
+    Since(Instant),
+}
+
+impl Pipeline {
+    fn note_read(&self, had_to_wait: bool) {
+        let mut backlog = self.0.lock();
+        if had_to_wait {
+            *backlog = Backlog::None;
+        } else if *backlog == Backlog::None {
+            *backlog = Backlog::Possible;
+        }
+    }
+
+    pub fn note_reply(&self, queued_since: Instant) {
+        let mut backlog = self.0.lock();
+        if *backlog != Backlog::None {
+            *backlog = Backlog::Since(queued_since);
+        }
+    }
+
+    pub fn queued_since(&self) -> Option<Instant> {
+        let Backlog::Since(since) = *self.0.lock() else { return None };
+        Some(since)
+    }
+}
+
 pub struct Socket {
     pub stream: Box<dyn Stream>,
     /// Bytes already taken from the stream, which are read first.
     pub unread: Bytes,
     pub outflow: Arc<Outflow>,
+    pub pipeline: Arc<Pipeline>,
     /// Whether the reply ends where the connection does, as a stream does in HTTP/1.0. Until it is whole, closing the
     /// socket then resets it, also when the process is killed.
     pub unframed: Arc<AtomicBool>,
@@ -84,6 +124,7 @@ impl Socket {
             stream,
             unread: Bytes::new(),
             outflow: Arc::default(),
+            pipeline: Arc::default(),
             unframed: Arc::default(),
             writes: Arc::default(),
             taken: Arc::default(),
@@ -91,12 +132,19 @@ impl Socket {
         }
     }
 
+    fn poll_stream(&mut self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let poll = Pin::new(&mut self.stream).poll_read(cx, buffer);
+        // A task that has used up its turn is made to wait for bytes that are there.
+        self.pipeline.note_read(poll.is_pending() && tokio::task::coop::has_budget_remaining());
+        poll
+    }
+
     /// Adds what the stream has next to `unread`. It needs no buffer while it waits.
     pub async fn read_ahead(&mut self) -> io::Result<()> {
         poll_fn(|cx| {
             let mut buffer = [MaybeUninit::uninit(); READ_AHEAD];
             let mut buffer = ReadBuf::uninit(&mut buffer);
-            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
+            ready!(self.poll_stream(cx, &mut buffer))?;
             self.unread = [&self.unread, buffer.filled()].concat().into();
             Poll::Ready(if buffer.filled().is_empty() { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
         })
@@ -139,7 +187,7 @@ impl AsyncRead for Socket {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let room = buf.remaining();
         if self.unread.is_empty() {
-            ready!(Pin::new(&mut self.stream).poll_read(cx, buf))?;
+            ready!(self.poll_stream(cx, buf))?;
         } else {
             let len = self.unread.len().min(room);
             buf.put_slice(&self.unread[..len]);
