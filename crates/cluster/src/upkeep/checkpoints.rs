@@ -150,7 +150,8 @@ impl Upkeep {
     /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news. The store may have failed over
     /// to a replica since a seal, so the holders keep an extent until its segment has been seen beside the checkpoint.
     pub(super) async fn report_checkpoint(&self, group: u32) {
-        let stored = self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
+        let stored =
+            self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
         let Some(ledger) = self.ledger.groups.leading(group) else { return };
         // A group remembers its seals only from its first report on.
         let durable = stored.unwrap_or(0);
