@@ -56,6 +56,9 @@ impl From<Fault> for Error {
             Fault::Ledger(Refusal::NoKey | Refusal::NoTeam) => Self::Unauthorized("unknown API key".into()),
             Fault::Ledger(Refusal::Backlog) => Self::BUSY,
             Fault::Ledger(Refusal::Repairing) => Self::Unavailable("the team is being repaired after a loss".into()),
+            Fault::Ledger(Refusal::DateInDoubt) => Self::Unavailable(
+                "the nodes' date has gone back, and spans that it had expired return once the bucket's does".into(),
+            ),
             Fault::Ledger(Refusal::Full) => Self::Unavailable(
                 "the team's segments fill its share of the ledger's memory; raise --memory-limit, or use retention"
                     .into(),

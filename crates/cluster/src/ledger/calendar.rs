@@ -25,6 +25,11 @@ impl Calendar {
         self.sure_at(clock).saturating_add(self.leap.map_or(0, |(ahead, _)| ahead)).abs_diff(time) <= SKEW / 4
     }
 
+    /// It never is before format 6.
+    pub fn is_kept(&self) -> bool {
+        self.sure.is_some()
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         self.leap.is_some()
     }

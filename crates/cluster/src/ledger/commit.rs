@@ -140,6 +140,9 @@ impl Account {
         };
         self.unstage(request);
         let (settled, mut applied) = (settled?, Applied::by(&self.view));
+        if settled.undoes_hidden && self.view.settings.awaits_correction() {
+            return Err(Refusal::DateInDoubt);
+        }
         if seen.is_some() {
             (applied.saved, applied.has_rival) = (self.view.sequence + 1, settled.has_rival);
             applied.retention = self.view.settings.retention;

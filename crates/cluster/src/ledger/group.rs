@@ -211,7 +211,13 @@ impl Ledger {
             return;
         }
         self.clock += tick.elapsed;
-        self.edit_all(|account| account.tick(tick));
+        let is_dated = self.calendar.is_kept();
+        self.edit_all(|account| {
+            if is_dated {
+                account.note_setback(tick);
+            }
+            account.tick(tick)
+        });
         if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {
             Arc::make_mut(&mut self.retired).retain(|&(at, _)| at + RETIRED_MS >= self.clock);
         }
@@ -337,7 +343,8 @@ impl Ledger {
             TeamCommand::Hold => Ok(account.hold(context.clock)),
             TeamCommand::Prolong { snapshot } => Ok(account.prolong(snapshot, context.clock)),
             TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
-            TeamCommand::TakeBack { error } => Ok(account.correct_date(error)),
+            TeamCommand::TakeBack { error, has_stopped } => Ok(account.correct_date(error, has_stopped)),
+            TeamCommand::Reinstate => Ok(account.reinstate()),
             TeamCommand::OnProbation { .. } => unreachable!("it was unwrapped above"),
         });
         if ends_job && self.durable == durable {

@@ -15,6 +15,9 @@ use super::{
     retention::{SKEW, cutoff, slack},
 };
 
+/// Clocks that return to a date are past it by no more nanoseconds than a restart takes.
+const RETURN: u64 = 3_600_000_000_000;
+
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Probation {
     /// Oldest first.
@@ -23,6 +26,10 @@ pub struct Probation {
     believed: u64,
     /// The latest that was taken back meanwhile. The clocks that went back may be the wrong ones.
     withdrawn: u64,
+    /// The former cutoffs that went with it.
+    withdrawn_former: Vec<(u64, u64)>,
+    /// A time that was beyond doubt until the clocks went back from it, and for how long they must still bear that out.
+    setback: Option<(u64, Duration)>,
     /// How often cutoffs were taken back.
     pub corrections: u64,
 }
@@ -70,9 +77,32 @@ impl Probation {
         (self.withdrawn > self.believed).then_some(self.withdrawn)
     }
 
+    /// Whether former cutoffs were taken back.
+    pub fn may_return(&self) -> bool {
+        !self.withdrawn_former.is_empty()
+    }
+
+    /// Whether this time is the date that was taken back, and former cutoffs went with that. A much later one may as well
+    /// follow a real stop.
+    pub fn is_return(&self, time: u64) -> bool {
+        self.may_return() && time.saturating_add(SKEW).checked_sub(self.withdrawn).is_some_and(|past| past <= RETURN)
+    }
+
     /// By how much the date was ahead, if this is the time.
     pub fn error_at(&self, time: u64) -> Option<u64> {
         self.believed.checked_sub(time).filter(|&error| error > SKEW)
+    }
+}
+
+impl Settings {
+    /// Whether the cutoff has gone back with the nodes' clocks from a date on probation.
+    pub(super) fn awaits_correction(&self) -> bool {
+        self.time_reached().is_some_and(|time| self.probation.error_at(time).is_some())
+    }
+
+    /// A note that is dated no earlier does not expire early, whether clocks that have gone back were wrong before or are now.
+    pub fn earliest_date(&self) -> u64 {
+        self.time_reached().unwrap_or(self.retain_from).max(self.probation.setback.map_or(0, |(time, _)| time))
     }
 }
 
@@ -87,10 +117,13 @@ impl Account {
     pub fn begin_probation(&mut self, time: u64, confirmed: u64) {
         self.change_settings(|settings| {
             let reached = settings.retention.map_or(confirmed, |_| settings.time_reached().unwrap_or(0));
-            let (cutoffs, Probation { advances, believed, .. }) = (settings.cutoffs(), &mut settings.probation);
+            let (cutoffs, Probation { advances, believed, withdrawn, .. }) =
+                (settings.cutoffs(), &mut settings.probation);
             let sure = if advances.is_empty() { confirmed.min(reached) } else { *believed };
             if time > sure.saturating_add(SKEW) {
-                advances.retain_mut(|earlier| earlier.outlasts(Duration::from_nanos(confirmed.saturating_sub(sure))));
+                // Clocks that have been wrong already bear nothing out by going further.
+                let stop = if sure <= withdrawn.saturating_add(SKEW) { 0 } else { confirmed.saturating_sub(sure) };
+                advances.retain_mut(|earlier| earlier.outlasts(Duration::from_nanos(stop)));
                 advances.push(Advance { sure, cutoffs, left: slack(Duration::MAX) });
                 *believed = time;
             }
@@ -117,6 +150,7 @@ impl Account {
             });
             if probation.advances.is_empty() {
                 (probation.believed, probation.withdrawn) = (0, 0);
+                probation.withdrawn_former.clear();
             }
         });
         if self.view.settings.probation.len() < before {
@@ -124,19 +158,51 @@ impl Account {
         }
     }
 
-    pub fn correct_date(&mut self, error: u64) -> Done {
+    /// For before the tick moves the cutoff.
+    pub fn note_setback(&mut self, tick: &Tick) {
+        let (settings, elapsed) = (&self.view.settings, Duration::from_millis(tick.elapsed));
+        let Probation { advances, setback: before, .. } = &settings.probation;
+        let sure = settings.time_reached().map(|time| advances.iter().fold(time, |time, it| time.min(it.sure)));
+        let aged = before.and_then(|(time, left)| Some((time + elapsed.as_nanos() as u64, left.checked_sub(elapsed)?)));
+        let is_ahead =
+            |&(time, _): &(u64, _)| tick.now.map_or(aged.is_some(), |now| now.latest.saturating_add(SKEW) < time);
+        let setback = aged.or(sure.map(|time| (time, slack(Duration::MAX)))).filter(is_ahead);
+        if setback != *before {
+            self.change_settings(|settings| settings.probation.setback = setback);
+        }
+    }
+
+    /// Hides again, on probation, what a former retention had expired by the date that was taken back.
+    pub fn reinstate(&mut self) -> Done {
+        let time = self.view.settings.probation.withdrawn;
+        self.begin_probation(time, time);
+        self.change_settings(|settings| {
+            let then = Cutoffs { retain_from: 0, former: std::mem::take(&mut settings.probation.withdrawn_former) };
+            let present = settings.cutoffs();
+            let both = Cutoffs::combined([&then, &present].into_iter(), |saved| then.at(saved).max(present.at(saved)));
+            settings.former_cutoffs = both.former.into_iter().filter(|&(_, from)| from > present.retain_from).collect();
+            settings.probation.corrections += 1;
+        });
+        self.catch_up(time)
+    }
+
+    pub fn correct_date(&mut self, error: u64, has_stopped: bool) -> Done {
         let Settings { probation, retention, .. } = &*self.view.settings;
         if probation.advances.is_empty() {
             return Done::Plain;
         }
         let time = probation.believed.saturating_sub(error);
         let (present, due) = (self.view.settings.cutoffs(), cutoff(*retention, time));
-        let right = |saved| present.at(saved).saturating_sub(error).max(due).max(probation.floor_at(time, saved));
+        let most = if has_stopped { u64::MAX } else { error };
+        let right = |saved| present.at(saved).saturating_sub(most).max(due).max(probation.floor_at(time, saved));
         let new = Cutoffs::combined(probation.cutoffs().chain([&present]), |saved| right(saved).min(present.at(saved)));
         self.change_settings(|settings| {
             (settings.retain_from, settings.former_cutoffs) = (new.retain_from, new.former);
             settings.former_cutoffs.retain(|&(_, from)| from > new.retain_from);
-            settings.probation.withdrawn = settings.probation.withdrawn.max(settings.probation.believed);
+            if settings.probation.believed.saturating_add(SKEW) >= settings.probation.withdrawn {
+                (settings.probation.withdrawn, settings.probation.withdrawn_former) =
+                    (settings.probation.believed, present.former);
+            }
             settings.probation.believed = time;
             settings.probation.corrections += 1;
         });

@@ -245,10 +245,13 @@ pub enum TeamCommand {
         sure: u64,
         command: Box<TeamCommand>,
     },
-    /// The date that is on probation was ahead by so many nanoseconds.
+    /// The date that is on probation was ahead by so many nanoseconds, or by more if a stop of unknown length has followed it.
     TakeBack {
         error: u64,
+        has_stopped: bool,
     },
+    /// The clocks have returned to the date that was taken back.
+    Reinstate,
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
@@ -400,6 +403,8 @@ pub enum Refusal {
     Holders {
         rule: u64,
     },
+    /// A span would replace a hidden copy that ends later, and the clocks have gone back from the date that hid it. Format 6.
+    DateInDoubt,
 }
 
 /// A question to a team group.

@@ -46,6 +46,8 @@ pub struct Settled {
     pub has_rival: bool,
     /// How many notes are for deleted traces.
     pub dropped: u32,
+    /// Whether a span replaces a copy that ends later, and that only a date on probation hides.
+    pub undoes_hidden: bool,
 }
 
 impl Account {
@@ -63,11 +65,14 @@ impl Account {
         let mut is_safe =
             |start: u64, saved: u64| !is_doubtful(saved) && !damaged.iter().any(|it| it.covers(start, saved));
         // Until the replay after a loss is final, it may replace a copy. So a request leaves a copy and a receipt to show that it
-        // came later. Until the repair is, a mark may hide a copy for nothing.
+        // came later. Until the repair is, a mark may hide a copy for nothing. And a date that was taken back may hide it again.
         let may_replay = self.view.found.values().any(|found| found.stage != Stage::Final);
-        let is_mended = !may_replay && !settings.may_save_strays() && settings.undecided.is_empty();
+        let is_mended = !may_replay
+            && !settings.may_save_strays()
+            && settings.undecided.is_empty()
+            && settings.probation.withdrawn().is_none();
         let (mut all_fates, mut marks, mut has_rival) = (Vec::new(), Vec::new(), may_replay);
-        let mut dropped = 0;
+        let (mut dropped, mut undoes_hidden) = (0, false);
         for part in parts {
             let (mut sealed, before) = (part.sealed.iter().peekable(), marks.len());
             let (repeats, mut fates) = (LazyCell::new(|| self.repeats.standing(part)), Vec::new());
@@ -105,6 +110,7 @@ impl Account {
                 };
                 has_rival |= fate == Fate::Loses;
                 let replaced = earlier.or(recent.or(sealed).filter(|copy| may_return(copy.saved)));
+                undoes_hidden |= fate == Fate::Stands && replaced.is_some_and(|copy| copy.version.end > version.end);
                 let loser = if fate == Fate::Stands { replaced.map(|copy| copy.saved) } else { Some(saved) };
                 marks.extend(loser.map(|loser| Mark { key, saved: loser, replaced: saved }));
                 fates.push(fate);
@@ -116,7 +122,7 @@ impl Account {
             all_fates.push(fates);
         }
         marks.shrink_to_fit();
-        Some(Settled { fates: all_fates, marks, has_rival, dropped })
+        Some(Settled { fates: all_fates, marks, has_rival, dropped, undoes_hidden })
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

@@ -163,8 +163,10 @@ impl Node {
         if is_longer {
             let caught_up = timeout_at(began + CATCHING_UP, self.0.views.caught_up(team, 0)).await;
             current = caught_up.map_err(|_| Fault::unavailable("the team's retention has yet to catch up"))??;
-        } else if retention == current.view.settings.retention {
-            // The remedy for clocks that started behind. It must not need the bucket.
+        } else if retention == current.view.settings.retention
+            && !self.0.views.expiry.is_anchored.load(std::sync::atomic::Ordering::Relaxed)
+        {
+            // The remedy for clocks that started behind while the bucket was silent. It must not need the bucket.
             timeout_at(began + CATCHING_UP / 2, self.0.views.expiry.follow_jump(&current.view, u64::MAX)).await.ok();
         }
         let set = |now| TeamCommand::Retention { retention, now, nonce: self.0.cx.random.number() };

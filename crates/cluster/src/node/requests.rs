@@ -197,8 +197,7 @@ impl Node {
         Writing::received(work);
         let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
         let (current, time) = work.within(futures::future::try_join(view, time)).await??;
-        // A cutoff may be ahead of clocks that were put back, and a note must not expire as it is saved.
-        let reached = current.view.settings.time_reached().unwrap_or(current.view.settings.retain_from);
+        let reached = current.view.settings.earliest_date();
         drop(current);
         let (key_id, time) = (caller.key_id(), time.now().max(reached));
         let notes = work.run(async move {

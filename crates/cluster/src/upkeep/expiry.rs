@@ -1,6 +1,10 @@
 //! Makes up for the time in which a group had no ticks to move its teams' cutoffs of retention, or no majority of clocks.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{TryFutureExt, future::try_join_all};
 use tokio::time::{Instant, sleep};
@@ -27,12 +31,18 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
             let paced = upkeep.keep_pace(&views, now, &mut paces).await;
             let misled = views.iter().filter(|view| view.settings.probation.error_at(now.latest).is_some());
             let corrected = try_join_all(misled.map(|view| upkeep.views.take_back_wrong_date(view.team))).await;
+            let taken_back = views.iter().filter(|view| view.settings.probation.may_return());
+            let reinstated = try_join_all(taken_back.map(|view| upkeep.views.reinstate_date(view.team))).await;
             let mut returns = Vec::new();
             for view in &views {
                 returns.extend(view.settings.probation.withdrawn().map(|to| upkeep.views.expiry.follow_jump(view, to)));
             }
             let resumed = try_join_all(returns).await;
-            paced.and(corrected).and(resumed).and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
+            paced
+                .and(corrected)
+                .and(reinstated)
+                .and(resumed)
+                .and(upkeep.views.expiry.catch_up_to(&views, now.earliest).await)
         };
         if let Err(fault) = outcome.await {
             tracing::debug!(group, %fault, "retention could not catch up");
@@ -64,7 +74,10 @@ pub async fn anchor_clock(upkeep: Arc<Upkeep>) {
     let has_jumped = || (cx.wall_clock)() > cx.clock_without_jumps().saturating_add(LAG);
     while !has_jumped() {
         match upkeep.bucket.check().and_then(|()| upkeep.views.expiry.clocks.bucket_clock()).await {
-            Ok(time) if !has_jumped() => return cx.note_reached(time),
+            Ok(time) if !has_jumped() => {
+                upkeep.views.expiry.is_anchored.store(true, Relaxed);
+                return cx.note_reached(time);
+            }
             _ => sleep(ROUND).await,
         }
     }

@@ -201,7 +201,7 @@ impl Upkeep {
     }
 
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
-    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 9]>) {
+    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 10]>) {
         let (caps, placement) = (self.merge_caps(), self.members.placement());
         let is_gone = |node: &Addr| !placement.roster.members.get(node).is_some_and(|member| member.takes_work());
         let state = |view: &View| {
@@ -216,6 +216,7 @@ impl Upkeep {
                 settings.retain_from / 10_000_000_000 + settings.former_cutoffs.len() as u64,
                 settings.holds.oldest(),
                 settings.probation.len() as u64,
+                settings.probation.corrections,
             ]
         };
         let mut views = self.ledger.led_views(group);

@@ -3,7 +3,11 @@
 //! A cutoff that is far behind the nodes' clocks may mean a stop, or that those are all wrong. So it moves at once only as far as
 //! the clocks got without a jump, and as the bucket's clock has got too. If they all go back soon after, so does the cutoff.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::try_join_all};
 use tokio::{
@@ -52,12 +56,22 @@ pub struct Expiry {
     /// The last reading of the members' clocks once they have been asked, and the turn to take the next.
     others: parking_lot::Mutex<Option<Option<Reading>>>,
     refreshing: Arc<Mutex<()>>,
+    /// Whether this node has read the bucket's clock before any jump of its own.
+    pub is_anchored: AtomicBool,
 }
 
 impl Expiry {
     pub fn new(cx: &Arc<Context>, bucket: &Arc<Bucket>, ledger: &Arc<LedgerClient>, members: &Arc<Members>) -> Self {
         let (cx, clocks, ledger, members) = (cx.clone(), Clocks::new(bucket, members), ledger.clone(), members.clone());
-        Self { cx, clocks, ledger, members, others: Default::default(), refreshing: Arc::default() }
+        Self {
+            cx,
+            clocks,
+            ledger,
+            members,
+            others: Default::default(),
+            refreshing: Arc::default(),
+            is_anchored: AtomicBool::new(false),
+        }
     }
 
     /// What the members' steady clocks say.
@@ -156,7 +170,20 @@ impl Views {
         let now = self.expiry.members.now().await.ok_or_else(too_few_clocks)?;
         let time = now.latest.max(self.expiry.clocks.bucket_clock().await?);
         let Some(error) = view.settings.probation.error_at(time) else { return Ok(()) };
-        self.ledger.propose_at(team, Subject::Retention(team), seen, TeamCommand::TakeBack { error }).await.map(drop)
+        // Only a node that has run under the wrong date knows that no time has passed uncounted.
+        let has_stopped = view.settings.probation.error_at(self.expiry.cx.clock_without_jumps()).is_some();
+        let command = TeamCommand::TakeBack { error, has_stopped };
+        self.ledger.propose_at(team, Subject::Retention(team), seen, command).await.map(drop)
+    }
+
+    /// Undoes that, if most nodes' clocks and the bucket's have returned to the date.
+    pub async fn reinstate_date(&self, team: TeamId) -> Outcome<()> {
+        let (seen, view) = (self.expiry.revision(team).await?, self.latest(team).await?.view);
+        let (now, probation) = (self.expiry.members.now().await.ok_or_else(too_few_clocks)?, &view.settings.probation);
+        if probation.is_return(now.earliest) && probation.is_return(self.expiry.clocks.bucket_clock().await?) {
+            self.ledger.propose_at(team, Subject::Retention(team), seen, TeamCommand::Reinstate).await?;
+        }
+        Ok(())
     }
 
     /// The team's view, once its cutoff is as far as the clocks vouch for. The caller needs it for no span that starts before

@@ -176,3 +176,97 @@ fn a_lost_segment_of_notes_that_expired_in_a_stop_blocks_nothing() {
         world.flush().await;
     });
 }
+
+#[test]
+fn a_second_wrong_date_erases_nothing_after_the_first_was_put_right() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        world.flush().await;
+        for ahead in [40, 45] {
+            world.restart_on_day(0, ahead).await;
+            world.move_date(ahead, 0);
+            wait(10_000).await;
+            assert_eq!(world.retained().await, [span(1)]);
+        }
+    });
+}
+
+#[test]
+fn a_stop_after_a_wrong_date_expires_nothing_by_a_retention_that_was_lifted() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[aged(1, 29)]).await;
+        world.start_40_days_ahead().await;
+        world.retain_days(&world.any(), None).await;
+        world.restart_on_day(40, 7).await;
+        assert_eq!(world.retained().await, [aged(1, 29)]);
+        world.restart_on_day(7, 50).await;
+        assert_eq!(world.retained().await, [aged(1, 29)]);
+    });
+}
+
+#[test]
+fn a_late_retry_undoes_no_finished_span_while_the_date_is_put_right() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[finished(span(1))]).await;
+        world.start_40_days_ahead().await;
+        world.machines().iter().for_each(|machine| set_clock(machine, 0));
+        wait(4_000).await;
+        assert_eq!(world.offer(&[span(2)]).await, 0);
+        let bucket_follows = async {
+            wait(4_000).await;
+            world.bucket.turn_clock_back(DAY * 40);
+        };
+        tokio::join!(async { world.offer(&[span(1)]).await }, bucket_follows);
+        wait(40_000).await;
+        assert_eq!(world.retained().await, [finished(span(1)), span(2)]);
+    });
+}
+
+#[test]
+fn a_note_that_is_saved_under_an_old_date_does_not_expire_with_it() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        wait(5_000).await;
+        world.machines().iter().for_each(|machine| set_clock(machine, -40));
+        world.bucket.turn_clock_back(DAY * 40);
+        world.stop_for(seconds(1)).await;
+        wait(10_000).await;
+        world.annotate(1, 7).await;
+        world.bucket.advance_clock(DAY * 40);
+        world.restart_on_day(0, 0).await;
+        assert_eq!(world.noted(7).await, 1);
+    });
+}
+
+#[test]
+fn the_same_retention_again_follows_no_jump_of_clocks_that_were_right() {
+    play(3, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        wait(5_000).await;
+        world.move_date(0, 40);
+        world.retain_days(&world.any(), Some(30)).await;
+        assert_eq!(world.retained().await, [span(1)]);
+    });
+}
+
+#[test]
+fn what_an_old_date_brought_back_is_hidden_again_though_the_retention_was_made_longer() {
+    for longer in [Some(365), None] {
+        play(3, calm(), async |world| {
+            world.retain_days(&world.any(), Some(7)).await;
+            world.offer(&[span(1), span(2)]).await;
+            world.restart_on_day(0, 30).await;
+            world.retain_days(&world.any(), longer).await;
+            world.restart_on_day(30, 0).await;
+            world.offer(&[span(2)]).await;
+            world.move_date(0, 30);
+            wait(10_000).await;
+            assert_eq!(world.retained().await, [span(2)]);
+        });
+    }
+}
