@@ -71,7 +71,14 @@ impl Account {
     }
 
     pub fn advice(&self) -> Advice {
-        Advice { floor: self.floor, layout: self.view.layout, sequence: self.view.sequence, ..self.spread.advice() }
+        let expiry = (self.view.settings.retention, self.view.settings.retain_from);
+        Advice {
+            expiry,
+            floor: self.floor,
+            layout: self.view.layout,
+            sequence: self.view.sequence,
+            ..self.spread.advice()
+        }
     }
 
     pub fn stage(

@@ -378,6 +378,9 @@ pub struct Advice {
     pub layout: u64,
     /// Of its last commit.
     pub sequence: u64,
+    /// Its retention, and the cutoff that this has reached.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub expiry: (Option<Duration>, u64),
 }
 
 /// Why a command changed nothing, or a query has no answer.

@@ -36,7 +36,7 @@ use crate::{
         peer::frame,
     },
     found::{self, Note, Terms},
-    ledger::{Advice, Answer, Applied, Done, Part, Query, Refusal, TeamCommand, TeamId},
+    ledger::{Advice, Answer, Applied, Done, Part, Query, Refusal, Settings, TeamCommand, TeamId},
     tails,
 };
 
@@ -298,8 +298,10 @@ impl Attempt {
         // A client that sends without a pause may send more than one writer can take.
         let is_agents = self.caller.is_patient && traces().all(|other| other == trace);
         packed.connection.iter().for_each(|connection| connection.note(is_agents.then_some(trace), first));
+        let starts = || part.spans.iter().map(|(key, _)| key.start);
+        self.catch_up(self.advice().expiry, starts()).await?;
         let applied = self.commit(vec![part.clone()], 0).await?;
-        let retain_from = self.cutoff(applied, part.spans.iter().map(|(key, _)| key.start)).await?;
+        let retain_from = self.cutoff(applied, starts()).await?;
         let expired = part.spans.partition_point(|(key, _)| key.start < retain_from);
         Ok(Saved { retain_from, spans, expired, repeats })
     }
@@ -323,8 +325,10 @@ impl Attempt {
         let parts: Vec<_> =
             written.buffer_unordered(at_once).boxed().try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         let staged = count - parts.len();
+        let starts = || spans.iter().map(|span| span.key.start);
+        self.catch_up(self.advice().expiry, starts()).await?;
         let applied = self.commit(parts, staged).await?;
-        let retain_from = self.cutoff(applied, spans.iter().map(|span| span.key.start)).await?;
+        let retain_from = self.cutoff(applied, starts()).await?;
         Ok(Saved {
             retain_from,
             spans: spans.len(),
@@ -337,12 +341,23 @@ impl Attempt {
         Note::Part { request: self.request, at: at as u32, of: of as u32 }
     }
 
-    /// The cutoff that judges the spans. One that is far behind would take some now and drop them in silence a moment later.
-    async fn cutoff(&self, applied: Applied, starts: impl Iterator<Item = u64>) -> Outcome<u64> {
+    /// Moves a cutoff that is far behind, if it would take some of the spans now and drop them in silence a moment later.
+    /// That comes before the commit, so that those which are rejected don't show if the cutoff is taken back.
+    async fn catch_up(
+        &self,
+        (retention, from): (Option<Duration>, u64),
+        starts: impl Iterator<Item = u64>,
+    ) -> Outcome<Option<Arc<Settings>>> {
         let views = &self.writing.views;
-        let overdue = views.expiry.overdue(applied.retention, applied.retain_from).await?;
-        let Some(oldest) = starts.filter(|start| overdue.contains(start)).min() else { return Ok(applied.retain_from) };
-        Ok(views.caught_up(self.caller.team, oldest).await?.view.settings.cutoff_for(applied.saved))
+        let overdue = views.expiry.overdue(retention, from).await?;
+        let Some(oldest) = starts.filter(|start| overdue.contains(start)).min() else { return Ok(None) };
+        Ok(Some(views.caught_up(self.caller.team, oldest).await?.view.settings.clone()))
+    }
+
+    /// The cutoff that has judged the spans.
+    async fn cutoff(&self, applied: Applied, starts: impl Iterator<Item = u64>) -> Outcome<u64> {
+        let moved = self.catch_up((applied.retention, applied.retain_from), starts).await?;
+        Ok(moved.map_or(applied.retain_from, |settings| settings.cutoff_for(applied.saved)))
     }
 
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
