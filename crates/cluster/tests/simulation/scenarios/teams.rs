@@ -139,9 +139,7 @@ fn the_gauges_count_the_nodes_that_are_up() {
 fn searches_that_wait_across_teams_share_their_queries_and_hear_of_a_new_team() {
     play(3, calm(), async |world| {
         let make = async |node: Node| node.create_across_key("all", None, seconds(3_600), None).await;
-        let (key, via) = (world.admin("a key is made", make).await.1, world.add_machine());
-        world.start_all().await;
-        wait(20_000).await;
+        let (key, machines) = (world.admin("a key is made", make).await.1, world.machines());
         let search = async move |node: Node| {
             let caller = node.authenticate(&key, Scope::Read).await?;
             let work = node.admit_read(&caller, false).await?;
@@ -149,13 +147,13 @@ fn searches_that_wait_across_teams_share_their_queries_and_hear_of_a_new_team() 
             let (reply, _) = node.search_across(&teams, &work, Question::everything().request()).await?;
             Ok::<_, Error>((caller, reply.snapshot))
         };
-        let (caller, snapshot) = via.ask(search).await.unwrap().unwrap();
-        let follow = |_| {
+        let (caller, snapshot) = machines[0].ask(search).await.unwrap().unwrap();
+        let follow = |number: usize| {
             let snapshot = snapshot.clone();
-            via.ask(async move |node| node.changed_since(&caller, &snapshot).await)
+            machines[number % 3].ask(async move |node| node.changed_since(&caller, &snapshot).await)
         };
         let mut costs = Vec::new();
-        for followers in [1, 100] {
+        for followers in [3, 300] {
             let messages = world.count_messages(Service::TeamGroups);
             assert!(timeout(seconds(5), select_all((0..followers).map(follow).map(Box::pin))).await.is_err());
             costs.push(messages.load(Relaxed));
