@@ -12,3 +12,4 @@ A pass reuses the room of what it has read (`read/spill/scratch.rs`), so the lim
 **Cost.** A grouping with over 250 runs, or fewer of long keys, has some of them written again. A merge of over 1 MiB can get a 429 while other searches fill their share.
 
 **Tests.** `scans::a_table_by_long_names_stays_inside_the_memory_limit`, and the unit tests of `spill.rs`. `stretched` in `reservations` looks for other bugs of this kind.
+It found counts that were uncharged until their reply was made, and long hits between their step and their gathering. Both are now charged (`read/gathered.rs`).
