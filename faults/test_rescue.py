@@ -3,7 +3,7 @@
 import time
 from contextlib import closing
 
-from rig import bug, expect, takes, wait
+from rig import expect, takes, wait
 from rig.manual import paste
 from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, request, span
 from rig.proxies import StoreProxy
@@ -140,6 +140,8 @@ def restored_beside(rig):
     site.serve(1, seeds=[1], bucket=site.store_url("backup"))
 
     def rescue():
+        for earlier in site.dir.rglob("unsealed*.json"):
+            earlier.unlink()
         assert paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
 
     return site.at(0), site.at(1), key, rescue
@@ -148,20 +150,24 @@ def restored_beside(rig):
 @takes(30)
 def test_a_repeated_rescue_replaces_what_it_had_moved_and_nothing_else(rig):
     old, new, key, rescue = restored_beside(rig)
-    old.put(key, [version(2, "draft"), version(3, "draft")])
-    judge(old, key, dict.fromkeys((1, 2, 3, 4), "draft"))
+    old.put(key, [version(number, "draft") for number in (2, 3, 4)])
+    judge(old, key, dict.fromkeys((1, 2, 3, 4, 5), "draft"))
     rescue()
-    new.put(key, [version(3, "newest")])
-    judge(new, key, {3: "newest", 4: None})
+    new.put(key, [version(3, "newest"), version(4, "draft")])
+    judge(new, key, {3: "newest", 4: None, 5: "draft"})
     for text in "better", "final":
-        old.put(key, [version(2, text), version(3, text)])
-        judge(old, key, {1: text, 2: None, 3: text, 4: text})
+        old.put(key, [version(number, text) for number in (2, 3, 4)])
+        judge(old, key, {1: text, 2: None, 3: text, 4: text, 5: text})
         rescue()
         got = texts(new, key), verdicts(new, key)
-        expect(got == (["sealed", text, "newest"], {1: text, 3: "newest"}), f"{got} stand")
+        expect(got == (["sealed", text, "newest", "draft"], {1: text, 3: "newest", 5: "draft"}), f"{got} stand")
+        new.flush()
+    late = {"annotations": [{"trace_id": f"{1:032x}", "name": "verdict", "value": "draft"}]}
+    for revision, status in ("keep-since-restore 0", 412), ("keep-since-restore", 200):
+        reply = new.once("POST", "/v1/annotations", key, late, headers={"Tidewrack-Revision": revision})
+        expect((reply.status, verdicts(new, key)[1]) == (status, "final"), f"a late try got {reply}")
 
 
-@bug(465)
 @takes(25)
 def test_the_rescue_keeps_a_newer_write_that_equals_the_restored_copy(rig):
     old, new, key, rescue = restored_beside(rig)

@@ -36,6 +36,8 @@ def test_json_that_has_its_spans_elsewhere_is_counted_or_refused(rig):
     key = site.team("acme")
     items = [json_span(1, number, name="op", startTimeUnixNano=str(NOW)) for number in (1, 2, 3)]
     spans, logs = json_request(*items), {"resourceLogs": [{"scopeLogs": [{"logRecords": items[:2]}]}]}
+    records = [{"traceId": items[0]["traceId"], "body": {"stringValue": "a"}}, {"timeUnixNano": "1", "body": {}}]
+    point = {"timeUnixNano": "1", "attributes": [], "exemplars": items}
     for path, body, count in (
         ("logs", spans, {"rejectedLogRecords": "3"}),
         ("traces", logs, {"rejectedSpans": "2"}),
@@ -46,6 +48,13 @@ def test_json_that_has_its_spans_elsewhere_is_counted_or_refused(rig):
         ("traces", items[0], {"rejectedSpans": "1"}),
         ("traces", {"data": {"Spans": [{"links": items, "SpanId": "01", "parent": items[0]}]}}, {"rejectedSpans": "1"}),
         ("traces", {"resourceSpans": [{"scopeSpans": [{"spans": items}, {"span": items}]}]}, {"rejectedSpans": "3"}),
+        ("traces", {"resourceSpans": [{"scopeSpans": [{"scope": {"spans": items}}]}]}, {"rejectedSpans": "3"}),
+        ("traces", {"resourceSpans": [{"resource": {"scopeSpans": [{"spans": items}]}}]}, {"rejectedSpans": "3"}),
+        ("traces", {"resourceSpans": [{"resource": items}]}, {"rejectedSpans": "3"}),
+        ("traces", {"SpanContext": {"SpanID": "02"}, "Parent": {"SpanID": "01"}}, {"rejectedSpans": "1"}),
+        ("traces", json_request(items[0] | {"spans": items[1:]}), {"rejectedSpans": "2"}),
+        ("logs", {"resourceLogs": [{"scopeLogs": records}]}, {"rejectedLogRecords": "2"}),
+        ("traces", spans | {"traceId": "01", "resourceMetrics": [point]}, {"rejectedSpans": "0"}),
         ("traces", spans | logs, {"rejectedSpans": "2"}),
     ):
         reply = site.ask("POST", f"/v1/{path}", key, body)

@@ -122,7 +122,8 @@ pub enum Scope {
 pub enum Keep {
     /// Every one.
     All,
-    /// Those that were saved since the last restore or accepted loss.
+    /// Those that were saved since the last restore or accepted loss. Such a write is a *rescue*. If it names a
+    /// [revision](Caller::seen), it replaces what rescues had saved by then.
     SinceRestore,
 }
 

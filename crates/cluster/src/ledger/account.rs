@@ -287,7 +287,10 @@ impl Account {
         self.history = History::default();
         // Cursors from before may name snapshots that no longer exist.
         let sequence = self.view.sequence;
-        self.change_settings(|settings| (settings.horizon, settings.holds) = (sequence, Default::default()));
+        self.change_settings(|settings| {
+            settings.horizon = sequence;
+            (settings.holds, settings.rescued) = Default::default();
+        });
     }
 
     pub fn tick(&mut self, tick: &Tick) {

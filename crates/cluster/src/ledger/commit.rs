@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tidewrack_mesh::Addr;
 
 use super::{
-    Advice, Change, Content, Done, Extent, Part, Refusal,
+    Advice, Change, Content, Done, Extent, Part, Refusal, Sender,
     account::{Account, Applied, Staged},
     settle::{Decide, Fate, Settled, Tie},
 };
@@ -29,6 +29,7 @@ pub struct Context {
     pub counts_extents: bool,
     /// Whether the command asks for [`Applied::dropped`].
     pub counts_dropped: bool,
+    pub sender: Sender,
 }
 
 /// Whether there is room for a request of so many spans, beside the identities and marks that the group holds.
@@ -142,7 +143,7 @@ impl Account {
         let allowed = allowed.and_then(|_| self.may_commit(&parts, is_admitted, context));
         let decide = |tie| self.has_seen(seen?, tie).then_some(Fate::Stands);
         let decide = seen.map(|_| &decide as Decide);
-        let Some(settled) = allowed.map(|()| self.settle(&parts, 0, decide)).transpose() else {
+        let Some(settled) = allowed.map(|()| self.settle_for(context.sender, &parts, 0, decide)).transpose() else {
             return Ok(Done::Overtaken(self.advice()));
         };
         self.unstage(request);
@@ -156,6 +157,10 @@ impl Account {
         }
         if context.counts_dropped {
             applied.dropped = settled.dropped;
+        }
+        if context.sender == Sender::Rescue && settled.fates.iter().any(|fates| fates.contains(&Fate::Stands)) {
+            let saved = self.view.sequence + 1;
+            self.change_settings(|settings| settings.rescued.add(saved));
         }
         self.save(parts, settled);
         Arc::make_mut(&mut self.applied[0]).insert(request, applied);

@@ -278,8 +278,12 @@ impl Ledger {
             _ => (0, false),
         };
         let counts_extents = self.room_for_extents().is_none();
-        let counts_dropped = matches!(command, TeamCommand::Commit { counts_dropped: true, .. });
-        let context = Context { clock: self.clock, allowance: self.allowance, held, counts_extents, counts_dropped };
+        let (counts_dropped, sender) = match command {
+            TeamCommand::Commit { counts_dropped, sender, .. } => (counts_dropped, sender),
+            _ => Default::default(),
+        };
+        let context =
+            Context { clock: self.clock, allowance: self.allowance, held, counts_extents, counts_dropped, sender };
         let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
         let durable = self.durable;
         let outcome = self.edit(team, |account| match command {

@@ -31,6 +31,7 @@ mod probation;
 mod recent;
 mod records;
 pub mod replay;
+mod rescued;
 pub mod retention;
 pub mod revision;
 pub mod room;
@@ -59,6 +60,7 @@ pub use holdings::Holdings;
 pub use leftovers::Leftovers;
 pub use long_merges::{Columns, LongMerge};
 pub use records::*;
+pub use rescued::Sender;
 pub use view::*;
 
 /// A team's number. Its remainder by the number of groups is the team's group.

@@ -136,6 +136,8 @@ pub enum TeamCommand {
         /// Whether its outcome says how many notes were dropped.
         #[serde(with = "tidewrack_index::stored::since_6")]
         counts_dropped: bool,
+        #[serde(with = "tidewrack_index::stored::since_6")]
+        sender: super::Sender,
     },
     Delete {
         key: [u8; 32],

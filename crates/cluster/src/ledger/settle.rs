@@ -8,7 +8,7 @@ use std::{cell::LazyCell, sync::Arc};
 use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, note::is_note};
 
-use super::{Part, account::Account, found::Stage};
+use super::{Part, Sender, account::Account, found::Stage};
 
 /// The ledger remembers the spans of a part that [repeat](Fate::Repeats) others one by one, unless they are more than this.
 const NAMED_REPEATS: usize = 512;
@@ -55,6 +55,16 @@ impl Account {
     /// `cutoff` lose, beside those that the present retention covers. With nothing to `decide` ties it follows the rules of
     /// formats 2 and 3: a span wins them, and loses to an equal copy.
     pub(super) fn settle(&self, parts: &[Arc<Part>], cutoff: u64, decide: Option<Decide>) -> Option<Settled> {
+        self.settle_for(Sender::Unnamed, parts, cutoff, decide)
+    }
+
+    pub(super) fn settle_for(
+        &self,
+        sender: Sender,
+        parts: &[Arc<Part>],
+        cutoff: u64,
+        decide: Option<Decide>,
+    ) -> Option<Settled> {
         let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
         let mut is_doubtful = self.view.extents.having(|id| parts.iter().all(|part| part.extent != id));
@@ -96,6 +106,11 @@ impl Account {
                     _ if key.start < cutoff => Fate::Loses,
                     (Some(copy), _) if copy.version.end > version.end => Fate::Loses,
                     (Some(copy), None) if copy.version == version => Fate::Loses,
+                    (Some(copy), _)
+                        if copy.version == version && sender == Sender::Client && !self.view.owns(copy.saved) =>
+                    {
+                        Fate::Stands
+                    }
                     (Some(copy), Some(_)) if copy.version == version && is_mended && is_safe(key.start, copy.saved) => {
                         Fate::Repeats
                     }

@@ -93,6 +93,7 @@ impl Team {
             staged: 0,
             seen,
             counts_dropped: !self.is_replayed,
+            sender: if self.is_replayed { Sender::Unnamed } else { Sender::Client },
         })
     }
 
@@ -180,6 +181,7 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
             staged: 0,
             seen,
             counts_dropped: true,
+            sender: Sender::Client,
         };
         let is_overtaken = |outcome| matches!(outcome, Ok(Done::Overtaken(_)));
         // Its place is no leave to replace what it has not seen, however often that try arrives.
@@ -192,6 +194,7 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
             staged: 0,
             seen,
             counts_dropped: true,
+            sender: Sender::Client,
         };
         assert!(is_overtaken(team.run(quick(Some(1)))));
         assert!(!is_overtaken(team.save(extent, 2, version(5, 1))), "other spans don't wait");
@@ -213,8 +216,15 @@ fn the_next_try_of_a_single_span_takes_its_place_in_line() {
     team.save(extent, 1, version(5, 1)).unwrap();
     let mut is_saved = |request, content, seen| {
         let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, content))]))];
-        let commit =
-            TeamCommand::Commit { request, key: KEY, parts, staged: 0, seen: Some(seen), counts_dropped: true };
+        let commit = TeamCommand::Commit {
+            request,
+            key: KEY,
+            parts,
+            staged: 0,
+            seen: Some(seen),
+            counts_dropped: true,
+            sender: Sender::Client,
+        };
         matches!(team.run(commit), Ok(Done::Saved { .. }))
     };
     assert!(!is_saved(96, 2, 0) && !is_saved(97, 3, 1));
@@ -345,6 +355,7 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
         staged: 1,
         seen: Some(0),
         counts_dropped: true,
+        sender: Sender::Client,
     })
     .unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
@@ -367,8 +378,16 @@ fn staged_requests_that_overlap_let_the_floor_rise() {
         floor = stage(&mut team, request + 1, Vec::new());
         team.wait(1, 0, 1_000);
         let seen = Some(team.view().sequence);
-        team.run(TeamCommand::Commit { request, key: KEY, parts: Vec::new(), staged: 1, seen, counts_dropped: true })
-            .unwrap();
+        team.run(TeamCommand::Commit {
+            request,
+            key: KEY,
+            parts: Vec::new(),
+            staged: 1,
+            seen,
+            counts_dropped: true,
+            sender: Sender::Client,
+        })
+        .unwrap();
         team.seal(extent);
     }
     let held = team.ledger.views().next().unwrap().1;
@@ -389,6 +408,7 @@ fn a_request_commits_whole_and_once() {
         staged,
         seen: Some(0),
         counts_dropped: true,
+        sender: Sender::Client,
     };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
@@ -659,7 +679,15 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
     team.run(retain(Some(1_000), 100)).unwrap();
     let extent = team.open();
     let parts = vec![Arc::new(team.part(extent, vec![(key(1), version(5, 1))]))];
-    let commit = TeamCommand::Commit { request: 1, key: KEY, parts, staged: 0, seen: Some(0), counts_dropped: true };
+    let commit = TeamCommand::Commit {
+        request: 1,
+        key: KEY,
+        parts,
+        staged: 0,
+        seen: Some(0),
+        counts_dropped: true,
+        sender: Sender::Client,
+    };
     for nonce in [101, 102] {
         assert!(matches!(
             team.run(commit.clone()),

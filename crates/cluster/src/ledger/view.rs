@@ -230,6 +230,8 @@ pub struct Settings {
     pub holds: super::holds::Holds,
     #[serde(with = "tidewrack_index::stored::since_6")]
     pub probation: super::probation::Probation,
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub rescued: super::rescued::Rescued,
 }
 
 /// One team at one position of the ledger. Cloning it is cheap.

@@ -98,8 +98,9 @@ impl Node {
     async fn add_lacking(&self, caller: &Caller, work: &Work, spans: Arc<Vec<Span>>, keep: Keep) -> Result<u64, Error> {
         for _ in 0..MOST_LOOKS {
             let (lacking, sequence) = self.0.reading.lacking(caller, work, &spans, keep).await?;
-            match self.0.writing.ingest(&Caller { seen: Some(sequence), ..*caller }, work, lacking).await {
-                Err(Error::Stale(_)) => {}
+            let seen = Some(caller.seen.map_or(sequence, |seen| seen.min(sequence)));
+            match self.0.writing.ingest(&Caller { seen, ..*caller }, work, lacking).await {
+                Err(Error::Stale(_)) if caller.seen.is_none() => {}
                 outcome => return outcome,
             }
         }

@@ -20,6 +20,10 @@ use crate::{Caller, Keep, Result, base::fault::Outcome, ledger::epoch};
 /// The keys that one search looks for, and the hits in its pages.
 const AT_ONCE: (usize, usize) = (1_024, 2_048);
 
+/// An identity, after whether it is a note's.
+type Key = (bool, SpanKey);
+type Ends = BTreeMap<Key, u64>;
+
 impl Reading {
     /// Those that would replace no copy that is to be kept, unless they end later, and the sequence number at which that is so.
     pub async fn lacking(
@@ -35,9 +39,9 @@ impl Reading {
         // The request holds ingest memory meanwhile, so these reads must not need any.
         let work = &self.cx.engine.work(caller.team, Class::Search).inherit(Past::aged(write.arrived().elapsed()));
         let find = |snapshot: Arc<Snapshot>| async move {
-            let mut ends = BTreeMap::new();
+            let mut ends = Ends::new();
             for keys in Vec::from_iter(keys.chunk_by(|a, b| a.0 == b.0).flat_map(|kind| kind.chunks(AT_ONCE.0))) {
-                ends.extend(snapshot.kept_ends(keys, keep).boxed().await?);
+                ends.extend(snapshot.kept_ends(keys, keep, caller.seen.is_some()).boxed().await?);
                 write.extend_to(work.deadline());
             }
             Ok((ends, snapshot.sequence))
@@ -53,19 +57,39 @@ impl Reading {
 
 impl Snapshot {
     /// The ends of the copies that are to be kept. The keys are sorted, and either all of notes or none. A removal is a note too.
-    async fn kept_ends(&self, keys: &[(bool, SpanKey)], keep: Keep) -> Outcome<Vec<((bool, SpanKey), u64)>> {
-        let ((are_notes, first), (_, last)) = (keys[0], keys[keys.len() - 1]);
-        let saved_after = match keep {
-            Keep::All => 0,
-            Keep::SinceRestore => epoch::start(self.current.view.epoch()),
+    /// A rescue that is not guarded by a revision may be late, so it keeps what other rescues have saved.
+    async fn kept_ends(&self, keys: &[Key], keep: Keep, is_guarded: bool) -> Outcome<Ends> {
+        let view = &self.current.view;
+        let (saved_after, edges): (u64, &[u64]) = match keep {
+            Keep::All => (0, &[]),
+            Keep::SinceRestore if is_guarded => (epoch::start(view.epoch()), view.settings.rescued.edges()),
+            Keep::SinceRestore => (epoch::start(view.epoch()), &[]),
         };
+        // A hit has no sequence number. So the edges that some copies may lie among are halved until none is left.
+        let (mut kept, mut open) = (Ends::new(), vec![(self.ends_after(keys, saved_after).await?, 0..edges.len())]);
+        while let Some((mut ends, among)) = open.pop() {
+            if !among.is_empty() && !ends.is_empty() {
+                let (middle, keys) = (among.start.midpoint(among.end), Vec::from_iter(ends.keys().copied()));
+                let later = self.ends_after(&keys, edges[middle]).await?;
+                ends.retain(|key, _| !later.contains_key(key));
+                open.extend([(ends, among.start..middle), (later, middle + 1..among.end)]);
+            } else if among.start.is_multiple_of(2) {
+                kept.extend(ends);
+            }
+        }
+        Ok(kept)
+    }
+
+    /// The same for the copies that were saved after a sequence number.
+    async fn ends_after(&self, keys: &[Key], saved_after: u64) -> Outcome<Ends> {
+        let ((are_notes, first), (_, last)) = (keys[0], keys[keys.len() - 1]);
         let filter = match are_notes {
             true => Filter { notes: Some(first.start..=last.start), saved_after, ..Filter::default() },
             false => Filter { start: first.start, end: last.start.checked_add(1), saved_after, ..Filter::default() },
         };
         let traces = BTreeSet::from_iter(keys.iter().map(|(_, key)| key.trace));
         let query = Query::InTraces(Traces::Among(traces.into_iter().collect()));
-        let (mut search, mut ends) = (plain_search(query, filter, Order::Oldest, AT_ONCE.1), Vec::new());
+        let (mut search, mut ends) = (plain_search(query, filter, Order::Oldest, AT_ONCE.1), Ends::new());
         loop {
             let (hits, limit) = self.fitting_page(search.clone()).await?;
             let found = hits.iter().map(|(_, hit)| ((are_notes, hit.key), hit.end));

@@ -29,14 +29,14 @@ use super::{
     writer::{Write, Written},
 };
 use crate::{
-    Caller, Error, Result,
+    Caller, Error, Keep, Result,
     base::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
         peer::frame,
     },
     found::{self, Note, Terms},
-    ledger::{Advice, Answer, Applied, Done, Part, Query, Refusal, Settings, TeamCommand, TeamId},
+    ledger::{Advice, Answer, Applied, Done, Part, Query, Refusal, Sender, Settings, TeamCommand, TeamId},
     tails,
 };
 
@@ -226,7 +226,7 @@ impl Writing {
         }
         let (mut again, mut tries) = (false, Vec::new());
         loop {
-            // A write that keeps the team's copies gets no 412, and a retry counts on what an earlier try has saved.
+            // The retry of a write that keeps the team's copies counts on what an earlier try has saved.
             let is_guarded = caller.seen.is_some() && caller.keeps.is_none();
             let seen = if is_guarded { found::Request::GUARDED } else { gate.advice.lock().sequence };
             let (id, began) = (self.cx.random.number(), self.millis());
@@ -373,6 +373,7 @@ impl Attempt {
                 parts: parts.clone(),
                 seen: Some(seen),
                 counts_dropped: true,
+                sender: if self.caller.keeps == Some(Keep::SinceRestore) { Sender::Rescue } else { Sender::Client },
             };
             let done = self.writing.ledger.propose(self.caller.team, commit).await;
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {

@@ -206,8 +206,7 @@ impl AsTeam {
             (None, Some(key)) => self.target.client(Some(key)),
             (Some(team), Some(key)) if self.key.is_some() || self.target.dir().is_none() => {
                 let client = Client { team: Some(team.clone()), ..self.target.client(Some(key))? };
-                // A write goes to the key's own team, whichever is named.
-                client.post::<serde_json::Value>(&["search"], &serde_json::json!({"limit": 0})).await.map(|_| client)
+                client.check_team().await.map(|()| client)
             }
             (team, _) => self.target.as_team(team.as_deref().unwrap_or("default"), create).await,
         }
@@ -342,6 +341,16 @@ impl Client {
         Client { keeps, ..self }
     }
 
+    /// Fails unless the key covers the team that is named. Nodes of 0.3.0 check that only for a read, which not every key may make.
+    async fn check_team(&self) -> Result<()> {
+        match self.post::<serde_json::Value>(&["search"], &serde_json::json!({"limit": 0})).await {
+            Err(error) if status_of(&error) == Some(StatusCode::UNAUTHORIZED) => {
+                self.post::<serde_json::Value>(&["traces"], &serde_json::json!({})).await.map(drop)
+            }
+            outcome => outcome.map(drop),
+        }
+    }
+
     /// Notes the revision in a reply, and returns whether there was one.
     fn learn_from(&self, response: &Response) -> bool {
         let revision = response.headers().get(REVISION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
@@ -382,10 +391,11 @@ impl Client {
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
                 request.headers_mut().insert(RESCUE_HEADER, 1.into());
             }
+            let seen = self.seen.as_ref().map(|seen| seen.load(Relaxed));
             if let Some(keep) = self.keeps {
-                request.headers_mut().insert(REVISION_HEADER, crate::api::keep::value_of(keep).parse()?);
-            } else if let Some(seen) = &self.seen {
-                request.headers_mut().insert(REVISION_HEADER, seen.load(Relaxed).into());
+                request.headers_mut().insert(REVISION_HEADER, crate::api::keep::value_of(keep, seen).parse()?);
+            } else if let Some(seen) = seen {
+                request.headers_mut().insert(REVISION_HEADER, seen.into());
             }
             let bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
             let upload = Duration::from_secs(bytes as u64 / SLOW_UPLOAD.0).min(SLOW_UPLOAD.1);

@@ -103,3 +103,57 @@ fn import_saves_equal_log_records_of_one_request_as_as_many_spans() {
         assert_eq!(total(&cluster, "heron"), 6, "{name}");
     }
 }
+
+#[test]
+fn import_fails_for_what_is_out_of_place() {
+    let cluster = Cluster::new("1");
+    let spans = &request(2, "lost", "")["resourceSpans"][0]["scopeSpans"][0]["spans"];
+    let sound = &request(1, "good", "")["resourceSpans"][0];
+    let logs = json!([{"scopeLogs": [{"logRecords": [{"traceId": TRACE, "body": {"stringValue": "good"}}]}]}]);
+    let slips = [
+        json!({"scopespans": [{"spans": spans}]}),
+        json!({"spans": spans}),
+        json!({"scopeSpans": spans}),
+        json!({"resource": spans}),
+        json!({"scopeSpans": [{"scope": {"spans": spans}}]}),
+        logs[0].clone(),
+    ];
+    let mut lines = Vec::from(slips.map(|slip| json!({"resourceSpans": [sound, slip]}).to_string()));
+    lines.push(format!(r#"{{"resourceSpans": [{sound}], "annotations": [{{"trace_id": "{TRACE}"}}]}}"#));
+    for line in lines {
+        cluster.write("slip", &line);
+        assert!(fails(cluster.run(&["import", "slip"])).contains("line 1: 1 rejected"), "{line}");
+    }
+    cluster.write("both", json!({"resourceSpans": [sound], "resourceLogs": logs}).to_string());
+    assert!(succeeds(cluster.run(&["import", "both"])).starts_with("Imported 2 spans"));
+}
+
+#[test]
+fn an_import_that_keeps_replaces_nothing_of_the_teams_and_adds_each_winner() {
+    let cluster = Cluster::new("1");
+    let span = |id, text: &str| format!("{}\n", request(id, "step", text));
+    let running = |id, text| span(id, text).replace("1700000001500000000", "1700000001000000000");
+    let note =
+        |name, value| format!("{}\n", json!({"annotations": [{"trace_id": TRACE, "name": name, "value": value}]}));
+    let own = span(1, "own") + &running(2, "running") + &note("a", "own");
+    cluster.write("own", &own);
+    succeeds(cluster.run(&["import", "own"]));
+    // Its resource fills a request.
+    let mut large = request(2, "step", "loser");
+    let padding = json!({"key": "padding", "value": {"stringValue": "filler ".repeat(700_000)}});
+    large["resourceSpans"][0]["resource"] = json!({"attributes": [padding]});
+    let first = [
+        span(1, "own"),
+        running(2, "loser"),
+        format!("{large}\n"),
+        span(3, "winner"),
+        note("a", "own"),
+        note("b", "loser"),
+    ];
+    let second = [span(1, "loser"), span(2, "winner"), running(3, "loser"), note("a", "loser"), note("b", "winner")];
+    cluster.write("first", first.concat());
+    cluster.write("second", second.concat());
+    let report = succeeds(cluster.run(&["import", "first", "second", "--keep", "all"]));
+    assert!(report.starts_with("Imported 7 spans and 4 annotations"), "{report}");
+    assert_eq!(["own", "winner", "@note.a:=own @note.b:=winner"].map(|query| total(&cluster, query)), [1, 2, 3]);
+}

@@ -44,3 +44,14 @@ fn a_command_that_gives_up_says_how_to_get_the_key() {
         succeeds(cluster.run(&[command, &["--request-id", id.trim()]].concat()))
     });
 }
+
+#[test]
+fn a_key_that_only_writes_imports_into_its_own_team_by_name_and_into_no_other() {
+    let cluster = Cluster::new("1");
+    succeeds(cluster.run(&["team", "create", "acme"]));
+    let key = succeeds(cluster.run(&["key", "create", "acme", "--scope", "write"]));
+    cluster.write("span", crate::request(1, "step", "").to_string());
+    let import = |team| cluster.run(&["import", "span", "--key", key.trim(), "--team", team]);
+    assert!(fails(import("globex")).contains("400"));
+    assert!(succeeds(import("acme")).starts_with("Imported 1 span"));
+}

@@ -3,6 +3,7 @@
 mod buffer;
 mod read;
 mod scalar;
+mod strays;
 mod write;
 
 pub use read::{JsonReader, json_to_protobuf, read_json, read_json_document};

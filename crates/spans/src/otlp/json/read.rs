@@ -8,12 +8,13 @@
 //! that can't be read spoils the span, scope or resource around it, which is taken back out of the output when it ends.
 //!
 //! No span is ignored in silence. Those under an unknown member, such as the other signal's, are rejected, and so is any
-//! other object among the groups that has a span's id. A request that has no spans, but an unknown list where they might be, fails.
+//! [stray](Strays). A request that has no spans, but an unknown list where they might be, fails.
 
 use super::{
     UNKNOWN_FIELDS,
     buffer::Buffer,
     scalar::{Number, base64_in_place, double, id_in_place},
+    strays::Strays,
 };
 use crate::otlp::{
     Invalid, Losses, Rejection, Signal,
@@ -64,10 +65,9 @@ pub struct JsonReader {
     has_items: bool,
     /// Whether the request or a group has an unknown list of objects.
     has_unknown_list: bool,
-    /// The objects that have a span's id, and are in no list of spans.
-    strays: u64,
-    /// The depth of the open frame within which further ids are those of the same span, or only refer to one.
-    counted_from: Option<usize>,
+    /// Whether a span or log record is open.
+    is_in_item: bool,
+    strays: Strays,
 }
 
 /// Something that is left out as a whole if one of its values is unreadable.
@@ -115,8 +115,8 @@ impl JsonReader {
             has_other_signal: false,
             has_items: false,
             has_unknown_list: false,
-            strays: 0,
-            counted_from: None,
+            is_in_item: false,
+            strays: Strays::default(),
         })
     }
 
@@ -163,8 +163,8 @@ impl JsonReader {
                 Err(self.buffer.error(format!("it has no spans or log records, and {}", self.losses)))
             }
             None => {
-                if self.strays > 0 {
-                    self.losses.reject(self.strays, Rejection::Unreadable, ASTRAY);
+                if self.strays.count > 0 {
+                    self.losses.reject(self.strays.count, Rejection::Unreadable, ASTRAY);
                 }
                 Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses))))
             }
@@ -182,9 +182,10 @@ impl JsonReader {
     }
 
     fn close(&mut self, frame: Frame) {
+        self.strays.leave(self.frames.len());
         self.frames.pop();
-        self.counted_from.take_if(|depth| *depth > self.frames.len());
         let Frame::Object { message, start, .. } = frame else { return };
+        self.is_in_item &= !message.is_item();
         let from = self.units.last().map_or(0, |unit| unit.from);
         if (message.is_group() || message.is_item()) && !self.close_unit() {
             return;
@@ -217,7 +218,10 @@ impl JsonReader {
     }
 
     fn member(&mut self, message: Option<Message>) -> Result<(), Invalid> {
-        let key = self.buffer.scratch_string()?;
+        let (key, depth) = (self.buffer.scratch_string()?, self.frames.len());
+        if !self.is_in_item {
+            self.strays.meet(depth, self.buffer.slice(key.clone()));
+        }
         let among = |fields| find(fields, self.buffer.slice(key.clone()));
         let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
         if let (Some(message), None) = (message, spec) {
@@ -229,24 +233,26 @@ impl JsonReader {
             let is_signal = || [Message::Request, Message::LogsRequest].iter().any(|it| among(it.fields()).is_some());
             if self.is_file && self.frames.len() == 1 && is_signal() {
                 self.has_other_signal = true;
+                self.strays.excuse(depth);
             } else {
                 self.losses.ignore(self.buffer.slice(key.clone()));
             }
         }
-        let unknown: &[u8] = if spec.is_none() && !self.is_file { self.buffer.slice(key) } else { &[] };
-        let names_items = matches!(unknown, b"spans" | b"logRecords" | b"log_records");
-        let names_references = [&b"links"[..], b"exemplars"].iter().any(|it| unknown.eq_ignore_ascii_case(it));
-        if [&b"spanId"[..], b"span_id"].iter().any(|it| unknown.eq_ignore_ascii_case(it)) {
-            self.count_stray();
-        }
+        let names_items = spec.is_none()
+            && match self.buffer.slice(key) {
+                b"spans" | b"logRecords" | b"log_records" => !self.is_in_item || message.is_some_and(Message::is_item),
+                b"annotations" => self.is_file && depth == 1,
+                _ => false,
+            };
         self.buffer.expect(b':')?;
-        if names_references && self.buffer.peek() == Some(b'[') {
-            self.counted_from.get_or_insert(self.frames.len() + 1);
+        if names_items && !self.strays.is_excused() && self.buffer.eat(b'[') {
+            self.strays.excuse(depth);
+            return self.open(Frame::Misplaced);
         }
-        let may_hold_items = spec.is_none() && !self.is_file && (names_items || message.is_some());
-        if may_hold_items && self.is_among_groups() && self.buffer.eat(b'[') {
+        let is_among_groups = depth == 1 || message.is_some_and(Message::is_group);
+        if spec.is_none() && !self.is_file && is_among_groups && self.buffer.eat(b'[') {
             self.has_unknown_list |= self.buffer.peek() == Some(b'{');
-            return self.open(if names_items { Frame::Misplaced } else { Frame::UnknownArray });
+            return self.open(Frame::UnknownArray);
         }
         match spec {
             Some(spec) if self.buffer.peek() != Some(b'n') => match spec.repeated {
@@ -262,21 +268,6 @@ impl JsonReader {
             },
             _ => self.skip(),
         }
-    }
-
-    /// Counts the innermost object, which has a span's id, unless it is part of a span or is counted already.
-    fn count_stray(&mut self) {
-        let is_misplaced = || self.frames.iter().any(|frame| matches!(frame, Frame::Misplaced));
-        if self.counted_from.is_none() && self.is_among_groups() && !is_misplaced() {
-            self.strays += 1;
-            self.counted_from = Some(self.frames.len());
-        }
-    }
-
-    /// Whether the innermost known object is the request or a group.
-    fn is_among_groups(&self) -> bool {
-        let known = |frame: &Frame| if let Frame::Object { message, .. } = frame { Some(*message) } else { None };
-        self.frames[1..].iter().rev().find_map(known).is_none_or(|message| message.is_group())
     }
 
     /// Reads the bytes of one field. A known one is refused, since it could be anything, such as spans that nothing counted.
@@ -358,6 +349,7 @@ impl JsonReader {
         }
         if message.is_group() || message.is_item() {
             self.has_items |= message.is_item();
+            self.is_in_item = message.is_item();
             self.units.push(Unit { from: self.buffer.written(), spans: message.is_item().into(), flaw: None });
         }
         self.header(spec);

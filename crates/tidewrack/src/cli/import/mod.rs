@@ -1,43 +1,31 @@
-//! `tidewrack import`: one thread splits a file into documents, several parse them, and batches go out in order.
+//! `tidewrack import`: reads files, and sends what they hold in order.
 
 mod document;
 mod file;
 mod json;
-mod later;
 mod notes;
 mod parse;
 mod sender;
+mod source;
+mod winners;
 
-use std::{
-    fs::File,
-    io::{self, Read},
-    num::NonZero,
-    path::{Path, PathBuf},
-    time::Instant,
-};
+use std::{num::NonZero, path::PathBuf, time::Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use document::{Damage, Found};
-use file::Documents;
+use document::Damage;
 use indicatif::{ProgressBar, ProgressStyle};
-use parse::Parsed;
 pub use sender::Sender;
+use source::Source;
 use tidewrack_cluster::Keep;
-use tidewrack_spans::otlp::{Copies, Losses};
-use tokio::{
-    sync::mpsc,
-    task::{JoinHandle, spawn_blocking},
-};
+use tidewrack_spans::otlp::Losses;
+use tokio::task::block_in_place;
+use winners::{Winners, version_of};
 
 use super::{
     client::AsTeam,
     terminal::{self, count, note},
 };
-
-/// Documents go to the parsing threads in groups of about this size.
-const GROUP_BYTES: usize = 1 << 20;
-const GROUPS_AHEAD: usize = 8;
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -59,55 +47,58 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let sizes = args.files.iter().map(|path| size(path)).collect::<Result<Vec<_>>>()?;
+    let mut sources = args.files.into_iter().map(Source::new).collect::<Result<Vec<_>>>()?;
     let client = args.team.connect(true).await?.keeping(args.keep);
     let mut notes = notes::NoteSender::new(&client);
-    let mut later = later::LaterCopies::new(&client, args.keep.is_some());
     let mut sender = Sender::new(client, args.concurrency.into());
-    let progress = progress_bar(sizes.into_iter().sum())?;
+    if args.keep.is_some() {
+        block_in_place(|| sources.iter_mut().try_for_each(Source::fix))?;
+    }
+    let progress = progress_bar(sources.iter().map(|source| source.size).sum())?;
     let (began, mut problems, mut bytes) = (Instant::now(), 0, 0);
     let send_all = async {
-        for path in &args.files {
-            let (groups, mut parsed) = mpsc::channel(GROUPS_AHEAD);
-            let (source, counter, before) = (path.clone(), progress.clone(), (bytes, problems));
-            let reader = spawn_blocking(move || read(&source, &counter, &groups));
-            let (mut ignored, mut copies) = (Losses::default(), Copies::default());
-            while let Some(group) = parsed.recv().await {
-                let group = group.await?;
+        let mut winners = None;
+        if args.keep.is_some() {
+            winners = Some(Winners::find(&sources, &progress).await?);
+            progress.reset();
+        }
+        for source in &sources {
+            let (path, before) = (source.path.display(), (bytes, problems));
+            let (mut groups, mut ignored) = (source.read(&progress)?, Losses::default());
+            while let Some(group) = groups.next().await? {
                 bytes += group.bytes;
                 ignored.add(group.ignored);
                 for Damage { place, problem } in group.problems {
                     problems += 1;
-                    progress.suspend(|| note(&format!("{}: {place}: {problem}", path.display())));
+                    progress.suspend(|| note(&format!("{path}: {place}: {problem}")));
                 }
-                for (mut span, record) in group.items {
-                    record
-                        .iter()
-                        .filter(|_| group.are_parts)
-                        .for_each(|(record, _)| copies.renumber(&mut span, record));
+                for (span, record) in group.items {
+                    let wins = winners.as_mut().map_or(Ok(true), |it| it.spans.wins((span.key, span.end)))?;
                     // Only the cluster can tell whether it has a record under a former id. It would number later copies anew.
                     match record.filter(|(record, _)| record.id(0) == span.key.span) {
+                        _ if !wins => sender.pass_over(),
                         Some((_, original)) => sender.push_record(span, original).await?,
-                        None => later.push_span(span, &mut sender).await?,
+                        None => sender.push(span).await?,
                     }
                 }
                 for annotation in group.annotations {
-                    later.push_note(annotation, &mut notes).await?;
+                    match winners.as_mut().map_or(Ok(true), |it| it.notes.wins(version_of(&annotation)?))? {
+                        true => notes.push(annotation).await?,
+                        false => notes.outcome.saved += 1,
+                    }
                 }
                 progress.set_message(count(sender.saved(), "span"));
             }
-            reader.await?.with_context(|| format!("can't read {}", path.display()))?;
             if !ignored.is_empty() {
-                progress.suspend(|| note(&format!("{}: {ignored}", path.display())));
+                progress.suspend(|| note(&format!("{path}: {ignored}")));
             }
             if (bytes, problems) == before {
-                progress.suspend(|| note(&format!("{} is empty.", path.display())));
+                progress.suspend(|| note(&format!("{path} is empty.")));
             }
         }
-        later.send_spans(&mut sender).await?;
-        later.send_notes(&mut notes).await?;
         sender.flush().await?;
-        notes.flush().await
+        notes.flush().await?;
+        winners.map_or(Ok(()), Winners::finish)
     };
     let outcome = send_all.await;
     progress.finish_and_clear();
@@ -137,53 +128,10 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-/// A file's size, if it has one. Asking for all sizes first finds a mistyped name before anything is sent.
-fn size(path: &Path) -> Result<Option<u64>> {
-    if path == "-" {
-        return Ok(None);
-    }
-    let about = path.metadata().with_context(|| format!("can't read {}", path.display()))?;
-    ensure!(!about.is_dir(), "{0} is a folder; name its files, as in {0}/*.jsonl", path.display());
-    Ok(about.is_file().then_some(about.len()))
-}
-
 fn progress_bar(total: Option<u64>) -> Result<ProgressBar> {
     let (bar, template) = match total {
         Some(total) => (ProgressBar::new(total), "{wide_bar} {bytes}/{total_bytes} {msg}, {eta} left"),
         None => (ProgressBar::no_length(), "{spinner} {bytes} {msg}"),
     };
     Ok(bar.with_style(ProgressStyle::with_template(template)?))
-}
-
-/// Splits a file, and hands over the parsing of each group of documents in file order.
-fn read(path: &Path, progress: &ProgressBar, groups: &mpsc::Sender<JoinHandle<Parsed>>) -> io::Result<()> {
-    let file: Box<dyn Read> = if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
-    let mut documents = Documents::open(progress.wrap_read(file))?;
-    let mut ended = false;
-    while !ended {
-        let (mut group, mut bytes, mut parsed) =
-            (Vec::new(), 0, Parsed { are_parts: documents.are_parts(), ..Parsed::default() });
-        while bytes < GROUP_BYTES && !ended {
-            match documents.next() {
-                Ok(Some(found)) => {
-                    bytes += found.as_ref().map_or(0, |document| document.bytes.len()) + size_of::<Found>();
-                    group.push(found);
-                }
-                Ok(None) => ended = true,
-                // What came before the damage is still worth having.
-                Err(error) => {
-                    let problem = format!("unreadable from here on: {error}");
-                    group.push(Err(Damage { place: documents.place(), problem }));
-                    ended = true;
-                }
-            }
-        }
-        ended |= groups
-            .blocking_send(spawn_blocking(move || {
-                group.into_iter().for_each(|found| parsed.add(found));
-                parsed
-            }))
-            .is_err();
-    }
-    Ok(())
 }

@@ -31,20 +31,8 @@ impl NoteSender {
 
     pub async fn flush(&mut self) -> Result<()> {
         if std::mem::take(&mut self.bytes) > 0 {
-            let batch = std::mem::take(&mut self.batch);
-            self.send(self.client.clone(), batch).await?;
-        }
-        Ok(())
-    }
-
-    /// As [`Sender::replace`](super::Sender::replace).
-    pub async fn replace(&mut self, annotations: Vec<Annotation>) -> Result<()> {
-        self.send(self.client.overtaken_at_most(1).keeping(None), annotations).await
-    }
-
-    async fn send(&mut self, client: Client, annotations: Vec<Annotation>) -> Result<()> {
-        if !annotations.is_empty() {
-            let Annotated { saved, dropped } = client.post(&["annotations"], &AnnotationList { annotations }).await?;
+            let list = AnnotationList { annotations: std::mem::take(&mut self.batch) };
+            let Annotated { saved, dropped } = self.client.post(&["annotations"], &list).await?;
             self.outcome.saved += saved;
             self.outcome.dropped += dropped;
         }

@@ -130,18 +130,9 @@ impl Sender {
         self.wait_while(|sender| !sender.in_flight.is_empty()).await
     }
 
-    /// Sends spans at once, and keeps no copy of the team's. It fails with a 412 if one has changed since the last reply.
-    pub async fn replace(&mut self, spans: Vec<Span>) -> Result<()> {
-        if let count @ 1.. = spans.len() as u64 {
-            let client = self.client.overtaken_at_most(1).keeping(None);
-            self.tally(send(client, Signal::Traces, spans, count, false).await?);
-        }
-        Ok(())
-    }
-
-    fn tally(&mut self, (sent, refused): (u64, Refused)) {
-        self.saved += sent.saturating_sub(refused.rejected);
-        self.refused.add(refused.rejected, refused.cause.unwrap_or_default());
+    /// Counts a copy that is not sent, since another of the same span is.
+    pub fn pass_over(&mut self) {
+        self.saved += 1;
     }
 
     async fn dispatch(&mut self, signal: Signal) -> Result<()> {
@@ -150,7 +141,7 @@ impl Sender {
             in_flight.len() >= *concurrency || in_flight.iter().any(|(earlier, _)| !earlier.is_disjoint(&keys))
         })
         .await?;
-        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), signal, spans, count, true))));
+        self.in_flight.push_back((keys, tokio::spawn(send(self.client.clone(), signal, spans, count))));
         Ok(())
     }
 
@@ -158,18 +149,20 @@ impl Sender {
         while condition(self)
             && let Some((_, oldest)) = self.in_flight.pop_front()
         {
-            self.tally(oldest.await??);
+            let (sent, refused) = oldest.await??;
+            self.saved += sent.saturating_sub(refused.rejected);
+            self.refused.add(refused.rejected, refused.cause.unwrap_or_default());
         }
         Ok(())
     }
 }
 
 /// Spans that pass a limit together, or that other senders keep overtaking, are sent in halves, in order, until one that is refused is alone.
-async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64, insists: bool) -> Sent {
+async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
     let (mut parts, mut refused, mut most) = (vec![spans], Refused::default(), MOST_OVERTAKEN.0);
     while let Some(mut spans) = parts.pop() {
         // A single span keeps its place in line between tries, so only that is sure to get its turn.
-        let client = if insists && spans.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
+        let client = if spans.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
         most = MOST_OVERTAKEN.1;
         let error = match post(&client, signal, spans.clone()).await {
             Ok(ExportResponse { partial_success }) => {
@@ -179,7 +172,6 @@ async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64, insi
             Err(error) => error,
         };
         match &spans[..] {
-            _ if !insists && status_of(&error) == Some(StatusCode::PRECONDITION_FAILED) => return Err(error),
             _ if !status_of(&error).is_some_and(|status| FOR_HALVES.contains(&status)) => {
                 return Err(error);
             }
