@@ -6,7 +6,7 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-from rig import expect, takes
+from rig import bug, expect, takes
 from rig.otlp import request
 from test_lost_and_found import listed, texts, version
 
@@ -106,3 +106,22 @@ def test_annotations_and_a_lost_and_found_of_format_5_open_whole(network, rig):
     expect_whole(site, key, "after a merge, a backup and a restore")
     site.must("lost-and-found", "import", "acme", "--trace", f"{2:032x}", "--span", f"{2:016x}", node=0)
     expect(texts(site, key) == ["sealed", "refused", "unsealed"], "the listed version was not imported")
+
+
+@bug(461)
+@takes(20)
+def test_a_second_rescue_in_format_5_replaces_what_the_first_has_moved(network, rig):
+    site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])
+    site.kill("store0")
+    shutil.unpack_archive(SAMPLE, site.dir)
+    key = (site.dir / "api-key").read_text()
+    site.wipe(0)
+    site.start_store()
+    copy = site.store_url("copy")
+    site.must("backup", "--store-url", site.bucket, "--to", copy)
+    site.must("restore", "--store-url", copy, "--yes")
+    site.serve(0, bucket=copy)
+    for text in "draft", "final":
+        site.must("import", "-", "--keep", "since-restore", "--key", key, node=0, stdin=request([version(9, text)]))
+        assert site.count(key, "draft OR final") == 1
+    expect(site.count(key, "final") == 1, "the first rescue's copy stands")

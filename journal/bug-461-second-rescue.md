@@ -4,12 +4,17 @@
 
 **How it showed.** The recipe for moving unsealed spans was run twice. What the old nodes had changed in between was left out, with exit status 0.
 
-**Cause.** `--keep since-restore` took the first run's copies for the new cluster's own. Nothing that is stored says who sent a copy.
+**Cause.** `--keep since-restore` took the first run's copies for the new cluster's own. Nothing that was stored said who had sent a copy.
 
-**Fix** (`cli/import/later.rs`). The recipe appends to its file, and the rule of [bug 462](bug-462-import-keeps-its-first-copy.md) then replaces what an earlier run has saved.
+**Failed attempt.** The recipe appended to its file, and a copy that equalled one in the file counted as imported. That needed the old file, and caused [bug 493](bug-493-import-replaces-the-teams-copy.md).
 
-**Not taken.** Dropping `--keep` from the recipe, since every rescue then undoes what clients have sent to the new cluster. Marking imported commits in the ledger, which needs a new format.
+**Fix** (`ledger/rescued.rs`). A commit says whether it is a rescue's, and the team's settings list those sequence numbers until the next restore or loss. A rescue keeps only copies with other numbers.
+A late try could now undo a later run, so it names a revision too.
 
-**Left.** A second run without the first one's export still leaves those updates out, with status 0. So does a rescue after another import of the same spans, unless it is given those files too.
+**Not taken.** A list beside the file, or in the bucket, is written after the commit, so a lost reply leaves a gap. A hidden annotation in the same commit would fit format 5, but 0.3.0 would export it, and no search gives its number.
 
-**Test.** `test_a_repeated_rescue_…` in `faults/test_rescue.py`.
+**Cost.** Two fields in format 6, and 16 bytes for each run of such commits. A repeated rescue makes a few more searches for each 1,024 spans that it meets again.
+
+**Left.** Until the format is raised nothing is listed, and the bug stays. The manual says to rescue once there. Past 16,384 runs, or about 64 GiB of one team with other writes between all requests, the oldest are forgotten.
+
+**Tests.** `test_a_repeated_rescue_…` in `faults/test_rescue.py`. The one in `faults/test_format_5.py` is expected to fail.

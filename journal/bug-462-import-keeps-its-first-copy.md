@@ -6,8 +6,10 @@
 
 **Cause.** A node took the import's earlier requests for the team's own copies.
 
-**Fix** (`cli/import/later.rs`). The command remembers hashes of what it has read. For an identity that comes again, it reads the team's copy, and replaces that if the files have had an equal one. That write names a revision, and the copy is read again after a 412.
+**Failed attempt.** The command read the team's copy, and replaced it if the files had had an equal one. That caused [bug 493](bug-493-import-replaces-the-teams-copy.md), and left [516](bug-516-import-keeps-an-earlier-copy.md).
 
-**Cost.** With `--keep`, 20 to 60 bytes of the command's memory for each span, and a read for each 2,000 that come again.
+**Fix** (`cli/import/winners.rs`). A first reading of the files finds the copy of each identity that would stand, and only that is sent.
+
+**Cost.** With `--keep`, the files are parsed twice, a pipe is copied to a temporary file, and each span takes 60 to 170 bytes of the command's memory.
 
 **Test.** `test_an_import_that_keeps_saves_the_last_…` in `faults/test_rescue.py`.

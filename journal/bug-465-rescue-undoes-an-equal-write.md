@@ -1,4 +1,4 @@
-# Bug 465: the rescue undoes a newer write that equals the restored copy (open)
+# Bug 465: the rescue undoes a newer write that equals the restored copy
 
 **Found by** a model tester, on real processes.
 
@@ -6,7 +6,12 @@
 
 **Cause.** An exact resend saves no copy, so the span keeps its sequence number from before the restore, and `--keep since-restore` goes by that.
 
-**Attempt.** Two ways were worked out, and neither was built. The ledger remembers resends only above its floor, so a rescue can't ask it.
-Letting a resend of an earlier epoch's copy stand changes a released command's effect. So it needs a new field in the commit, and would save every such resend anew after any loss.
+**Fix** (`ledger/settle.rs`). A client's exact resend is saved anew if the standing copy is from before the last restore or loss, or [a rescue's](bug-461-second-rescue.md).
 
-**Test.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`, which is expected to fail.
+**Not taken.** Asking the ledger, which remembers resends only above its floor.
+
+**Cost.** After a restore or loss, the first resend of an older span costs as much as an update.
+
+**Left.** It changes what a commit does, so it holds only once the format is raised.
+
+**Test.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`.
