@@ -398,11 +398,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [280](bug-280-conversion-holds-two-tails.md) | Converting a giant unsealed span of 0.1.0 passed the memory limit |
 | [301](bug-301-one-process-two-voters.md) | One process voted under two names |
 | [302](bug-302-emptied-folder.md) | A node whose folder was emptied went on confirming spans |
-| [303](bug-303-sealing-into-a-replica.md) | a running node sealed into a replica of the bucket |
-| [304](bug-304-deleting-a-lagging-replicas-only-copies.md) | nodes deleted the only copies that a lagging replica had |
-| [305](bug-305-staging-on-a-copy-joins.md) | nodes on a copy of the bucket joined the original cluster |
-| [306](bug-306-drill-replaces-history.md) | a drill of `accept-loss` on a copy replaced the original's history |
-| [307](bug-307-clone-with-a-live-url.md) | a clone whose list kept one live URL deleted the live cluster's segments |
+| [303](bug-303-sealing-into-a-replica.md) | A running node sealed into a replica of the bucket |
+| [304](bug-304-deleting-a-lagging-replicas-only-copies.md) | Nodes deleted the only copies that a lagging replica had |
+| [305](bug-305-staging-on-a-copy-joins.md) | Nodes on a copy of the bucket joined the original cluster |
+| [306](bug-306-drill-replaces-history.md) | A drill of `accept-loss` on a copy replaced the original's history |
+| [307](bug-307-clone-with-a-live-url.md) | A clone whose list kept one live URL deleted the live cluster's segments |
 | [308](bug-308-uncompleted-copy.md) | `backup` vouched for a copy that was never completed |
 | [309](bug-309-backup-of-a-former-bucket.md) | `backup` of a former bucket claimed to have all that was saved |
 | [310](bug-310-half-replaced-backup.md) | A killed backup had replaced part of the earlier one |
@@ -413,8 +413,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [315](bug-315-wrong-date-at-a-start.md) | A wrong date for ten seconds at a start erased spans |
 | [316](bug-316-notes-dated-by-one-clock.md) | One wrong clock destroyed annotations, or kept them past the retention |
 | [317](bug-317-span-replaces-a-note.md) | A write-only key could destroy an annotation, and block later ones |
-| [318](bug-318-restoring-one-team.md) | the recipe for restoring one team undid its newer annotations and updates |
-| [319](bug-319-rescue-loses-removals.md) | the rescue of unsealed data lost removals of annotations |
+| [318](bug-318-restoring-one-team.md) | The recipe for restoring one team undid its newer annotations and updates |
+| [319](bug-319-rescue-loses-removals.md) | The rescue of unsealed data lost removals of annotations |
 | [320](bug-320-keys-judged-by-one-clock.md) | A key across teams was judged by the clock of the node that was asked |
 | [321](bug-321-log-dated-by-one-clock.md) | The request log dropped all that a node with a slow clock served |
 | [322](bug-322-expired-note-lists-a-trace-twice.md) | Pages by trace listed a trace twice when its annotation expired |
@@ -423,21 +423,80 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [325](bug-325-old-spans-taken-for-notes.md) | The upgrade hid spans of 0.2.0 that had the times of notes |
 | [326](bug-326-dropped-notes-counted-as-saved.md) | Annotations that a deletion dropped were counted as saved |
 | [327](bug-327-role-keys-after-a-slow-clock.md) | A role's keys expired unrenewed after a clock was behind |
-| [328](bug-328-refused-version-after-a-loss.md) | after `accept-loss`, a version that got a 412 had destroyed a flushed span |
-| [329](bug-329-deposed-leader-deletes.md) | a deposed leader deleted the segments that `accept-loss` had kept |
-| [333](bug-333-lost-longer-retention.md) | if a longer retention was lost, the spans that were saved under it were destroyed |
-| [335](bug-335-import-of-refused-spans.md) | the plain `lost-and-found import` saved refused spans |
+| [328](bug-328-refused-version-after-a-loss.md) | After `accept-loss`, a version that got a 412 had destroyed a flushed span |
+| [329](bug-329-deposed-leader-deletes.md) | A deposed leader deleted the segments that `accept-loss` had kept |
+| [330](bug-330-records-behind-a-gap.md) | One bad bit destroyed the later batches of its extent |
+| [331](bug-331-raw-records-erased-whole.md) | Deleting one trace erased other traces' spans that were kept raw |
+| [332](bug-332-loss-trusts-lengths.md) | `accept-loss` reported no loss, and left a team without searches |
+| [333](bug-333-lost-longer-retention.md) | If a longer retention was lost, the spans that were saved under it were destroyed |
+| [335](bug-335-import-of-refused-spans.md) | The plain `lost-and-found import` saved refused spans |
 | [336](bug-336-loss-revives-expired-spans.md) | `accept-loss` brought expired spans back |
+| [337](bug-337-search-without-awaited-spans.md) | A search gave a 200 without spans that waited for a damaged object |
 | [341](bug-341-restore-trusts-a-marked-segment.md) | `restore` passed a segment that the cluster knew to be corrupt |
-| [384](bug-384-another-teams-name.md) | a change with another team's `?team=` was made in the key's own |
+| [343](bug-343-imports-and-a-second-loss.md) | After a second loss, imported spans both stood and were listed |
+| [344](bug-344-show-an-annotation.md) | `lost-and-found show` denied that an annotation was listed |
+| [345](bug-345-snapshot-of-no-team.md) | A snapshot across teams could name no team |
+| [346](bug-346-deletion-cuts-a-list.md) | A deletion cut a list, and the reply looked whole |
+| [347](bug-347-table-mixes-copies.md) | An exported table mixed two copies of a span, and cut expiring texts |
+| [348](bug-348-fields-of-several-snapshots.md) | `/v1/fields` across teams mixed snapshots |
+| [349](bug-349-trace-twice-across-teams.md) | Pages across teams listed a trace twice after an expiry |
+| [350](bug-350-mcp-misses-annotations.md) | MCP's `list_annotations` missed annotations between pages |
+| [351](bug-351-forged-transcripts.md) | Typed text became messages and tool calls |
+| [352](bug-352-dropped-repeats.md) | A transcript dropped what was not a repeat |
+| [353](bug-353-dropped-results.md) | A transcript dropped results and refusals |
+| [354](bug-354-transcript-order.md) | Transcripts were out of order, doubled calls and named wrong speakers |
+| [355](bug-355-missing-tokens.md) | `@call` left out cached, reasoning and streamed tokens |
+| [356](bug-356-missed-calls.md) | `@call` missed the calls of three set-ups |
+| [357](bug-357-wrappers-as-calls.md) | Wrappers and cached answers counted as calls |
+| [358](bug-358-calls-recorded-twice.md) | A call that two spans record counted twice |
+| [359](bug-359-tool-prefix.md) | `@call.tool` kept its prefix before a backslash |
+| [363](bug-363-shadowed-attributes.md) | A computed field hid an attribute in silence |
+| [369](bug-369-log-grows-without-bound.md) | The request log made a node grow without bound |
+| [370](bug-370-merge-holds-every-run.md) | One table by long values took a node of 1 GiB to 1.9 |
+| [371](bug-371-followers-across-teams.md) | Waiting searches across teams passed the memory limit |
+| [372](bug-372-ledger-passes-the-limit-in-an-outage.md) | In an outage of the bucket, the ledger passed the memory limit |
+| [373](bug-373-backlog-stops-a-bystander.md) | Other teams' backlog got a bystander's large spans refused |
+| [374](bug-374-giant-is-rebuilt-beside-another.md) | Taking over a giant span passed the limit when the bucket was slow |
+| [375](bug-375-downloads-of-large-resources.md) | Downloads reserved nothing for resources and scopes |
+| [376](bug-376-span-that-can-never-be-indexed.md) | A lone span within the limits got a retry hint on every try |
+| [377](bug-377-recurring-groups-fill-the-file.md) | 30 MB of groups got the 400 for over 2 GiB |
+| [378](bug-378-what-fits-is-refused.md) | A percentile of 77 MB, and a table of 37 MiB, got a 400 |
+| [379](bug-379-revocation-in-an-outage.md) | A restore undid a revocation that had been confirmed |
+| [380](bug-380-log-keeps-secrets.md) | The request log kept keys that were spelt another way |
+| [381](bug-381-same-key-in-two-clusters.md) | Two clusters with one secret gave out the same key |
+| [382](bug-382-plaintext-without-the-option.md) | A node served keys in clear without `--allow-plaintext` |
+| [383](bug-383-unsafe-defaults.md) | Three defaults gave more than was asked for |
+| [384](bug-384-another-teams-name.md) | A change with another team's `?team=` was made in the key's own |
+| [387](bug-387-revoked-key-uses-the-limit.md) | A revoked key used up its team's limit |
+| [388](bug-388-revoked-key-fills-the-log.md) | A revoked key filled the request log |
+| [389](bug-389-log-drops-reads-and-names.md) | The log dropped a cut-off node's reads, and a deleted team's name |
+| [390](bug-390-reads-pass-the-limit.md) | Hints and reads of traces passed a team's limit |
+| [391](bug-391-pause-or-link-lifts-a-limit.md) | A pause lifted a limit, and a cut link doubled one |
+| [394](bug-394-one-link-fails-revocations.md) | One broken link failed revocations and flushes |
+| [397](bug-397-slow-bucket-fails-revocations.md) | With a slow bucket every try of a revocation failed, after 10 s |
+| [398](bug-398-waiting-search-is-blind.md) | A waiting search on a node without a majority got neither its match nor a 503 |
+| [399](bug-399-list-of-annotations-refused-late.md) | A list of annotations was refused after 6 s |
+| [400](bug-400-other-deletion-breaks-an-export.md) | The deletion of any other trace broke an export |
+| [401](bug-401-final-400-that-a-retry-would-mend.md) | A long search got a final 400 where another try would be answered |
+| [402](bug-402-missing-segment-past-the-page.md) | One missing old segment refused searches for the newest spans |
+| [403](bug-403-cursor-across-teams-grows.md) | A cursor across teams grew until paging ended in a 400 |
+| [404](bug-404-table-across-teams.md) | A table across teams failed as soon as one text was long |
+| [405](bug-405-next-key-cannot-go-on.md) | The next key for `"*"` could not go on from the last one's snapshot |
+| [409](bug-409-one-traces-annotations.md) | One heavily annotated trace got counts of other traces refused |
 | [413](bug-413-refused-after-the-work.md) | A burst of costly searches was refused after the work |
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
+| [419](bug-419-long-usage-text.md) | A long usage text held a thread |
 | [429](bug-429-json-at-the-other-route.md) | OTLP JSON at the other signal's route was dropped uncounted |
-| [432](bug-432-unknown-parameters.md) | unknown URL parameters widened deletions and searches |
-| [437](bug-437-log-at-a-stop-of-all.md) | a clean stop of all nodes dropped the request log's last seconds |
-| [438](bug-438-raw-annotations.md) | annotations that `accept-loss` kept raw never expired |
+| [430](bug-430-denied-tools.md) | A denied tool counted as run |
+| [431](bug-431-waiting-calls-keep-their-requests.md) | Waiting MCP searches passed the memory limit |
+| [432](bug-432-unknown-parameters.md) | Unknown URL parameters widened deletions and searches |
+| [433](bug-433-unasked-tool.md) | A transcript dropped a tool's second run |
+| [434](bug-434-structured-arguments.md) | A path missed arguments in a key-value list |
+| [435](bug-435-gemini-and-bedrock.md) | Gemini's transcripts were out of order, and Bedrock's doubled a call |
+| [437](bug-437-log-at-a-stop-of-all.md) | A clean stop of all nodes dropped the request log's last seconds |
+| [438](bug-438-raw-annotations.md) | Annotations that `accept-loss` kept raw never expired |
 | [441](bug-441-restore-passes-a-corrupt-checkpoint.md) | `restore` went on from an older checkpoint without a word |
-| [442](bug-442-superseded-nodes-acknowledge.md) | superseded nodes acknowledged revocations and other changes |
+| [442](bug-442-superseded-nodes-acknowledge.md) | Superseded nodes acknowledged revocations and other changes |
 | [443](bug-443-loser-of-a-lost-version.md) | `accept-loss` dropped a held version that had lost to a lost one |
 | [444](bug-444-restore-applies-an-old-retention.md) | A restore erased spans that a longer retention was keeping |
 | [445](bug-445-late-deletion-in-a-backup.md) | A run from an older source deleted a newer run's objects |
@@ -445,20 +504,21 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [447](bug-447-flush-passes-a-short-segment.md) | `flush` passed a segment that was cut short |
 | [448](bug-448-retention-without-asking.md) | `team retention` erased listed spans and annotations without asking |
 | [449](bug-449-backup-forgets-damage.md) | A backup forgot damage that it had seen |
+| [453](bug-453-deleted-teams-cost-for-good.md) | Deleted teams cost CPU and memory for good |
 | [454](bug-454-overlapping-runs-both-finish.md) | Two backups that overlapped both succeeded, and left no segment |
 | [455](bug-455-run-overlooks-an-earlier-release.md) | After a killed backup, the next overlooked a run of 0.3.0 |
 | [456](bug-456-failed-run-has-counted.md) | A backup failed at its last step, and had replaced the earlier one |
 | [457](bug-457-drained-pod-rejoins.md) | The chart's job passed a pod that had rejoined |
 | [458](bug-458-killed-run-after-the-raise.md) | A backup that is killed after the raise closes the earlier one to 0.3.0 |
-| [460](bug-460-lost-short-retention.md) | a lost short retention destroyed spans that were acknowledged after it |
-| [461](bug-461-second-rescue.md) | a second rescue dropped updates and removals |
+| [460](bug-460-lost-short-retention.md) | A lost short retention destroyed spans that were acknowledged after it |
+| [461](bug-461-second-rescue.md) | A second rescue dropped updates and removals |
 | [462](bug-462-import-keeps-its-first-copy.md) | `import --keep` saved the first of two copies |
-| [463](bug-463-retried-keep-write.md) | a loss listed a retried `--keep` write as refused |
-| [464](bug-464-mixed-loss-saves-rejected-spans.md) | in a mixed cluster, `accept-loss` saved rejected spans over acknowledged ones |
-| [465](bug-465-rescue-undoes-an-equal-write.md) | the rescue undoes a newer write that equals the restored copy (open) |
+| [463](bug-463-retried-keep-write.md) | A loss listed a retried `--keep` write as refused |
+| [464](bug-464-mixed-loss-saves-rejected-spans.md) | In a mixed cluster, `accept-loss` saved rejected spans over acknowledged ones |
+| [465](bug-465-rescue-undoes-an-equal-write.md) | The rescue undoes a newer write that equals the restored copy (open) |
 | [466](bug-466-retention-shortened-again.md) | `accept-loss` took on a retention that had been shortened again |
-| [467](bug-467-lost-retention-revives-flushed-spans.md) | taking on a lost longer retention revived flushed spans |
-| [468](bug-468-401-of-a-deleted-team.md) | a loss saved requests that had got a 401 from a deleted team |
+| [467](bug-467-lost-retention-revives-flushed-spans.md) | Taking on a lost longer retention revived flushed spans |
+| [468](bug-468-401-of-a-deleted-team.md) | A loss saved requests that had got a 401 from a deleted team |
 | [469](bug-469-cut-off-gateway.md) | A gateway that was cut off lets an abandoned write undo a later version |
 | [470](bug-470-pause-with-frozen-clocks.md) | A pause in which the clocks stand still is not noticed |
 | [471](bug-471-pipelined-writes.md) | Pipelined writes outlast the doubt after a pause |
@@ -467,19 +527,27 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [474](bug-474-corrected-date-revives-spans.md) | Putting a date right revived what a shorter retention had expired |
 | [475](bug-475-old-date-revives-spans.md) | A start with an old date revived expired spans for good |
 | [476](bug-476-lone-node-keeps-a-stale-time.md) | A node without a second clock kept to a wrong time, and refused annotations without the bucket |
-| [477](bug-477-first-retention-under-a-wrong-date.md) | A first retention under a wrong date at a start erases spans (open) |
+| [477](bug-477-first-retention-under-a-wrong-date.md) | A first retention under a wrong date at a start erases spans |
 | [478](bug-478-key-born-expired.md) | A key across teams was born expired, and a first retention did nothing |
 | [479](bug-479-short-runs-keep-expired-spans.md) | Short runs kept expired spans in the bucket for months |
 | [480](bug-480-segment-rewritten-after-a-stop.md) | After a stop, a segment was rewritten every 10 s |
 | [481](bug-481-lost-segment-on-probation.md) | A lost segment of annotations that expired in a stop blocked its team |
 | [482](bug-482-fast-clock-ends-keys.md) | One fast clock ended valid keys through a node whose clock was right |
-| [483](bug-483-seal-waited-for-a-dead-extent.md) | one resend kept later spans unsealed, and they were lost |
-| [484](bug-484-write-at-the-searches-door.md) | a write that named its team was refused at the searches' door |
-| [485](bug-485-patterns-in-the-pages-line.md) | a backlog of regex searches got cheap top-20s refused |
+| [483](bug-483-seal-waited-for-a-dead-extent.md) | One resend kept later spans unsealed, and they were lost |
+| [484](bug-484-write-at-the-searches-door.md) | A write that named its team was refused at the searches' door |
+| [485](bug-485-patterns-in-the-pages-line.md) | A backlog of regex searches got cheap top-20s refused |
 | [486](bug-486-json-spans-at-the-wrong-depth.md) | JSON spans at the wrong depth were dropped uncounted |
-| [487](bug-487-queries-on-disk-with-the-log-off.md) | a stop wrote queries to the data folder with the request log off |
-| [488](bug-488-newcomer-before-its-verdict.md) | a newcomer on a copy served the original cluster until it had a verdict |
-| [489](bug-489-seal-that-a-replica-lacks.md) | holders drop a seal that the replica lacks (open) |
-| [490](bug-490-full-second-url.md) | a full second URL stopped checkpoints, erasure and `accept-loss` |
+| [487](bug-487-queries-on-disk-with-the-log-off.md) | A stop wrote queries to the data folder with the request log off |
+| [488](bug-488-newcomer-before-its-verdict.md) | A newcomer on a copy served the original cluster until it had a verdict |
+| [489](bug-489-seal-that-a-replica-lacks.md) | Holders drop a seal that the replica lacks |
+| [490](bug-490-full-second-url.md) | A full second URL stopped checkpoints, erasure and `accept-loss` |
 | [491](bug-491-restore-needs-an-option-after-a-damaged-upload.md) | A restore needs `--without-damaged` though nothing is lost |
 | [492](bug-492-group-left-with-four-voters.md) | A group had no leader after a loss that it should have borne |
+| [508](bug-508-second-wrong-date.md) | A second wrong date erased all spans after the first was put right |
+| [509](bug-509-stop-after-a-wrong-date.md) | A stop after a wrong date expired spans by a lifted retention |
+| [510](bug-510-late-retry-during-a-correction.md) | A late retry replaced a finished span while a date was put right |
+| [511](bug-511-annotation-under-an-old-date.md) | An annotation that was saved under an old date was lost |
+| [512](bug-512-same-retention-during-a-jump.md) | Setting the same retention during a jump erased all spans |
+| [513](bug-513-old-date-after-a-longer-retention.md) | After a longer retention, an old date revived spans for good |
+| [517](bug-517-compaction-after-a-correction.md) | `compactions_pending` stayed above 0 after a date was put right |
+| [518](bug-518-rejected-span-replaces-a-saved-one.md) | A span that was reported as rejected replaced the saved one |
