@@ -25,6 +25,9 @@ pub enum Scalar {
 }
 
 impl Scalar {
+    /// The most values that a hit lists for one name. One more stands for the rest.
+    pub const MOST_LISTED: usize = 10_000;
+
     /// The value as a hit has it.
     pub fn of(value: Value) -> Scalar {
         match value {

@@ -113,23 +113,30 @@ impl Sum {
         }
     }
 
-    /// That as a double, divided by so many numbers, which are at least one.
+    /// The double that is nearest to the mean of so many numbers, which are at least one.
     pub fn mean(&self, count: u64) -> Measured {
-        match self.value() {
-            Measured::Int(sum) => Measured::Double(sum as f64 / count as f64),
-            Measured::Double(sum) => Measured::Double(sum / count as f64),
-            Measured::Huge(_) => self.divided_by(count),
+        let scaled = || self.integers.checked_mul(1 << USUAL_SCALE)?.checked_add(self.usual);
+        match self {
+            _ if self.infinities.contains(&true) => self.value(),
+            Sum { has_doubles: false, .. } => Measured::Double(quotient(self.integers, count)),
+            _ => match scaled().filter(|_| self.others.is_none()) {
+                Some(scaled) => Measured::Double(quotient(scaled, count) / (1_u128 << USUAL_SCALE) as f64),
+                None => self.divided_by(count),
+            },
         }
     }
 
     fn divided_by(&self, count: u64) -> Measured {
         let usual = (BigInt::from(self.integers) << USUAL_SCALE) + self.usual;
-        let scaled = ((usual << (SCALE - USUAL_SCALE)) + self.others.as_deref().unwrap_or(&BigInt::ZERO)) / count;
-        let scale = SCALE - scaled.trailing_zeros().map_or(SCALE, |zeros| SCALE.min(zeros as u32));
+        // One more bit tells on which side of a half it is, and another that something remains.
+        const FINE: u32 = SCALE + 2;
+        let twice = ((usual << (SCALE - USUAL_SCALE)) + self.others.as_deref().unwrap_or(&BigInt::ZERO)) << 1_u32;
+        let scaled: BigInt = ((&twice / count) << 1_u32) + (twice % count).clamp(BigInt::from(-1), BigInt::from(1));
+        let scale = FINE - scaled.trailing_zeros().map_or(FINE, |zeros| FINE.min(zeros as u32));
         // That is its exact decimal form, which the parser rounds correctly.
-        let digits = (&scaled >> (SCALE - scale)) * BigInt::from(5).pow(scale);
+        let digits = (&scaled >> (FINE - scale)) * BigInt::from(5).pow(scale);
         let nearest = format!("{digits}e-{scale}").parse::<f64>().ok().filter(|nearest| nearest.is_finite());
-        nearest.map_or_else(|| Measured::Huge(scaled >> SCALE), Measured::Double)
+        nearest.map_or_else(|| Measured::Huge(scaled >> FINE), Measured::Double)
     }
 
     /// Its [value](Sum::value) as JSON.
@@ -138,11 +145,37 @@ impl Sum {
     }
 }
 
+/// The nearest double to that quotient.
+fn quotient(sum: i128, count: u64) -> f64 {
+    let shift = sum.unsigned_abs().leading_zeros().min(u128::BITS - 1);
+    let (size, count) = (sum.unsigned_abs() << shift, u128::from(count));
+    // It has 64 bits or more, so the last can stand for the remainder.
+    let rounded = ((size / count) | u128::from(!size.is_multiple_of(count))) as f64;
+    rounded / (1_u128 << shift) as f64 * sum.signum() as f64
+}
+
 #[cfg(test)]
 mod tests {
     use Number::{Double, Int};
 
     use super::*;
+
+    #[test]
+    fn a_mean_is_rounded_once() {
+        let mean = |numbers: &[Number]| {
+            let mut sum = Sum::default();
+            numbers.iter().for_each(|&number| sum.push(number));
+            sum.mean(numbers.len() as u64).to_json().parse::<f64>().unwrap()
+        };
+        for count in 1..50 {
+            for double in [0.0, 0.1, -0.7, 1.1e-30, 1.3e40, 5e-324, f64::MAX] {
+                assert_eq!(mean(&vec![Double(double); count]), double, "{count}");
+            }
+            assert_eq!(mean(&vec![Int(1 - (1 << 53)); count]), -9_007_199_254_740_991.0, "{count}");
+        }
+        assert_eq!(mean(&[Double(5e-324), Double(5e-324), Int(0)]), 5e-324);
+        assert_eq!(mean(&[Int(1), Double(0.5), Int(-7)]), -5.5 / 3.0);
+    }
 
     #[test]
     fn nothing_is_lost_on_the_way() {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Work;
 use tidewrack_mesh::Addr;
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::otlp::{Span, encoded_len};
 use tokio::{
     runtime::Handle,
     time::{Instant, sleep, timeout},
@@ -113,9 +113,7 @@ impl Parts {
 
     pub(super) async fn pay_for_spans(&self, caller: &Caller, work: &Work, spans: &[Span]) -> Result<()> {
         let Some(rate) = self.rate(caller, Limit::Ingest)? else { return Ok(()) };
-        let origins = spans.chunk_by(|a, b| Arc::ptr_eq(&a.origin, &b.origin)).map(|run| &run[0].origin);
-        let bytes: usize =
-            origins.map(|it| it.resource.len() + it.scope.len()).chain(spans.iter().map(|it| it.body.len())).sum();
+        let bytes = encoded_len(spans);
         work.within(self.spend_for(caller, rate, Spending::Whole(bytes as f64))).await?.map(drop)
     }
 }

@@ -13,7 +13,10 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Stats, Work};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{note::is_note, otlp::Span};
+use tidewrack_spans::{
+    note::is_note,
+    otlp::{Span, encoded_len},
+};
 use tokio::{
     sync::{RwLock, Semaphore},
     time::{Instant, sleep, timeout},
@@ -140,8 +143,8 @@ impl Writing {
             return Ok(work.within(self.views.view_for(caller)).await?.map(|_| 0)?);
         }
         let settled = cpu_if(spans.len() > 256, work, async move {
-            let repeats = split::settle(&mut spans);
-            (Content::Spans(Arc::new(spans)), repeats)
+            let (length, repeats) = (encoded_len(&spans), split::settle(&mut spans));
+            (Content::Spans(Arc::new(spans)), length, repeats)
         });
         self.save_in_time(caller, work, settled).await
     }
@@ -152,7 +155,8 @@ impl Writing {
         if gate.doubts.load(Ordering::Relaxed) >= DOUBTS.0 {
             return Ok(None);
         }
-        match self.save_in_time(caller, work, async { (Content::Packed(packed), Vec::new()) }).await {
+        let length = packed.inflated;
+        match self.save_in_time(caller, work, async { (Content::Packed(packed), length, Vec::new()) }).await {
             // Nothing was committed.
             Err(Error::Invalid(_)) => {
                 gate.doubts.store(DOUBTS.1, Ordering::Relaxed);
@@ -162,16 +166,16 @@ impl Writing {
         }
     }
 
-    /// `settled` gives the request, and the start times of the copies that were dropped from it. Returns how
+    /// `settled` gives the request, its length as protobuf, and the start times of the copies that were dropped from it. Returns how
     /// many of both were past the team's retention.
     async fn save_in_time(
         self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
-        settled: impl Future<Output = (Content, Vec<u64>)>,
+        settled: impl Future<Output = (Content, usize, Vec<u64>)>,
     ) -> Result<u64> {
-        let (content, repeats) = settled.await;
-        let (saved, gate) = (work.within(self.save(caller, work, &content)).await, self.gate(caller.team));
+        let (content, length, repeats) = settled.await;
+        let (saved, gate) = (work.within(self.save(caller, work, &content, length)).await, self.gate(caller.team));
         if !matches!(saved, Ok(Ok(_))) {
             gate.advised.store(false, Ordering::Relaxed);
         }
@@ -214,7 +218,7 @@ impl Writing {
         }
     }
 
-    async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, content: &Content) -> Outcome<Saved> {
+    async fn save(self: &Arc<Self>, caller: &Caller, work: &Work, content: &Content, length: usize) -> Outcome<Saved> {
         let gate = self.gate(caller.team);
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
@@ -248,7 +252,7 @@ impl Writing {
                 written_at: Mutex::default(),
                 company: RwLock::default(),
             };
-            match Box::pin(attempt.run(content)).await {
+            match Box::pin(attempt.run(content, length)).await {
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
                 Err(Fault::Ledger(cause @ (Refusal::Gone | Refusal::Stale))) => {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
@@ -271,11 +275,11 @@ impl Writing {
 }
 
 impl Attempt {
-    async fn run(&mut self, content: &Content) -> Outcome<Saved> {
+    async fn run(&mut self, content: &Content, length: usize) -> Outcome<Saved> {
         let advice = self.gate.advice.lock().clone();
         let (writers, slots) = split::choose(&self.writing.members, self.caller.team, &advice)?;
         match content {
-            Content::Spans(spans) => self.save_split(spans, slots, &writers).await,
+            Content::Spans(spans) => self.save_split(spans, length, slots, &writers).await,
             Content::Packed(packed) => self.save_whole(packed, &slots, &writers).await,
         }
     }
@@ -288,7 +292,8 @@ impl Attempt {
             first = self.work.step(async move { shared.first_trace() }).await;
         }
         let slot = first.map_or(self.request.id as usize % slots.len(), &slot_of);
-        let plan = PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated };
+        let plan =
+            PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated, counted: packed.inflated };
         let Written { part, repeats, .. } =
             self.write(&plan, self.note(0, 1), &Content::Packed(packed.clone()), writers).await?;
         let (spans, traces) = (part.spans.len(), || part.spans.iter().map(|(key, _)| key.trace));
@@ -306,10 +311,17 @@ impl Attempt {
         Ok(Saved { retain_from, spans, expired, repeats })
     }
 
-    async fn save_split(&mut self, spans: &Arc<Vec<Span>>, slots: Vec<Slot>, writers: &[Addr]) -> Outcome<Saved> {
+    async fn save_split(
+        &mut self,
+        spans: &Arc<Vec<Span>>,
+        length: usize,
+        slots: Vec<Slot>,
+        writers: &[Addr],
+    ) -> Outcome<Saved> {
         let (part_spans, shared) = (self.writing.cx.config.part_spans, spans.clone());
-        let plans =
+        let mut plans =
             cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
+        split::apportion(&mut plans, length);
         self.gate.note_spread(plans.iter().map(|plan| plan.spans.len()).max().unwrap_or(0), spans.len());
 
         // One record of a million identities would stall the group's other teams, and a slow request could never
@@ -571,7 +583,8 @@ impl Attempt {
                 continue;
             }
             let (node, _) = left.remove(at);
-            if let Ok(Written { part, .. }) = &outcome {
+            if let Ok(Written { part, .. }) = &mut outcome {
+                Arc::make_mut(part).bytes = plan.counted as u64;
                 self.written_at.lock().push((node.clone(), part.extent));
             }
             // One writer may be overloaded alone. Otherwise a second try only adds to the load, the more so since the

@@ -40,6 +40,8 @@ pub struct PartPlan {
     pub spans: Vec<u32>,
     /// As protobuf.
     pub bytes: usize,
+    /// Its [share](apportion) of the request's length, which is what the ledger counts.
+    pub counted: usize,
 }
 
 /// The nodes that may write for a team, best first, and its slots.
@@ -141,13 +143,22 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
             None => {
                 let usual = slots[slot.0 as usize].clone();
                 let slot = Slot { lane: usual.lane | slot.1, ..usual };
-                plans.push(PartPlan { slot, spans: vec![at], bytes: span.body.len() + origin_bytes });
+                plans.push(PartPlan { slot, spans: vec![at], bytes: span.body.len() + origin_bytes, counted: 0 });
                 weight = span_weight(span) + shared;
             }
         }
         last = Some((slot, origin));
     }
     plans
+}
+
+/// Shares out a request's length. The parts' own lengths don't add up to it, since each has its resources again.
+pub fn apportion(plans: &mut [PartPlan], mut length: usize) {
+    let mut left: usize = plans.iter().map(|plan| plan.bytes).sum();
+    for plan in plans {
+        plan.counted = (length as u128 * plan.bytes as u128 / left.max(1) as u128) as usize;
+        (length, left) = (length - plan.counted, left - plan.bytes);
+    }
 }
 
 #[cfg(test)]

@@ -10,8 +10,6 @@ use crate::budget::Claim;
 use crate::recipe::Owner;
 use crate::{Place, Result, Scalar, Values};
 
-/// The most values that a hit lists for one name. One more stands for the rest.
-const MOST: usize = 10_000;
 const MORE: &str = "… [more values]";
 
 /// For each place, the values of its span in the order that they were sent, and then those of its resource.
@@ -27,9 +25,9 @@ pub(crate) async fn values<R: Reader>(reader: &R, fields: &[Fields], places: &[P
     let all = Vec::from_iter(fields);
     let needed = Needed::to_pick(reader, &all, &mut claim).await?;
     let mut keep = |list: &mut Vec<Scalar>, scalar: Scalar| {
-        if list.len() <= MOST {
+        if list.len() <= Scalar::MOST_LISTED {
             claim.grow(scalar.memory() + 2 * size_of::<Scalar>())?;
-            list.push(if list.len() < MOST { scalar } else { Scalar::Text(MORE.into()) });
+            list.push(if list.len() < Scalar::MOST_LISTED { scalar } else { Scalar::Text(MORE.into()) });
         }
         Ok(())
     };

@@ -36,7 +36,7 @@ pub use input::SPARE_BYTES;
 pub use json::{JsonReader, JsonWriter, json_to_protobuf, read_json, read_json_document, write_json};
 pub use log::Record;
 pub use losses::{Losses, Rejection};
-pub use request::{Parser, Request, count_spans, encode, parse, parse_as, parse_file, parse_saved};
+pub use request::{Parser, Request, count_spans, encode, encoded_len, parse, parse_as, parse_file, parse_saved};
 pub use span::{Origin, Span};
 pub use times::{END_OF_1970, Misdated};
 pub use values::{Part, STATUS_MESSAGE, Value, Values};

@@ -479,15 +479,24 @@ fn enter_child(
     Ok(child)
 }
 
+fn scope_len(run: &[Span]) -> usize {
+    run[0].origin.scope.len() + run.iter().map(|span| field_len(span.body.len())).sum::<usize>()
+}
+
+fn group_len(run: &[Span]) -> usize {
+    run[0].origin.resource.len() + by_scope(run).map(scope_len).map(field_len).sum::<usize>()
+}
+
+/// The length of what [`encode`] writes.
+pub fn encoded_len(spans: &[Span]) -> usize {
+    by_resource(spans).map(group_len).map(field_len).sum()
+}
+
 /// Writes spans as an ExportTraceServiceRequest, in which neighbours share their resource and scope. Several outputs,
 /// one after another, are a request too.
 pub fn encode(spans: &[Span]) -> Vec<u8> {
-    let scope_len =
-        |run: &[Span]| run[0].origin.scope.len() + run.iter().map(|s| field_len(s.body.len())).sum::<usize>();
-    let group_len =
-        |run: &[Span]| run[0].origin.resource.len() + by_scope(run).map(scope_len).map(field_len).sum::<usize>();
     // With room for the header of a message between nodes, so that adding it copies nothing.
-    let mut out = Vec::with_capacity(by_resource(spans).map(group_len).map(field_len).sum::<usize>() + 512);
+    let mut out = Vec::with_capacity(encoded_len(spans) + 512);
     for group in by_resource(spans) {
         put_header(&mut out, GROUPS, group_len(group));
         out.extend_from_slice(&group[0].origin.resource);

@@ -96,16 +96,24 @@ pub(super) fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(annotate, list_annotations)).routes(routes!(read_annotations))
 }
 
+/// Whether this JSON is an integer that searches would round.
+fn is_too_wide(json: &str) -> bool {
+    let is_integer = json.trim_start_matches('-').bytes().all(|byte| byte.is_ascii_digit());
+    is_integer && json.parse::<i64>().is_err() && json.parse().is_ok_and(|double: f64| format!("{double:.0}") != json)
+}
+
 impl Annotation {
     /// What it says, or else what is wrong with it.
     pub fn checked(self) -> std::result::Result<note::Annotation, String> {
-        let Annotation { trace_id, span_id, name, value, comment, .. } = self;
+        let Annotation { trace_id, span_id, name, value, comment, time_unix_nano, .. } = self;
         let trace: TraceId = trace_id.parse().map_err(|cause| format!("trace_id: {cause}"))?;
         let span: Option<SpanId> =
             span_id.map(|id| id.parse()).transpose().map_err(|cause| format!("span_id: {cause}"))?;
         // An escape takes up to six bytes.
         let is_short = value.get().len() <= 6 * note::MAX_TEXT + 2;
         let value = Some(value.get()).filter(|json| is_short && !json.starts_with(['[', '{']));
+        // One with a time has been listed before, and an export of an earlier release must import whole.
+        let is_exact = time_unix_nano.is_some() || !value.is_some_and(is_too_wide);
         let value = value.and_then(|json| json.parse::<Value>().ok());
         let fits = |text: Option<&str>| text.is_none_or(|text| text.len() <= note::MAX_TEXT);
         let rules = [
@@ -114,6 +122,10 @@ impl Annotation {
             (note::is_name(&name), "name is 1 to 128 bytes of letters, digits, `_`, `-` and `.`"),
             (is_short && fits(value.as_ref().and_then(Value::as_str)), "value is over the limit of 4 KiB"),
             (value.is_some(), "value is a string, a number or a boolean, or null to remove it"),
+            (
+                is_exact,
+                "value is an integer that fits neither 64 signed bits nor a double; save it as text, or add `.0` to have it rounded",
+            ),
             (fits(comment.as_deref()), "comment is over the limit of 4 KiB"),
         ];
         match rules.into_iter().find(|(is_kept, _)| !is_kept) {

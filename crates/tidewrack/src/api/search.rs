@@ -6,6 +6,7 @@ use std::{
 };
 
 use axum::{body::Body, response::Response};
+use chrono::NaiveDate;
 use serde_json::{Value, value::RawValue};
 use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
 use tidewrack_engine::{Charge, Share, Work};
@@ -274,12 +275,30 @@ pub fn with_filters(query: Query, filter: &Filter) -> Query {
     implied.fold(query, |query, phrase| Query::And(vec![query, hidden(phrase)]))
 }
 
+/// The day that some digits start with, if they are as many as a year, a month or a day has, or a time with a fraction of a second.
+/// As nanoseconds they would be in 1970, or past all spans.
+fn date_without_dashes(text: &str) -> Option<NaiveDate> {
+    let day = match text.len() {
+        _ if !text.starts_with("20") || !text.bytes().all(|byte| byte.is_ascii_digit()) => return None,
+        4 if text != "2000" => format!("{text}0101"),
+        6 => format!("{text}01"),
+        8 | 17 | 20 | 23 => text[..8].to_owned(),
+        _ => return None,
+    };
+    NaiveDate::parse_from_str(&day, "%Y%m%d").ok()
+}
+
 /// Unix nanoseconds, from their decimal text or from RFC 3339.
 fn time(member: &str, text: &str) -> Result<i128> {
     // Such a number is a date in seconds, milliseconds or microseconds. In nanoseconds it would be early in 1970.
     if text.parse().is_ok_and(|time: u64| (10_u64.pow(9)..10_u64.pow(16)).contains(&time)) {
         return Err(Error::invalid(format!(
             "{member} is {text}, which is probably not in nanoseconds; give Unix nanoseconds (19 digits), or RFC 3339, such as 2027-01-01T00:00:00Z"
+        )));
+    }
+    if let Some(date) = date_without_dashes(text) {
+        return Err(Error::invalid(format!(
+            "{member} is {text}, which looks like a date; give RFC 3339, such as {date}T00:00:00Z, or 0{text} for so many nanoseconds"
         )));
     }
     let rfc_3339 = || chrono::DateTime::parse_from_rfc3339(text).ok();
@@ -307,9 +326,10 @@ fn results(reply: SearchReply, search: &Search, query: String, (work, arrived): 
     let mut values = reply.values.into_iter();
     let with_snippets = |(found, snippets): (index::Hit, Vec<index::Snippet>)| {
         let snippets = snippets.into_iter().map(|index::Snippet { field, text }| Snippet { field, text });
-        let lists = values.next().into_iter().flatten().map(|list| list.into_iter().map(json).collect());
-        let fields = search.fields.iter().flatten().cloned().zip(lists).collect();
-        Hit { snippets: Some(snippets.collect()), fields, ..hit(found) }
+        let mut hit = Hit { snippets: Some(snippets.collect()), ..hit(found) };
+        let lists = values.next().into_iter().flatten();
+        search.fields.iter().flatten().zip(lists).for_each(|(field, list)| hit.set(field, list));
+        hit
     };
     SearchResults {
         hits: reply.hits.into_iter().map(with_snippets).collect(),
@@ -324,6 +344,16 @@ fn results(reply: SearchReply, search: &Search, query: String, (work, arrived): 
         aggregate,
         sums: search.sum.iter().flatten().filter_map(sum).collect(),
         stats: stats::of(&reply.stats, &work.trail().path(), (reply.segments, reply.segments_read), arrived.elapsed()),
+    }
+}
+
+impl Hit {
+    /// Gives it its values in a field.
+    pub fn set(&mut self, field: &str, values: Vec<Scalar>) {
+        let is_non_finite = |&at: &usize| matches!(values[at], Scalar::Double(double) if !double.is_finite());
+        let places = Vec::from_iter((0..values.len()).filter(is_non_finite));
+        self.non_finite.extend((!places.is_empty()).then(|| (field.to_owned(), places)));
+        self.fields.insert(field.to_owned(), values.into_iter().map(json).collect());
     }
 }
 
@@ -365,6 +395,7 @@ pub fn hit(hit: index::Hit) -> Hit {
         status: hit.status,
         snippets: None,
         fields: BTreeMap::new(),
+        non_finite: BTreeMap::new(),
         size_bytes: None,
     }
 }

@@ -254,6 +254,9 @@ pub struct Hit {
     /// In a search: its values in each of the `fields` that were asked for.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub fields: BTreeMap<String, Vec<Value>>,
+    /// The places among those, from 0, of NaN and infinities. They are doubles, though JSON has them as strings.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub non_finite: BTreeMap<String, Vec<usize>>,
     /// In an outline: its size as protobuf.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size_bytes: Option<u64>,

@@ -1,12 +1,13 @@
 //! `tidewrack annotate`, and the list of a trace's annotations.
 
 use anyhow::{Result, ensure};
-use serde_json::{Value, value::to_raw_value};
+use serde_json::value::RawValue;
 
 use super::{
     client::{AsTeam, Client},
     search::instant,
     terminal::{self, print},
+    typed,
 };
 use crate::api::annotations::{Annotated, Annotation, AnnotationList};
 
@@ -20,6 +21,9 @@ pub struct Args {
     /// A number, true, false, or any other text. In double quotes, as in '"7"', it is always text
     #[arg(required_unless_present = "remove", allow_negative_numbers = true)]
     value: Option<String>,
+    /// The value's type. It is needed for one that may be a number, a version or an id, such as 1.10 or 1234e56
+    #[arg(long = "type", value_name = "TYPE", conflicts_with = "remove")]
+    kind: Option<typed::Kind>,
     /// Annotate this span instead of the whole trace
     #[arg(long, value_name = "ID")]
     span_id: Option<String>,
@@ -33,15 +37,8 @@ pub struct Args {
     team: AsTeam,
 }
 
-fn value_of(text: String) -> Value {
-    match text.parse() {
-        Ok(value @ (Value::Bool(_) | Value::Number(_) | Value::String(_))) => value,
-        _ => text.into(),
-    }
-}
-
-pub async fn run(Args { trace_id, name, value, span_id, comment, remove, team }: Args) -> Result<()> {
-    let value = to_raw_value(&value.map(value_of))?;
+pub async fn run(Args { trace_id, name, value, kind, span_id, comment, remove, team }: Args) -> Result<()> {
+    let value = RawValue::from_string(value.map_or(Ok("null".into()), |text| typed::json(&text, kind))?)?;
     let done = if remove { format!("Removed any @note.{name}.") } else { format!("Saved @note.{name} = {value}.") };
     let annotations = vec![Annotation { trace_id, span_id, name, value, comment, key_id: None, time_unix_nano: None }];
     let client = team.connect(false).await?.guarded();

@@ -31,6 +31,12 @@ impl<'a> Pages<'a> {
         self.left.is_none()
     }
 
+    /// Whether no hit follows those that were read. A full page has a cursor all the same.
+    pub async fn is_nothing_left(&self) -> Result<bool> {
+        let page = Pages::new(self.client, self.search.clone(), 1).next(|request| request).await?;
+        Ok(page.hits.is_empty() && page.next_cursor.is_none())
+    }
+
     /// The next page. Each further try asks for fewer hits, since a node that lacks the memory for them may only say that it is busy.
     pub async fn next(&mut self, with: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<SearchResults> {
         let (left, asked) = (self.left.unwrap_or(0), Mutex::new(None));

@@ -62,6 +62,9 @@ pub struct Args {
     /// Wait for matching spans that are saved from now on, whatever their times, and show each once
     #[arg(long, short, conflicts_with_all = ["count", "count_by", "sum", "TableArgs", "histogram", "order", "at"])]
     follow: bool,
+    /// Go on from this `next_cursor` of an earlier line of JSON, with the same query and --after
+    #[arg(long, requires_all = ["follow", "after"], allow_hyphen_values = true)]
+    cursor: Option<String>,
     /// Search this `snapshot` of an earlier reply in JSON
     #[arg(long, value_name = "SNAPSHOT")]
     at: Option<String>,
@@ -166,6 +169,7 @@ pub async fn run(args: Args) -> Result<()> {
         histogram_interval_ms: args.histogram.map(milliseconds),
         aggregate,
         at: args.at,
+        cursor: args.cursor,
         ..args.filters.search()
     };
     let client = args.team.connect(false).await?;
@@ -186,13 +190,19 @@ async fn follow(client: &Client, mut search: Search, mut left: usize, json: bool
     note(&format!("Waiting for spans after the snapshot {}.", search.after.as_deref().unwrap_or_default()));
     while left > 0 {
         let mut pages = Pages::new(client, search.clone(), left);
+        let mut is_first = search.cursor.take().is_none();
         while !pages.are_all_read() {
-            let page = pages.next(|request| request).await?;
-            match page.hits.len() {
-                1.. if json => terminal::print_text(&serde_json::to_string(&page)?)?,
-                _ => page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?,
+            let mut page = pages.next(|request| request).await?;
+            left -= page.hits.len();
+            // Only a line without a cursor says that its snapshot is done with.
+            if json && left == 0 && page.next_cursor.is_some() && pages.is_nothing_left().await? {
+                page.next_cursor = None;
             }
-            (left, search.after) = (left - page.hits.len(), Some(page.snapshot));
+            match json && !(is_first && page.hits.is_empty()) {
+                true => terminal::print_text(&serde_json::to_string(&page)?)?,
+                false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?,
+            }
+            (is_first, search.after) = (false, Some(page.snapshot));
         }
     }
     Ok(())
@@ -204,8 +214,11 @@ pub async fn show(client: &Client, search: Search, limit: usize, json: bool) -> 
     let noun = search.group_by.map_or("span", |_| "trace");
     let aggregate = search.aggregate.clone();
     let (mut pages, mut shown) = (Pages::new(client, search, limit), 0);
+    // Only the first page has these.
+    let mut warnings = None;
     loop {
-        let page = pages.next(|request| request).await?;
+        let mut page = pages.next(|request| request).await?;
+        let first = warnings.get_or_insert_with(|| (page.hint.clone(), page.unknown_fields.clone()));
         shown += page.hits.len();
         if json {
             terminal::print_text(&serde_json::to_string(&page)?)?;
@@ -213,6 +226,7 @@ pub async fn show(client: &Client, search: Search, limit: usize, json: bool) -> 
             page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?;
         }
         if pages.are_all_read() {
+            (page.hint, page.unknown_fields) = std::mem::take(first);
             aggregate.iter().zip(&page.aggregate).filter(|_| !json).try_for_each(print_table)?;
             return if json { Ok(()) } else { summarise(&page, shown, noun) };
         }

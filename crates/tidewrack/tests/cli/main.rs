@@ -7,6 +7,7 @@ mod keys;
 mod operations;
 mod round_trip;
 mod running;
+mod values;
 
 use std::{fs, os::unix::fs::PermissionsExt};
 

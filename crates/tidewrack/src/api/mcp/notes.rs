@@ -19,6 +19,12 @@ use crate::api::{
 
 /// Reads the arguments of `annotate`. Each type of value has its own, since some models' schemas have no unions.
 pub fn annotation(mut given: JsonObject) -> Result<note::Annotation> {
+    let is_not = |name: &str, fits: fn(&Value) -> bool| given.get(name).is_some_and(|value| !fits(value));
+    if is_not("number", Value::is_number) || is_not("flag", Value::is_boolean) {
+        return Err(Error::invalid(
+            "number is a number and flag is true or false, both without quotes; give text as value, and leave out the others",
+        ));
+    }
     let removal = given.remove("remove").filter(|remove| *remove == true).map(|_| Value::Null);
     let values = ["value", "number", "flag"].into_iter().filter_map(|name| given.remove(name));
     let Ok([value]) = <[Value; 1]>::try_from(Vec::from_iter(values.chain(removal))) else {

@@ -439,6 +439,8 @@ fn too_many(hits: &mut [Hit], room: usize) -> Option<usize> {
         for (name, values) in &mut hit.fields {
             clip_values(values, each.saturating_sub(json_len(name) + 20));
         }
+        // The budget has no room for these, and a model reads a NaN as well in quotes.
+        hit.non_finite.clear();
         clip(&mut hit.name, LONGEST_NAME);
         clip(&mut hit.service, LONGEST_NAME);
         for snippet in hit.snippets.iter_mut().flatten() {

@@ -69,12 +69,16 @@ fn message_len(protobuf: &[u8]) -> Option<usize> {
 }
 
 /// Standard output, for what may have text of spans.
-pub struct Output;
+#[derive(Default)]
+pub struct Output {
+    /// For a terminal: the start of a character whose rest comes with the next write.
+    unfinished: Vec<u8>,
+}
 
 impl Write for Output {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = match io::stdout().is_terminal() {
-            true => terminal::write(terminal::text(&String::from_utf8_lossy(bytes)).as_bytes()),
+            true => terminal::write(terminal::text(&self.whole_characters(bytes)).as_bytes()),
             false => terminal::write(bytes),
         };
         written.map(|()| bytes.len()).map_err(|error| match error.is::<terminal::Closed>() {
@@ -89,9 +93,16 @@ impl Write for Output {
 }
 
 impl Output {
+    fn whole_characters(&mut self, bytes: &[u8]) -> String {
+        let mut all = [&self.unfinished, bytes].concat();
+        let rest = all.utf8_chunks().last().map_or(0, |last| last.invalid().len());
+        self.unfinished = all.split_off(all.len() - rest);
+        String::from_utf8_lossy(&all).into_owned()
+    }
+
     /// Lets `write` use it through a buffer.
     pub fn with<T>(write: impl FnOnce(&mut BufWriter<Output>) -> Result<T>) -> Result<T> {
-        let mut out = BufWriter::with_capacity(1 << 20, Output);
+        let mut out = BufWriter::with_capacity(1 << 20, Output::default());
         write(&mut out).and_then(|done| Ok(out.flush().map(|()| done)?)).map_err(|error| {
             let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
             if causes.any(|cause| cause.kind() == io::ErrorKind::BrokenPipe) { terminal::Closed.into() } else { error }

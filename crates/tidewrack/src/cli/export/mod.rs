@@ -3,6 +3,7 @@
 pub(super) mod batch;
 pub(super) mod notes;
 mod parquet;
+mod spool;
 mod table;
 mod texts;
 

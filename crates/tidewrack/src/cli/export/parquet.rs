@@ -88,7 +88,9 @@ pub fn write(
             match column.kind {
                 Kind::Bool => write_cells::<BoolType>(writer, cells, |cell| cell.as_bool()),
                 Kind::Int | Kind::Time => write_cells::<Int64Type>(writer, cells, |cell| cell.as_i64()),
-                Kind::Double => write_cells::<DoubleType>(writer, cells, |cell| cell.as_f64()),
+                Kind::Double => write_cells::<DoubleType>(writer, cells, |cell| {
+                    cell.as_f64().or_else(|| cell.as_str()?.parse().ok())
+                }),
                 Kind::Text => write_cells::<ByteArrayType>(writer, cells, text),
             }?;
         }

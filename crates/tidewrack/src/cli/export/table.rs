@@ -1,21 +1,21 @@
 //! A row for each matching span. The hits wait in a temporary file, since a column's type depends on all of its values.
 
 use std::{
-    io::{self, BufRead, BufReader, BufWriter, IsTerminal, Seek, Write},
+    io::{self, IsTerminal, Write},
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use chrono::{DateTime, SecondsFormat};
-use futures::{StreamExt, executor::block_on_stream, stream};
 use serde_json::Value;
 use tidewrack_spans::query::Fields;
 use tokio::task::block_in_place;
 
 use super::{
     batch::Output,
-    texts::{Texts, missing},
+    spool::Spool,
+    texts::{Texts, is_cut},
 };
 use crate::{
     api::types::{Hit, Search, SearchResults},
@@ -25,9 +25,6 @@ use crate::{
         terminal::{count, note},
     },
 };
-
-/// Rows are completed about so many bytes at a time.
-const BATCH_BYTES: usize = 16 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -76,14 +73,17 @@ struct Seen {
 }
 
 impl Seen {
-    fn add(&mut self, values: &[Value]) {
+    fn add(&mut self, hit: &Hit, field: &str) {
+        let Some(values) = hit.fields.get(field) else { return };
+        let non_finite = hit.non_finite.get(field);
         self.is_list |= values.len() > 1;
-        for value in values {
+        for (at, value) in values.iter().enumerate() {
             self.is_wide |= value.as_i64().is_some_and(|int| int.unsigned_abs() > 1 << 53);
             let own = match value {
                 Value::Bool(_) => Kind::Bool,
                 Value::Number(number) if number.is_i64() => Kind::Int,
                 Value::Number(_) => Kind::Double,
+                _ if non_finite.is_some_and(|places| places.binary_search(&at).is_ok()) => Kind::Double,
                 _ => Kind::Text,
             };
             self.kind = Some(match (self.kind.unwrap_or(own), own) {
@@ -95,7 +95,7 @@ impl Seen {
     }
 }
 
-/// A hit's cells, each of its column's type.
+/// A hit's cells, each of its column's type. A double that is not finite stays a string.
 fn row(mut hit: Hit, fields: &[String], columns: &[Column]) -> Result<Vec<Value>> {
     let (start, end) = (nanos(&hit.start_time_unix_nano), nanos(&hit.end_time_unix_nano));
     let mut row: Vec<Value> =
@@ -107,7 +107,7 @@ fn row(mut hit: Hit, fields: &[String], columns: &[Column]) -> Result<Vec<Value>
     row.extend([(end.saturating_sub(start) as f64 / 1e6).into(), serde_json::to_value(hit.status)?]);
     for (field, column) in fields.iter().zip(&columns[FIXED.len()..]) {
         let mut values = hit.fields.remove(field).into_iter().flatten().map(|value| match column.kind {
-            Kind::Double => value.as_f64().into(),
+            Kind::Double if value.is_number() => value.as_f64().into(),
             Kind::Text if !value.is_string() => value.to_string().into(),
             _ => value,
         });
@@ -157,23 +157,28 @@ pub async fn export(
     for name in given.iter().map(|name| name.strip_prefix('@').unwrap_or(name)) {
         fields.extend((!fields.iter().any(|known| known == name)).then(|| name.to_owned()));
     }
-    let mut file = BufWriter::new(tempfile::tempfile().context("can't use a temporary file")?);
+    // The rest of a cut list may have other types, so such hits are completed once before the columns are chosen.
+    let (mut all, mut with_cut_lists) = (Spool::new()?, Spool::new()?);
     let mut seen = Vec::from_iter(fields.iter().map(|_| Seen::default()));
+    let mut see = |hit: &Hit| fields.iter().zip(&mut seen).for_each(|(field, seen)| seen.add(hit, field));
     let (mut found, mut written, mut snapshot) = (0, 0, String::new());
     let keep = |page: SearchResults| {
         snapshot = page.snapshot;
         for hit in page.hits {
-            fields
-                .iter()
-                .zip(&mut seen)
-                .for_each(|(field, seen)| seen.add(hit.fields.get(field).map_or(&[], Vec::as_slice)));
-            serde_json::to_writer(&mut file, &hit).context("can't use a temporary file")?;
-            file.write_all(b"\n")?;
+            match hit.fields.values().any(|values| is_cut(values)) {
+                true => with_cut_lists.push(&hit)?,
+                false => see(&hit),
+            }
+            all.push(&hit)?;
             found += 1;
         }
         Ok(())
     };
     let most = super::all_pages(client, Search { fields: Some(fields.clone()), ..search }, limit, keep).await?;
+    let parsed = fields.iter().map(|name| Ok((name.clone(), Fields::parse(name)?))).collect::<Result<_>>()?;
+    let texts = Arc::new(Texts { client: client.clone(), fields: parsed, snapshot });
+    let mut batches = with_cut_lists.completed(texts.clone(), most, concurrency)?;
+    block_in_place(|| batches.try_for_each(|hits| hits.map(|hits| hits.iter().for_each(&mut see))))?;
     let mut columns = Vec::from(FIXED.map(|(name, kind)| Column { name: name.into(), kind, is_list: false }));
     for (field, Seen { kind, is_list, .. }) in fields.iter().zip(seen) {
         let name = if FIXED.iter().any(|(name, _)| name == field) { format!("@{field}") } else { field.clone() };
@@ -183,31 +188,9 @@ pub async fn export(
         columns.push(Column { name, kind: kind.unwrap_or(if_empty), is_list });
     }
 
-    let mut file = file.into_inner()?;
-    file.rewind()?;
-    let mut lines = BufReader::new(file).lines();
-    let mut next_hits = move || {
-        let (mut hits, mut bytes, mut cut) = (Vec::new(), 0, 0);
-        while bytes < BATCH_BYTES
-            && cut < most
-            && let Some(line) = lines.next().transpose()?
-        {
-            let hit = serde_json::from_str(&line)?;
-            let more = missing(&hit);
-            (bytes, cut) = (more.saturating_add(bytes + 4 * line.len()), cut + usize::from(more > 0));
-            hits.push(hit);
-        }
-        anyhow::Ok(Some(hits).filter(|hits| !hits.is_empty()))
-    };
-    let parsed = fields.iter().map(|name| Ok((name.clone(), Fields::parse(name)?))).collect::<Result<_>>()?;
-    let texts = Arc::new(Texts { client: client.clone(), fields: parsed, snapshot });
-    let fetch = |hits: Result<Vec<Hit>>| {
-        let texts = texts.clone();
-        tokio::spawn(async move { texts.complete(hits?).await })
-    };
-    let batches = stream::iter(std::iter::from_fn(|| next_hits().transpose())).map(fetch).buffered(concurrency);
-    let rows = block_on_stream(batches)
-        .map(|hits| hits??.into_iter().inspect(|_| written += 1).map(|hit| row(hit, &fields, &columns)).collect());
+    let batches = all.completed(texts, most, concurrency)?;
+    let rows = batches
+        .map(|hits| hits?.into_iter().inspect(|_| written += 1).map(|hit| row(hit, &fields, &columns)).collect());
     block_in_place(|| {
         Output::with(|out| match format {
             Format::Jsonl => write_lines(out, &columns, rows),

@@ -1,4 +1,4 @@
-//! Gives a table's hits their long texts whole, from the very copies that the search has found.
+//! Gives a table's hits their long texts and lists whole, from the very copies that the search has found.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -25,15 +25,24 @@ use crate::{
     },
 };
 
+/// The bytes that the rest of a cut list is taken to have.
+const REST_OF_LIST: usize = 4 << 20;
+
 /// The length of the whole text, if this is one that a hit has cut.
 fn whole_len(value: &Value) -> Option<usize> {
     let (start, len) = value.as_str()?.strip_suffix(" bytes]")?.rsplit_once("… [")?;
     len.parse().ok().filter(|_| start.len() >= 2000)
 }
 
-/// How much longer a hit is with its texts whole.
+/// Whether a hit has cut this list, so that its last element is only a mark.
+pub fn is_cut(values: &[Value]) -> bool {
+    values.len() > Scalar::MOST_LISTED
+}
+
+/// About how much longer a hit is when it is whole.
 pub fn missing(hit: &Hit) -> usize {
-    hit.fields.values().flatten().filter_map(whole_len).fold(0, usize::saturating_add)
+    let lists = hit.fields.values().filter(|values| is_cut(values)).count() * REST_OF_LIST;
+    hit.fields.values().flatten().filter_map(whole_len).fold(lists, usize::saturating_add)
 }
 
 fn key_of(hit: &Hit) -> Result<SpanKey> {
@@ -95,8 +104,13 @@ impl Texts {
             for (span, &(at, hit)) in spans.iter().filter_map(|span| Some((span, cut.get(&span.key)?))) {
                 let hit = whole.entry(at).or_insert_with(|| hit.clone());
                 for (name, field) in &self.fields {
-                    let cut = hit.fields.get_mut(name).into_iter().flatten().filter(|value| whole_len(value).is_some());
-                    restore(cut, span, field);
+                    match hit.fields.get_mut(name) {
+                        Some(values) if is_cut(values) => hit.set(name, values_of(span, field)),
+                        Some(values) if values.iter().any(|value| whole_len(value).is_some()) => {
+                            restore(values, values_of(span, field))
+                        }
+                        _ => {}
+                    }
                 }
             }
             Ok(())
@@ -121,19 +135,29 @@ impl Texts {
     }
 }
 
-/// Puts the span's texts in the place of their starts. An annotation's stays cut.
-fn restore<'a>(cut: impl Iterator<Item = &'a mut Value>, span: &Span, field: &Fields) {
-    let (mut cut, fields) = (cut.peekable(), [field]);
+/// All of a span's values in a field, in the order of a hit's.
+fn values_of(span: &Span, field: &Fields) -> Vec<Scalar> {
+    let (mut values, fields) = (Vec::new(), [field]);
     for mut picker in [Picker::of_span(span, &fields), Picker::of_origin(&span.origin, &fields)] {
-        while cut.peek().is_some()
-            && let Some((_, picked)) = picker.step()
+        while let Some((_, picked)) = picker.step() {
+            values.extend(picked.map(|picked| match picked.value {
+                otlp::Value::Text { text, .. } => Scalar::Text(text.to_owned()),
+                value => Scalar::of(value),
+            }));
+        }
+    }
+    values
+}
+
+/// Puts the span's texts in the place of their starts. An annotation's stays cut.
+fn restore(values: &mut [Value], whole: Vec<Scalar>) {
+    let mut cut = values.iter_mut().filter(|value| whole_len(value).is_some()).peekable();
+    for value in whole {
+        if let Scalar::Text(text) = value
+            && let Scalar::Text(start) = Scalar::of(otlp::Value::Text { text: &text, at: 0 })
+            && let Some(place) = cut.next_if(|cut| cut.as_str() == Some(&start))
         {
-            if let Some(value @ otlp::Value::Text { text, .. }) = picked.map(|picked| picked.value)
-                && let Scalar::Text(start) = Scalar::of(value)
-                && let Some(place) = cut.next_if(|cut| cut.as_str() == Some(&start))
-            {
-                *place = text.into();
-            }
+            *place = text.into();
         }
     }
 }
