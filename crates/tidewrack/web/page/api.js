@@ -1,6 +1,6 @@
 /** Calls to the node that served the page. */
 
-import { savedKey } from "./key.js";
+import { keySignal, savedKey } from "./key.js";
 import { currentRoute } from "./route.js";
 
 /**
@@ -40,14 +40,23 @@ import { currentRoute } from "./route.js";
  * @property {{took_ms: number}} stats
  */
 
+/** @type {WeakMap<object, Set<string>>} */
+const keptDigits = new WeakMap();
+
+/** @type {(holder: object, key: string) => boolean} whether a string in a reply stands for a number */
+export const wasNumber = (holder, key) => keptDigits.get(holder)?.has(key) ?? false;
+
 /**
  * An integer that a double would round keeps its digits, as a string.
  * @param {string} text
  */
 function parse(text) {
-  /** @type {(key: string, item: unknown, context?: {source?: string}) => unknown} */
-  const keepDigits = (_, item, context) =>
-    typeof item === "number" && Math.abs(item) > Number.MAX_SAFE_INTEGER ? (context?.source ?? item) : item;
+  /** @type {(this: object, key: string, item: unknown, context?: {source?: string}) => unknown} */
+  const keepDigits = function (key, item, context) {
+    if (typeof item !== "number" || Math.abs(item) <= Number.MAX_SAFE_INTEGER || !context?.source) return item;
+    keptDigits.set(this, (keptDigits.get(this) ?? new Set()).add(key));
+    return context.source;
+  };
   return JSON.parse(text, /[:,[]-?\d{16}/.test(text) ? keepDigits : undefined);
 }
 
@@ -63,12 +72,13 @@ const UNAVAILABLE = "The cluster is unavailable just now";
 const OVERLOADED = "The cluster is busy just now.";
 
 export const ANNOTATE = "v1/annotations";
+const REVISION = "tidewrack-revision";
 
 /** The snapshot that a cursor leads to is gone. */
 export class Expired extends Error {}
 
 /**
- * Fires `refused` when the node does not accept the key, and `trouble` with the reason why calls are waiting, which is
+ * Fires `accepted` or `refused` as the node judges the key, and `trouble` with the reason why calls are waiting, which is
  * empty once none is.
  */
 export const apiEvents = new EventTarget();
@@ -136,11 +146,14 @@ export async function call(path, signal, body, team = currentRoute().team) {
 
 /** @type {(path: string, signal: AbortSignal, body?: object) => Promise<unknown>} */
 async function persist(path, signal, body) {
+  /** @type {Record<string, string>} */
   const headers = { authorization: `Bearer ${savedKey()}`, "content-type": "application/json" };
+  // So that a try which the network delivers late can't undo a later change.
+  if (path.startsWith(ANNOTATE)) headers[REVISION] = "0";
   const request = { signal, headers, ...(body && { method: "POST", body: JSON.stringify(body) }) };
   const ended = new AbortController();
   const watched = {};
-  watch(watched, ended.signal, body && "wait_ms" in body ? Number(body.wait_ms) : 0);
+  watch(watched, ended.signal);
   try {
     for (let wait = FIRST_WAIT; ; wait = Math.min(2 * wait, LONGEST_WAIT)) {
       const response = await fetch(path, request).catch(() => null);
@@ -149,7 +162,16 @@ async function persist(path, signal, body) {
         .then(parse)
         .catch(() => null);
       signal.throwIfAborted();
-      if (response?.ok && reply) return reply;
+      if (response?.ok && reply) {
+        apiEvents.dispatchEvent(new Event("accepted"));
+        return reply;
+      }
+      const revision = response?.status === 412 && response.headers.get(REVISION);
+      if (revision) {
+        if (headers[REVISION] !== "0") await pause(wait, signal);
+        headers[REVISION] = revision;
+        continue;
+      }
       const reason = passingTrouble(response, reply?.error);
       const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
       // A key that may not annotate is good for all the rest.
@@ -172,10 +194,9 @@ async function persist(path, signal, body) {
  * not ready, and a frozen one never answers.
  * @param {object} call
  * @param {AbortSignal} ended
- * @param {number} patience how long the call may take on purpose
  */
-async function watch(call, ended, patience) {
-  for (await pause(SLOW + patience, ended); !ended.aborted; await pause(SLOW, ended)) {
+async function watch(call, ended) {
+  for (await pause(SLOW, ended); !ended.aborted; await pause(SLOW, ended)) {
     const silence = AbortSignal.timeout(SILENT);
     const ready = await fetch("readyz", { signal: AbortSignal.any([ended, silence]) }).catch(() => null);
     const refusal = ready?.status === 503 && passingTrouble(ready, (await ready.json().catch(() => null))?.error);
@@ -208,6 +229,10 @@ export const pause = (millis, signal) =>
 
 /** @type {(request: object, signal: AbortSignal) => Promise<Results>} */
 export const search = async (request, signal) => /** @type {Results} */ (await call("v1/search", signal, request));
+
+/** Has the node judge the key, by a read that finds nothing. */
+export const checkKey = () =>
+  call(`${tracePath("f".repeat(32))}/annotations`, keySignal(), undefined, "").catch(() => {});
 
 /**
  * Where a span matches each condition of a query.

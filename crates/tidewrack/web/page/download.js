@@ -1,11 +1,17 @@
 /** The matching spans as a file, with the columns of `tidewrack export --table jsonl`. */
 
-import { search } from "./api.js";
+import { search, wasNumber } from "./api.js";
 import { attempt, button, count, div, make } from "./dom.js";
+import { keySignal } from "./key.js";
 import { rfc3339 } from "./route.js";
 
 const PAGE = 2000;
 const MAX_ROWS = 100000;
+
+const { rawJSON } = /** @type {JSON & {rawJSON: (text: string) => unknown}} */ (JSON);
+
+/** @type {(values: unknown[]) => unknown[]} */
+const exact = (values) => values.map((value, at) => (wasNumber(values, String(at)) ? rawJSON(String(value)) : value));
 
 /** @param {import("./api.js").Hit[]} hits */
 function lines(hits) {
@@ -16,18 +22,18 @@ function lines(hits) {
     const row = { ...names, ...times, duration_ms: Math.max(0, Number(end - start)) / 1e6, status };
     const cells = Object.entries(fields).map(([name, values]) => [
       Object.hasOwn(row, name) ? `@${name}` : name,
-      isList ? values : (values[0] ?? null),
+      isList ? exact(values) : (exact(values)[0] ?? null),
     ]);
     return `${JSON.stringify({ ...row, ...Object.fromEntries(cells) })}\n`;
   });
 }
 
 /**
+ * A download goes on when the reader leaves its search.
  * @param {object} request
- * @param {AbortSignal} signal
  */
-export function downloadForm(request, signal) {
-  const state = div("faint");
+export function downloadForm(request) {
+  const [state, signal] = [div("faint"), keySignal()];
   const download = async () => {
     /** @type {import("./api.js").Hit[]} */
     const hits = [];
@@ -46,9 +52,10 @@ export function downloadForm(request, signal) {
       `${cursor ? "The first " : ""}${count(hits.length, "row")}. The command tidewrack export --table has no limit, and keeps long texts whole.`,
     );
   };
-  const start = Object.assign(
-    button("Download as JSON Lines", () => attempt(state, signal, download)),
-    { className: "any-field" },
-  );
+  const start = button("Download as JSON Lines", () => {
+    start.disabled = true;
+    attempt(state, signal, () => download().finally(() => start.removeAttribute("disabled")));
+  });
+  start.className = "any-field";
   return div("", start, state);
 }

@@ -6,6 +6,23 @@ const KEY = "tidewrack-key";
  * also reaches tabs that are asleep or showing another site just then.
  */
 const FORGOTTEN = "tidewrack-forgotten";
+/** When this tab last lost a key that had worked. */
+const REVOKED = "tidewrack-revoked";
+
+let lifetime = new AbortController();
+
+/** Lasts for as long as the page has its present key. */
+export const keySignal = () => lifetime.signal;
+
+export function endKeySignal() {
+  lifetime.abort();
+  lifetime = new AbortController();
+}
+
+/** Changes when a key is forgotten or has been revoked. Addresses from an earlier era may hold its team's values. */
+export const era = () => `${localStorage.getItem(FORGOTTEN)} ${sessionStorage.getItem(REVOKED)}`;
+
+export const endEra = () => sessionStorage.setItem(REVOKED, String(Date.now()));
 
 export function savedKey() {
   if (sessionStorage.getItem(FORGOTTEN) !== localStorage.getItem(FORGOTTEN)) sessionStorage.removeItem(KEY);
@@ -22,12 +39,12 @@ export function saveKey(key, remember) {
 
 /** Drops the key that this tab uses. */
 export function dropKey() {
-  sessionStorage.removeItem(KEY);
-  localStorage.removeItem(KEY);
+  const key = savedKey();
+  for (const storage of [sessionStorage, localStorage]) if (storage.getItem(KEY) === key) storage.removeItem(KEY);
 }
 
 /** Drops the keys of all tabs. */
 export function forgetKeys() {
-  dropKey();
+  for (const storage of [sessionStorage, localStorage]) storage.removeItem(KEY);
   localStorage.setItem(FORGOTTEN, String(Date.now()));
 }

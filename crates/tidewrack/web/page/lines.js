@@ -19,12 +19,11 @@ function shape(tag, attributes, ...children) {
 
 /**
  * A line is broken where an interval has no point.
- * @param {{label: string, points: {start: bigint, value: number}[]}[]} lines
+ * @param {{label: string, points: {start: bigint, value: number, text: string}[]}[]} lines
  * @param {number} millis the interval
  * @param {string} title
- * @param {(value: number) => string} format
  */
-export function lineChart(lines, millis, title, format) {
+export function lineChart(lines, millis, title) {
   const [all, step] = [lines.flatMap((line) => line.points), BigInt(millis) * 1000000n];
   if (!all.length) return div("");
   const [starts, values] = [all.map(({ start }) => start), all.map(({ value }) => value)];
@@ -35,14 +34,15 @@ export function lineChart(lines, millis, title, format) {
   const y = (/** @type {number} */ value) => `${100 - 100 * ((value - low) / (high - low || 1))}%`;
   const groups = lines.map(({ label, points }, rank) => {
     const byStart = new Map(points.map(({ start, value }) => [start, value]));
-    const shapes = points.flatMap(({ start, value }) => {
-      const name = shape("title", {}, `${label}, ${instant(start)} UTC: ${format(value)}`);
+    const shapes = points.flatMap(({ start, value, text }) => {
+      const name = shape("title", {}, `${label}, ${instant(start)} UTC: ${text}`);
       const [dot, next] = [shape("circle", { cx: x(start), cy: y(value), r: "3" }, name), byStart.get(start + step)];
       if (next === undefined) return dot;
       return [shape("line", { x1: x(start), y1: y(value), x2: x(start + step), y2: y(next) }), dot];
     });
     return shape("g", { class: `series-${rank}` }, ...shapes);
   });
+  const format = (/** @type {number} */ value) => all.find((point) => point.value === value)?.text ?? "0";
   const scale = `${title}: from ${format(low)} to ${format(high)}, for each ${duration(millis * 1e6)}`;
   const axis = div("axis", span("", instant(first)), span("", scale), span("", `${instant(end)} UTC`));
   return div("lines", shape("svg", { role: "img", "aria-label": scale }, ...groups.reverse()), axis);

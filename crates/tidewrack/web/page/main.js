@@ -1,10 +1,11 @@
 /** Shows what the address names, once there is a key. */
 
-import { apiEvents, Work } from "./api.js";
+import { apiEvents, checkKey, Work } from "./api.js";
 import { clip, find, moveFocus } from "./dom.js";
-import { dropKey, forgetKeys, savedKey, saveKey } from "./key.js";
+import { dropKey, endEra, endKeySignal, era, forgetKeys, savedKey, saveKey } from "./key.js";
 import { currentRoute, linkTo } from "./route.js";
 import { searchResults } from "./search.js";
+import { dropUnsaved } from "./unsaved.js";
 import { showTrace } from "./waterfall.js";
 
 const CONTROLS = /** @type {const} */ (["q", "since", "status", "group", "order"]);
@@ -30,6 +31,7 @@ const searches = new Map();
 let results;
 /** @type {string | null} */
 let keyInUse = null;
+let hasKeyWorked = false;
 /** @type {[string, string][]} each kind of line break in the query, and the sign for it in the box, which would drop it */
 let standIns = [];
 
@@ -46,11 +48,16 @@ function fillForm(route) {
   for (const name of CONTROLS) form[name].value = name === "q" ? q : route[name];
 }
 
-/** What the form says. A menu says nothing while the address has a value that is not among its choices. */
+/** What the form and the boxes beside the counts say. A menu says nothing while the address has a value that is not among its choices. */
 function formValues() {
   const told = CONTROLS.filter((name) => form[name].selectedIndex !== -1).map((name) => [name, form[name].value]);
   const q = standIns.reduce((text, [lineBreak, sign]) => text.replaceAll(sign, lineBreak), String(form.q.value));
-  return { ...Object.fromEntries(told), q };
+  const boxes = [...view.querySelectorAll("input")].filter(({ name }) => name);
+  const typed = boxes.map(({ name, value }) => [
+    name,
+    name === "field" ? value.trim().replace(/^@/, "") : value.trim(),
+  ]);
+  return { ...Object.fromEntries([...told, ...typed]), q };
 }
 
 /** @param {string} link */
@@ -65,6 +72,7 @@ function dropSearch(link) {
  */
 function showSearch(route, link) {
   const work = new Work();
+  if (searches.has(link)) checkKey();
   results = searches.get(link) ?? { link, element: searchResults(route, work.signal), scrollTop: 0, work };
   searches.delete(link);
   searches.set(link, results);
@@ -75,8 +83,19 @@ function showSearch(route, link) {
   results.focused?.focus({ preventScroll: true });
 }
 
+/** Leaves nothing of the last key's team. A link that it never opened stays, for the next key. */
+function leaveKey() {
+  if (hasKeyWorked) endEra();
+  hasKeyWorked = false;
+  dropUnsaved();
+  endKeySignal();
+  [...searches.keys()].forEach(dropSearch);
+}
+
 function show() {
   tracing?.abort();
+  if (keyInUse !== null && keyInUse !== savedKey()) leaveKey();
+  if (history.state?.era && history.state.era !== era()) history.replaceState(null, "", "#");
   const route = currentRoute();
   fillForm(route);
   const subject = route.trace ? `Trace ${route.trace}` : route.q;
@@ -86,15 +105,14 @@ function show() {
     results.scrollTop = view.scrollTop;
     results.focused = /** @type {HTMLElement} */ (results.element.querySelector(":focus"));
   }
-  if (keyInUse !== savedKey()) [...searches.keys()].forEach(dropSearch);
   if (results?.link !== link) {
     results?.work.suspend();
     results = undefined;
     // Only an entry of the history that was shown before has a state. Any other is a new search.
     if (!history.state) dropSearch(link);
   }
-  if (!history.state) history.replaceState("shown", "");
   keyInUse = savedKey();
+  if (!history.state && keyInUse !== null) history.replaceState({ era: era() }, "");
   signIn.hidden = keyInUse !== null;
   forget.hidden = keyInUse === null;
   view.replaceChildren();
@@ -140,6 +158,9 @@ forget.onclick = () => {
   refusal.textContent = "";
   show();
 };
+apiEvents.addEventListener("accepted", () => {
+  hasKeyWorked = true;
+});
 apiEvents.addEventListener("refused", (event) => {
   dropKey();
   refusal.textContent = detailOf(event);
@@ -149,5 +170,7 @@ apiEvents.addEventListener("trouble", (event) => {
   trouble.textContent = detailOf(event) && `${detailOf(event)} The page keeps trying.`;
 });
 for (const change of ["storage", "pageshow"]) addEventListener(change, () => keyInUse !== savedKey() && show());
+addEventListener("pageshow", ({ persisted }) => persisted && keyInUse !== null && checkKey());
+addEventListener("search-with", (event) => submit(/** @type {CustomEvent} */ (event).detail));
 addEventListener("hashchange", show);
 show();

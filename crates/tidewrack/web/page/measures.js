@@ -1,9 +1,9 @@
 /** A table of measures for groups of the matching spans, and a chart of its first measure over time. */
 
-import { search } from "./api.js";
 import { attempt, clip, count, div, make, span } from "./dom.js";
 import { lineChart, SERIES } from "./lines.js";
-import { filtersOf, linkTo } from "./route.js";
+import { INEXACT, inQuery, LONGEST_VALUE, quoted } from "./query.js";
+import { linkTo, searchWith } from "./route.js";
 
 /** @import { Results, Table } from "./api.js" */
 /** @import { Route } from "./route.js" */
@@ -29,32 +29,34 @@ export function measuresForm(route) {
   /** @type {(name: "by" | "measures", label: string, choices: string[]) => HTMLInputElement} */
   const box = (name, label, choices) => {
     const shown = { className: "any-field", value: route[name], placeholder: label, ariaLabel: label };
-    const input = make("input", { ...shown, spellcheck: false });
+    const input = make("input", { ...shown, name, autocomplete: "off", spellcheck: false });
     input.setAttribute("list", `usual-${name}`);
     form.append(input, make("datalist", { id: `usual-${name}` }, ...choices.map((value) => make("option", { value }))));
     return input;
   };
-  const [by, measures] = [box("by", "Group by", KEYS), box("measures", "Measures", MEASURES)];
+  box("by", "Group by", KEYS);
+  const measures = box("measures", "Measures", MEASURES);
   form.append(make("button", { type: "submit", className: "any-field" }, "Make a table"));
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = linkTo({ by: by.value.trim(), measures: measures.value.trim() || "spans" }, route);
+    searchWith({ measures: measures.value.trim() || "spans" });
   };
   return form;
 }
 
 /**
  * @param {Route} route
+ * @param {(more: object) => Promise<Results>} ask searches with further members
  * @param {() => Promise<number>} interval the chart's, in milliseconds
  * @param {(results: Results) => Node[]} doubts what to show of a reply's hint and unknown fields
  * @param {AbortSignal} signal
  */
-export function measuresView(route, interval, doubts, signal) {
+export function measuresView(route, ask, interval, doubts, signal) {
   const [view, chart] = [div("", "Measuring…"), div("")];
   const [by, measures] = [listOf(route.by), listOf(route.measures || "spans")];
-  const request = { ...filtersOf(route), limit: 0 };
+  const request = { limit: 0, fields: [], group_by: undefined };
   attempt(view, signal, async () => {
-    const results = await search({ ...request, hint: true, aggregate: { by, measures, limit: ROWS } }, signal);
+    const results = await ask({ ...request, hint: true, aggregate: { by, measures, limit: ROWS } });
     const { groups = 0, rows = [] } = results.aggregate ?? {};
     const shown = `${groups > rows.length ? `The first ${rows.length} of ` : ""}${count(groups, "group")}`;
     view.replaceChildren(
@@ -64,12 +66,48 @@ export function measuresView(route, interval, doubts, signal) {
     );
     attempt(chart, signal, async () => {
       const aggregate = { by, measures: measures.slice(0, 1), interval_ms: await interval(), limit: MAX_POINTS };
-      const points = (await search({ ...request, hint: false, aggregate }, signal)).aggregate;
-      if (points?.rows.length) chart.append(overTime(rows, points, aggregate.interval_ms, measures[0] ?? ""));
+      const points = async (filters = {}) => (await ask({ ...request, ...filters, hint: false, aggregate })).aggregate;
+      const all = await points();
+      if (!all?.rows.length) return;
+      // Groups that get no line may have taken the rows.
+      const ofRow = async (/** @type {Table["rows"][0]} */ row) => {
+        const own = isCut(all) && (await points(narrowed(route.q, by, row.by)).catch(() => undefined));
+        return { by: row.by, points: own || all };
+      };
+      const series = await Promise.all(rows.slice(0, SERIES).map(ofRow));
+      chart.append(overTime(series, aggregate.interval_ms, measures[0] ?? ""));
     });
   });
   const href = linkTo({ by: "", measures: "" }, route);
   return div("measures", make("a", { className: "chip", href, title: "Remove this table" }, "Table ×"), view);
+}
+
+/** @type {(table: Table) => boolean} */
+const isCut = ({ groups, rows }) => groups > rows.length;
+
+/**
+ * The members of a search that keep all of a group's spans, and as few others as they can.
+ * @param {string} q
+ * @param {string[]} keys
+ * @param {(string | null)[]} values
+ */
+function narrowed(q, keys, values) {
+  /** @type {Record<string, string>} */
+  const filters = { q: q.trim() && `(${q})` };
+  for (const [at, key] of keys.entries()) {
+    const value = values[at] ?? null;
+    const [, inTrace, field = inTrace] = key.match(/^TRACE\(\s*@(.*?)\s*\)$|^@(.*)$/s) ?? [];
+    if (value !== null && (value.length > LONGEST_VALUE || value === "NaN")) continue;
+    const isNumber = value !== null && /^-?\d[-\d.e]*$/.test(value) && Number.isFinite(Number(value));
+    if (value !== null && !isNumber && INEXACT.test(value)) continue;
+    if (field) {
+      const has = `@${inQuery(field)}:${value === null ? "*" : `=${isNumber ? value : quoted(value)}`}`;
+      filters.q += ` ${value === null ? "NOT " : ""}${inTrace ? `TRACE(${has})` : has}`;
+    } else if (value) {
+      filters[key] = value;
+    }
+  }
+  return filters;
 }
 
 /** @type {(key: string | null) => string} */
@@ -102,17 +140,20 @@ function table(headings, rows) {
 
 /**
  * A line for each of the table's first rows.
- * @param {Table["rows"]} rows
- * @param {Table} points the same by time too
+ * @param {{by: (string | null)[], points: Table}[]} series each row's keys, and a table by time too that has them
  * @param {number} millis
  * @param {string} measure
  */
-function overTime(rows, points, millis, measure) {
-  const lines = rows.slice(0, SERIES).map(({ by }) => {
+function overTime(series, millis, measure) {
+  const lines = series.map(({ by, points }) => {
     const own = points.rows.filter((point) => point.by.every((key, at) => key === by[at]));
-    const all = own.map((it) => ({ start: BigInt(it.start_time_unix_nano ?? 0), value: Number(it.values[0] ?? NaN) }));
+    const all = own.map(({ start_time_unix_nano = 0, values: [exact = null] }) => ({
+      start: BigInt(start_time_unix_nano),
+      value: Number(exact ?? NaN),
+      text: valueText(exact),
+    }));
     return { label: by.map(keyText).join(", ") || measure, points: all.filter(({ value }) => Number.isFinite(value)) };
   });
-  const cut = points.groups > points.rows.length ? `, only its ${count(points.rows.length, "highest point")}` : "";
-  return lineChart(lines, millis, clip(measure) + cut, valueText);
+  const cut = series.some(({ points }) => isCut(points)) ? `, only its ${count(MAX_POINTS, "highest point")}` : "";
+  return lineChart(lines, millis, clip(measure) + cut);
 }

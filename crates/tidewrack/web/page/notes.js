@@ -1,7 +1,9 @@
 /** A trace's annotations, and a form for one more. */
 
-import { ANNOTATE, call, tracePath } from "./api.js";
+import { call, tracePath, wasNumber } from "./api.js";
 import { attempt, button, clip, div, instant, make, paged, span } from "./dom.js";
+import { quoted } from "./query.js";
+import { drafts, save, saves } from "./unsaved.js";
 
 /**
  * @typedef {object} Annotation
@@ -24,30 +26,34 @@ function typedValue(text) {
 
 /**
  * The list, and the button that opens its form.
- * @param {string} trace_id
+ * @param {import("./route.js").Route} route
  * @param {{chosen: string, go: (span: string) => void}} spans
  * @param {AbortSignal} signal
  */
-export function annotations(trace_id, spans, signal) {
+export function annotations({ trace: trace_id, team }, spans, signal) {
   const [list, failure] = [div(""), div("")];
+  let loads = 0;
   const load = async () => {
+    const own = ++loads;
     const reply = /** @type {{annotations: Annotation[]}} */ (await call(`${tracePath(trace_id)}/annotations`, signal));
-    list.replaceChildren(paged(reply.annotations, 20, line));
+    if (own === loads) list.replaceChildren(paged(reply.annotations, 20, line));
   };
-  /** @param {Annotation} annotation */
-  const save = (annotation) =>
+  /** @type {(annotation: Annotation, draft?: string[]) => void} */
+  const change = (annotation, draft) =>
     attempt(failure, signal, async () => {
       failure.replaceChildren();
-      const reply = await call(ANNOTATE, signal, { annotations: [{ trace_id, ...annotation }] });
-      if (/** @type {{dropped: number}} */ (reply).dropped) throw new Error("This trace has been deleted.");
-      form.reset();
-      form.remove();
-      open.focus();
-      await load();
+      await save(trace_id, annotation, { team, shown: signal, draft }).catch((error) => {
+        failure.scrollIntoView({ block: "nearest" });
+        throw error;
+      });
     });
   /** @param {Annotation} annotation */
-  const line = ({ span_id, name, value, comment, key_id, time_unix_nano = "0" }) => {
-    const q = `@note.${name}:=${typeof value === "string" ? `"${value.replace(/["\\]/g, "\\$&")}"` : value}`;
+  const line = (annotation) => {
+    const { span_id, name, value, comment, key_id, time_unix_nano = "0" } = annotation;
+    const isText = typeof value === "string" && !wasNumber(annotation, "value");
+    const q = `@note.${name}:=${isText ? quoted(value) : value}`;
+    // The second click of two would hit the row that has moved up.
+    const onclick = (/** @type {MouseEvent} */ { detail }) => detail < 2 && change({ span_id, name, value: null });
     const link = { className: "chip", href: `#${new URLSearchParams({ q })}`, title: "Search for this" };
     return div(
       "note",
@@ -55,7 +61,7 @@ export function annotations(trace_id, spans, signal) {
       span_id && button(`Span ${span_id}`, () => spans.go(span_id)),
       span("", comment),
       span("faint when", `${instant(time_unix_nano)}, key ${key_id}`),
-      button("Remove", () => save({ span_id, name, value: null })),
+      make("button", { type: "button", onclick }, "Remove"),
     );
   };
   /** @type {(label: string, required: boolean) => HTMLInputElement} */
@@ -73,16 +79,37 @@ export function annotations(trace_id, spans, signal) {
     subject,
     make("button", { className: "primary" }, "Save"),
   );
+  const boxes = [name, value, comment, subject];
+  const keepDraft = () => {
+    const draft = boxes.map((box) => box.value);
+    if (name.value || value.value || comment.value) drafts.set(trace_id, draft);
+    else drafts.delete(trace_id);
+    return draft;
+  };
+  form.oninput = keepDraft;
   form.onsubmit = (event) => {
     event.preventDefault();
-    const span_id = subject.selectedIndex ? spans.chosen : null;
-    save({ span_id, name: name.value.trim(), value: typedValue(value.value.trim()), comment: comment.value || null });
+    const about = { span_id: subject.selectedIndex ? spans.chosen : null, name: name.value.trim() };
+    change({ ...about, value: typedValue(value.value.trim()), comment: comment.value || null }, keepDraft());
   };
+  const onSaved = (/** @type {Event} */ event) => {
+    const { detail } = /** @type {CustomEvent} */ (event);
+    if (detail.trace_id !== trace_id) return;
+    if (detail.isDone) {
+      form.reset();
+      form.remove();
+    }
+    if (document.activeElement === document.body || list.contains(document.activeElement)) open.focus();
+    attempt(list, signal, load);
+  };
+  saves.addEventListener("saved", onSaved, { signal });
   const open = button("Annotate", () => {
     list.before(form);
     name.focus();
   });
   // The waterfall says what is wrong with an id.
   if (/^[0-9a-f]{32}$/i.test(trace_id)) attempt(list, signal, load);
-  return { open, list: div("notes", failure, list) };
+  const draft = drafts.get(trace_id);
+  for (const [at, box] of boxes.entries()) box.value = draft?.[at] ?? box.value;
+  return { open, list: div("notes", failure, draft && form, list) };
 }

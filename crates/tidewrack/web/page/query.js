@@ -81,3 +81,23 @@ export function parse(query) {
   }
   return either();
 }
+
+/** A longer value might not fit in a query or a filter. */
+export const LONGEST_VALUE = 4000;
+/** A counted value that is a double or was cut. No query finds just its spans. */
+export const INEXACT = /^-?(\d+[.e][-\de]+|Infinity)$|… \[\d+ bytes\]$/;
+
+/** @type {(text: string) => string} */
+export const quoted = (text) => `"${text.replace(/["\\]/g, "\\$&")}"`;
+
+/**
+ * A field that is counted, as a query must name it. Quotes would turn off a computed field or a path.
+ * @param {string} field
+ */
+export function inQuery(field) {
+  const [name = "", ...path] = field.split("->");
+  if (name.startsWith('"') || /^((span|call)\.\w+|note\.[^>]+)$/.test(field)) return field;
+  const steps = path.join("->").match(/"(?:\\.|[^"\\])*"|[^.]+/gs);
+  const written = steps?.map((step) => (step.startsWith('"') || !/[\s"():]/.test(step) ? step : quoted(step)));
+  return written ? `${/[\s"():]/.test(name) ? quoted(name) : name}->${written.join(".")}` : quoted(field);
+}

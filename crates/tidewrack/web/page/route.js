@@ -73,10 +73,17 @@ export function linkTo(changes, route = currentRoute()) {
 }
 
 /**
+ * Searches for all that is typed on the page, with some changes.
+ * @param {Partial<Route>} detail
+ */
+export const searchWith = (detail) => dispatchEvent(new CustomEvent("search-with", { detail }));
+
+/**
  * The members of a search that decide which spans match.
  * @param {Route} route
  */
 export function filtersOf(route) {
+  if (!Number.isFinite(Number(route.since))) throw new Error("In the address, since is a number of minutes.");
   const since = route.since ? BigInt(Math.round(Date.now() - Number(route.since) * 60e3)) * 1000000n : 0n;
   return {
     q: route.q,

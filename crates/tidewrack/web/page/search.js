@@ -9,8 +9,8 @@ import { highlighted, highlighter } from "./highlight.js";
 import { histogram, intervalFor } from "./histogram.js";
 import { liveSwitch, liveView } from "./live.js";
 import { measuresForm, measuresView } from "./measures.js";
-import { parse } from "./query.js";
-import { filtersOf, linkTo, rfc3339 } from "./route.js";
+import { INEXACT, inQuery, LONGEST_VALUE, parse, quoted } from "./query.js";
+import { filtersOf, linkTo, rfc3339, searchWith } from "./route.js";
 
 /** @import { Counts, Hit } from "./api.js" */
 /** @import { Route } from "./route.js" */
@@ -22,31 +22,12 @@ const MAX_MATCHES = 3;
 const MAX_WITNESSES = 6;
 /** How much of a snippet stands before its match, so that the match is among the lines shown. */
 const LEAD = 110;
-/** A longer value might not fit in a query or a filter. */
-const LONGEST_FACET = 4000;
-/** A counted value that is a double or was cut. No query finds just its spans. */
-const INEXACT = /^-?(\d+[.e][-\de]+|Infinity)$|… \[\d+ bytes\]$/;
-
-/** @type {(text: string) => string} */
-const quoted = (text) => `"${text.replace(/["\\]/g, "\\$&")}"`;
 
 /** What the box for a field suggests. */
 const COMPUTED = [
   ...["model", "tool", "input_tokens", "output_tokens"].map((name) => `call.${name}`),
   ...["duration_ms", "root", "team", "trace_id"].map((name) => `span.${name}`),
 ];
-
-/**
- * A field that is counted, as a query must name it. Quotes would turn off a computed field or a path.
- * @param {string} field
- */
-function inQuery(field) {
-  const [name = "", ...path] = field.split("->");
-  if (name.startsWith('"') || /^((span|call)\.\w+|note\.[^>]+)$/.test(field)) return field;
-  const steps = path.join("->").match(/"(?:\\.|[^"\\])*"|[^.]+/gs);
-  const written = steps?.map((step) => (step.startsWith('"') || !/[\s"():]/.test(step) ? step : quoted(step)));
-  return written ? `${/[\s"():]/.test(name) ? quoted(name) : name}->${written.join(".")}` : quoted(field);
-}
 
 /**
  * @param {Route} route
@@ -62,13 +43,20 @@ export function searchResults(route, signal) {
     summary.replaceChildren(...describe(route, first, total));
     const evidence = evidenceFor(first.query, signal, request.q);
     const card = async (/** @type {Hit} */ hit) => hitCard(hit, await evidence(hit), route);
-    if (route.live) hits.append(liveView(request, first.snapshot, card, signal));
+    const live = route.live ? liveView(request, first.snapshot, card, signal) : undefined;
+    if (live) hits.append(live.element);
+    /** @type {(more: object) => Promise<import("./api.js").Results>} In live mode, it leaves out what counts as new. */
+    const ask = (more) =>
+      search({ ...request, ...more, at: live && first.snapshot }, signal).catch((error) => {
+        throw error instanceof Expired ? new Error("These results are too old to count. Search again.") : error;
+      });
     /** @param {import("./api.js").Results} page */
     const append = async (page) => {
       /** @type {Map<Hit, HTMLElement>} */
       const cards = new Map();
       for (const { hit, shown } of page.hits.map((hit) => ({ hit, shown: evidence(hit) }))) {
         const card = hitCard(hit, await shown, route);
+        if (live && !live.admit(hit, card)) continue;
         cards.set(hit, card);
         hits.append(card);
       }
@@ -93,21 +81,22 @@ export function searchResults(route, signal) {
       hits.append(more);
     };
     await append(first);
+    live?.follow();
     const top = first.hits[0];
     facets.append(liveSwitch(route));
     if (top || route.field) facets.append(fieldForm(route));
     if (first.unknown_fields.includes(route.field)) facets.append(unknownField(route.field));
     if (!top) return chart.remove();
     const interval = () => intervalBetween(top, lastMatch);
-    facets.append(measuresForm(route), downloadForm(request, signal));
+    facets.append(measuresForm(route), downloadForm(request));
     /** @param {import("./api.js").Results} measured */
     const doubts = ({ hint, unknown_fields }) => [
       ...unknown_fields.filter((field) => !first.unknown_fields.includes(field)).map(unknownField),
       hintView(hint?.message === first.hint?.message ? undefined : hint, route),
     ];
-    if (route.by || route.measures) chart.after(measuresView(route, interval, doubts, signal));
+    if (route.by || route.measures) chart.after(measuresView(route, ask, interval, doubts, signal));
     attempt(chart, signal, async () => {
-      const counted = await countAll(request, top, interval, signal).finally(() => total.replaceChildren("Spans"));
+      const counted = await countAll(request, top, interval, ask).finally(() => total.replaceChildren("Spans"));
       total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
       if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval, route));
       const { [`@${route.field}`]: chosen, ...usual } = counted.counts ?? {};
@@ -120,7 +109,7 @@ export function searchResults(route, signal) {
       facets.append(...Object.entries(usual).map(([by, counts]) => facet(by, counts, route)));
     });
   };
-  attempt(summary, signal, fill, ...advice(route));
+  attempt(summary, signal, fill, ...advice(route), ...(route.field ? [fieldForm(route)] : []));
   return div("results", summary, chart, hits, facets);
 }
 
@@ -134,7 +123,9 @@ function requestOf(route) {
 function fieldForm(route) {
   const input = make("input", {
     className: "any-field",
-    value: route.field,
+    name: "field",
+    autocomplete: "off",
+    value: route.field.replace(/^@/, "@@"),
     placeholder: "Show, count and sum a field",
     spellcheck: false,
   });
@@ -144,7 +135,7 @@ function fieldForm(route) {
   const form = make("form", { className: "facet" }, input, make("datalist", { id: "computed-fields" }, ...options));
   form.onsubmit = (event) => {
     event.preventDefault();
-    location.hash = linkTo({ field: input.value.trim().replace(/^@/, "") }, route);
+    searchWith({});
   };
   return form;
 }
@@ -177,14 +168,14 @@ async function intervalBetween(top, lastMatch) {
  * @param {ReturnType<typeof requestOf>} request
  * @param {Hit} top
  * @param {() => Promise<number>} findInterval
- * @param {AbortSignal} signal
+ * @param {(more: object) => Promise<import("./api.js").Results>} ask
  */
-async function countAll(request, top, findInterval, signal) {
+async function countAll(request, top, findInterval, ask) {
   const interval = await findInterval();
   const sum = request.fields.map((field) => `@${field}`);
   const count_by = [...(top.team ? ["@span.team"] : []), "service", "name", "status", ...sum];
   const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum, hint: sum.length > 0 };
-  return { ...(await search({ ...request, ...counting }, signal)), interval };
+  return { ...(await ask(counting)), interval };
 }
 
 /**
@@ -341,7 +332,7 @@ function facet(dimension, { values, other }, route) {
   /** @param {string} value */
   const narrowedTo = (value) => {
     if (dimension === "status") return { status: value };
-    if (!value || value.length > LONGEST_FACET) return undefined;
+    if (!value || value.length > LONGEST_VALUE) return undefined;
     if (!dimension.startsWith("@")) return { [dimension]: value };
     if (INEXACT.test(value)) return undefined;
     const clause = `@${inQuery(dimension.slice(1))}:=${quoted(value)}`;

@@ -1,8 +1,11 @@
 /** A trace as one conversation. */
 
 import { call, tracePath } from "./api.js";
-import { attempt, button, clip, div, make, paged, span } from "./dom.js";
+import { attempt, button, clip, div, make, span } from "./dom.js";
 import { readable } from "./json.js";
+
+/** How many entries are added at once. */
+const SHOWN = 500;
 
 /** @typedef {{span_id: string, kind: string, name?: string, text: string, size_bytes?: number}} Entry */
 
@@ -33,12 +36,14 @@ export function showTranscript(place, trace, go, signal) {
     for (let cursor = ""; ; ) {
       const path = `${tracePath(trace)}/transcript?text_bytes=4000${cursor && `&cursor=${cursor}`}`;
       const page = /** @type {{entries: Entry[], next_cursor: string | null}} */ (await call(path, signal));
-      place.append(
-        page.entries.length ? paged(page.entries, 500, bubble) : "This trace has no messages, tool calls or errors.",
-      );
+      if (!page.entries.length && !cursor) place.append("This trace has no messages, tool calls or errors.");
+      for (const left = page.entries; left.length; ) {
+        place.append(div("list", ...left.splice(0, SHOWN).map(bubble)));
+        if (left.length || page.next_cursor)
+          await new Promise((next) => place.append(button("Show more", () => next(place.lastChild?.remove()))));
+      }
       if (!page.next_cursor) return;
       cursor = page.next_cursor;
-      await new Promise((next) => place.append(button("Load more", () => next(place.lastChild?.remove()))));
     }
   });
 }

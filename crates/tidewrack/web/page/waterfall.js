@@ -39,20 +39,29 @@ export function showTrace(view, route, signal) {
     reading = new AbortController();
     return reading.signal;
   };
+  let isTranscript = false;
   const open = throttled(OPEN_EVERY, signal, () => {
     history.replaceState(history.state, "", linkTo({ span: waterfall.chosen }, route));
-    if (queriesOf) showSpan(detail, route.trace, waterfall.chosen, queriesOf, afresh());
+    if (queriesOf && !isTranscript) showSpan(detail, route.trace, waterfall.chosen, queriesOf, afresh());
   });
   /** @type {Waterfall} */
-  const waterfall = new Waterfall(route.span.toLowerCase(), open);
-  document.addEventListener("keydown", (event) => waterfall.press(event), { signal });
+  const waterfall = new Waterfall(route.span.toLowerCase(), (isAsked) => {
+    isTranscript &&= !isAsked;
+    open();
+  });
+  document.addEventListener(
+    "keydown",
+    (event) => (!isTranscript || event.target === waterfall.element) && waterfall.press(event),
+    { signal },
+  );
   const back = make("a", { href: linkTo({ trace: "", span: "" }) }, "← Results");
   const nextError = button("Next error", () => waterfall.next((row) => row.hit.status === "error"));
   nextError.hidden = true;
-  const transcript = button("Transcript", () =>
-    showTranscript(detail, route.trace, (id) => waterfall.go(id), afresh()),
-  );
-  const notes = annotations(route.trace, waterfall, signal);
+  const transcript = button("Transcript", () => {
+    isTranscript = true;
+    showTranscript(detail, route.trace, (id) => waterfall.go(id), afresh());
+  });
+  const notes = annotations(route, waterfall, signal);
   const bar = div(
     "summary",
     back,
@@ -130,7 +139,7 @@ class Waterfall {
 
   /**
    * @param {string} chosen a span's id, or "" for the first span
-   * @param {() => void} onChoose
+   * @param {(isAsked: boolean) => void} onChoose told whether it was the reader's choice
    */
   constructor(chosen, onChoose) {
     this.chosen = chosen;
@@ -146,7 +155,7 @@ class Waterfall {
     this.#all = rows;
     this.length = rows.reduce((latest, row) => Math.max(latest, row.end), 0);
     this.#list();
-    if (!this.chosen) this.#choose(rows[0]);
+    if (!this.chosen) this.#choose(rows[0], false);
     else if (follows) this.#reveal(rows.find((row) => row.hit.span_id === this.chosen));
   }
 
@@ -188,11 +197,11 @@ class Waterfall {
   }
 
   /** @param {Row | undefined} row */
-  #choose(row) {
+  #choose(row, isAsked = true) {
     if (!row) return;
     this.chosen = row.hit.span_id;
     this.#reveal(row);
-    this.#onChoose();
+    this.#onChoose(isAsked);
   }
 
   /** @param {Row | undefined} row */

@@ -66,15 +66,19 @@ export async function startDemo() {
       const described = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
       for (const one of processes) process.kill((one === "store" ? described.store : described.nodes[one]).pid, signal);
     },
-    /** @type {(path: string, body: object) => Promise<{api_key: string}>} */
-    async admin(path, body) {
+    /** @type {(path: string, body: object, method?: string) => Promise<{api_key: string}>} */
+    async admin(path, body, method = "POST") {
       const { admin_token } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
       const headers = { authorization: `Bearer ${admin_token}`, "idempotency-key": path };
       for (;;) {
-        const reply = await fetch(`${url}v1/admin/${path}`, { method: "POST", headers, body: JSON.stringify(body) });
+        const reply = await fetch(`${url}v1/admin/${path}`, { method, headers, body: JSON.stringify(body) });
         if (reply.status !== 503 || path === "flush") return /** @type {Promise<{api_key: string}>} */ (reply.json());
         await setTimeout(500);
       }
+    },
+    /** @param {string} path */
+    async remove(path) {
+      await this.admin(path, {}, "DELETE");
     },
     /** Moves all spans to the object store. */
     async flush() {

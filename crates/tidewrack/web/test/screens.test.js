@@ -1,0 +1,181 @@
+/** The page shows what is there, for the query in the box and the key in use. */
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { demo, hex, pageTest, span, texts } from "./browser.js";
+
+/** @import { Page } from "playwright-core" */
+
+/**
+ * @param {string} name
+ * @param {unknown} right
+ * @param {(page: Page, open: (link: string) => Promise<void>) => Promise<unknown>} observe
+ */
+function shows(name, right, observe) {
+  pageTest(name, async (page, open) => assert.deepEqual(await observe(page, open), right));
+}
+
+shows("the live mode shows a replaced span once", ["finished heron"], async (page, open) => {
+  await demo.send([{ ...span(2, 1, 0, "running heron"), endTimeUnixNano: "0" }]);
+  await open("#q=heron&live=on");
+  await page.getByText("Waiting for new spans").waitFor();
+  await page.locator(".hit", { hasText: "running heron" }).waitFor();
+  await demo.send([span(2, 1, 0, "finished heron")]);
+  await page.locator(".hit", { hasText: "finished heron" }).waitFor();
+  return texts(page, ".hit .head a");
+});
+
+shows("a line has all its points beside many other groups", 96, async (page, open) => {
+  const calls = Array.from({ length: 150 * 96 }, (_, n) => {
+    const [tool, hour] = [n % 150, Math.floor(n / 150)];
+    const [start, millis] = [1700000000000 + hour * 3600000, tool ? 100 : hour % 10 ? 5 : 60000];
+    const times = { startTimeUnixNano: `${start}000000`, endTimeUnixNano: `${start + millis}000000` };
+    return { ...span(100 + hour, n + 1, 0, "dunlin", { bird: `b${tool}` }), ...times };
+  });
+  for (let at = 0; at < calls.length; at += 2400) await demo.send(calls.slice(at, at + 2400));
+  await open("#q=dunlin&by=@bird&measures=p95(@span.duration_ms)");
+  await page.locator(".lines circle").first().waitFor();
+  return page.locator(".series-0 circle").count();
+});
+
+shows("a table is made for the query that is typed", "egret", async (page, open) => {
+  await demo.send([span(3, 1, 0, "avocet"), span(3, 2, 0, "egret")]);
+  await open("#q=avocet");
+  await page.getByLabel("Group by").fill("name");
+  await page.locator("[name=q]").fill("egret");
+  await page.getByRole("button", { name: "Make a table" }).click();
+  return (await texts(page, ".table td"))[0];
+});
+
+shows("a team's values go with its key", "", async (page, open) => {
+  await demo.send([span(4, 1, 0, "curlew", { customer: "Wren" })]);
+  await open("#q=curlew&field=customer");
+  await page.locator(".facet a", { hasText: "Wren" }).click();
+  await page.waitForFunction(() => document.title.includes("Wren"));
+  await page.getByRole("button", { name: "Forget key" }).click();
+  await page.getByLabel("API key").waitFor();
+  const left = await page.locator("[name=q]").inputValue();
+  await page.goBack();
+  await page.waitForFunction(() => !location.hash, null, { timeout: 5000 });
+  return left;
+});
+
+shows("the box for a field outlasts a malformed one", 1, async (page, open) => {
+  await demo.send([span(5, 1, 0, "godwit")]);
+  await open("#q=godwit");
+  const box = page.getByLabel("Field", { exact: true });
+  await box.fill("input->");
+  await box.press("Enter");
+  await page.locator("main [role=alert]").first().waitFor();
+  return box.count();
+});
+
+shows("a download keeps a large integer", "9007199254740993", async (page, open) => {
+  const attributes = [{ key: "ring", value: { intValue: "9007199254740993" } }];
+  await demo.send([{ ...span(6, 1, 0, "plover"), attributes }]);
+  await open("#q=plover&field=ring");
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Download" }).click(),
+  ]);
+  return readFileSync(await download.path(), "utf8").match(/"ring":([^,}]+)/)?.[1];
+});
+
+shows("the live mode shows all of a burst", 201, async (page, open) => {
+  await open("#q=knot&live=on");
+  await page.getByText("Waiting for new spans").waitFor();
+  await demo.send(Array.from({ length: 201 }, (_, n) => span(7, n + 1, 0, "knot")));
+  await page.getByText("201 new spans").waitFor();
+  return page.locator(".hit").count();
+});
+
+shows("the live mode shows each trace once", 2, async (page, open) => {
+  await demo.send([span(8, 1, 0, "stint")]);
+  await open("#q=stint&live=on&group=trace");
+  await page.locator(".hit").waitFor();
+  await demo.send([span(8, 2, 0, "stint"), span(9, 1, 0, "stint"), span(9, 2, 0, "stint")]);
+  await page.locator(".news strong").waitFor();
+  return page.locator(".hit").count();
+});
+
+shows("the total and the new spans add up", ["1 span", "1 new span"], async (page, open) => {
+  await demo.send([span(10, 1, 0, "ruff")]);
+  await page.route("**/v1/search", async (route) => {
+    if (route.request().postDataJSON().count_by) await demo.send([span(10, 2, 0, "ruff")]);
+    await route.continue();
+  });
+  await open("#q=ruff&live=on");
+  await page.getByText("Spans by name").waitFor();
+  await page.locator(".news strong").waitFor();
+  return texts(page, ".summary > strong, .news strong");
+});
+
+shows("the live mode is for all that is typed", ["snipe", "name"], async (page, open) => {
+  await demo.send([span(11, 1, 0, "stilt"), span(11, 2, 0, "snipe")]);
+  await open("#q=stilt");
+  await page.getByLabel("Group by").fill("name");
+  await page.locator("[name=q]").fill("snipe");
+  await page.getByRole("link", { name: "Go live" }).click();
+  await page.getByRole("link", { name: "Live ×" }).waitFor();
+  return [...(await texts(page, ".hit .head a")), await page.getByLabel("Group by").inputValue()];
+});
+
+shows("six live tabs leave connections for a seventh", true, async (page, open) => {
+  await demo.send([span(12, 1, 0, "dotterel")]);
+  for (let n = 0; n < 6; n++) {
+    const tab = await page.context().newPage();
+    await tab.goto(`${demo.url}#q=dotterel&live=on`);
+    await tab.getByLabel("API key").fill(demo.key);
+    await tab.keyboard.press("Enter");
+    await tab.getByText("Waiting for new spans").waitFor();
+  }
+  const began = Date.now();
+  await open("#q=dotterel");
+  await page.locator(".hit").waitFor();
+  return Date.now() - began < 10000;
+});
+
+shows("going back shows nothing of a revoked key", [0, ""], async (page) => {
+  const { api_key } = await demo.admin("teams", { name: "gone" });
+  await demo.send([span(1, 1, 0, "whimbrel")], "test", undefined, api_key);
+  await page.goto(`${demo.url}#q=whimbrel`);
+  await page.getByLabel("API key").fill(api_key);
+  await page.keyboard.press("Enter");
+  await page.getByText("Spans by name").waitFor();
+  await page.locator("[name=q]").fill("nothing");
+  await page.keyboard.press("Enter");
+  await page.getByText("No spans").waitFor();
+  await demo.remove("teams/gone");
+  await page.goBack();
+  await page.getByLabel("API key").waitFor({ timeout: 10000 });
+  return [await page.locator(".hit").count(), await page.locator("[name=q]").inputValue()];
+});
+
+shows("a chart keeps a large integer", "9007199254740993", async (page, open) => {
+  const attributes = [{ key: "ring", value: { intValue: "9007199254740993" } }];
+  await demo.send([{ ...span(13, 1, 0, "lapwing"), attributes }]);
+  await open("#q=lapwing&measures=max(@ring)");
+  await page.locator(".lines circle").waitFor();
+  return (await page.locator(".lines circle").textContent())?.split(" ").at(-1);
+});
+
+shows("a long transcript stays open, and has one way on", [1, 500], async (page, open) => {
+  await demo.send([span(14, 1, 0, "sanderling"), span(14, 2, 1, "step")]);
+  const entries = Array.from({ length: 600 }, (_, n) => ({ span_id: hex(1, 16), kind: "user", text: `turn ${n}` }));
+  await page.route("**/transcript?*", (route) => route.fulfill({ json: { entries, next_cursor: "more" } }));
+  await page.route("**/v1/search", (route) =>
+    page
+      .getByText("turn 499")
+      .waitFor()
+      .then(
+        () => route.continue(),
+        () => {},
+      ),
+  );
+  await open(`#q=sanderling&trace=${hex(14, 32)}`);
+  await page.getByRole("button", { name: "Transcript" }).click();
+  await page.getByText("1 matching span").waitFor();
+  await page.keyboard.press("ArrowDown");
+  await page.waitForTimeout(500);
+  return [await page.getByRole("button", { name: /more/ }).count(), await page.locator(".message").count()];
+});
