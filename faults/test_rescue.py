@@ -1,7 +1,9 @@
 """The documented ways to get spans out of a cluster, or back into one."""
 
+import re
 import time
 from contextlib import closing
+from random import Random
 
 from rig import expect, takes, wait
 from rig.manual import paste
@@ -50,6 +52,26 @@ def test_the_rescue_after_a_restore_moves_spans_that_started_long_before(rig):
     assert paste(site, "recovery.md", "Moving unsealed spans", OLD=site.urls(0), NEW=site.urls(1), KEY=key) == 0
     got = site.at(1).count(key)
     expect(got == had, f"every command succeeded, and {got} of the {had} spans of the last minute were moved")
+
+
+@takes(20)
+def test_a_backlog_without_a_bucket_is_exported_whole_a_few_extents_at_a_time(rig):
+    """In order of start, each page would need every tail, and a large backlog's don't fit in memory."""
+    site = rig.single(latency="0", fail=0)
+    key, random, numbers = site.team("acme"), Random(1), range(1, 10001)
+    site.flush()
+    site.outage(True)
+    for first in numbers[::250]:
+        starts = {n: NOW - n * 7919 % 10007 for n in range(first, first + 250)}
+        site.put(key, [span(n, n, {"text": random.randbytes(6000).hex(" ", 40)}, start=starts[n]) for n in starts])
+    site.put(key, [span(1, 1, {"text": "updated"}, start=NOW - 7919)])
+    site.empty_bucket()
+    site.outage(False)
+    assert wait(lambda: b"empt" in site.readiness().data, 60)
+    exported = site.must("export", "--unsealed", "--key", key, node=0)
+    ids = [int(digits, 16) for digits in re.findall(rb'"spanId":"(\w+)"', exported)]
+    expect(sorted(ids) == list(numbers) and b'"updated"' in exported, f"{len(ids)} spans were exported")
+    expect(max(ids[:500]) < 9000, "the first spans came from all extents")
 
 
 def restore_one_team(site, key):

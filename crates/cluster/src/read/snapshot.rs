@@ -162,6 +162,19 @@ impl Snapshot {
         Ok(Self { left_out, saved_after, others_through, extents, current, ..self })
     }
 
+    /// Shares out its extents among snapshots that each have up to so many bytes, or one extent. It must have no segments.
+    pub fn divided(&self, bytes: u64) -> Vec<Self> {
+        let mut held = 0;
+        let groups = self.extents.chunk_by(|(_, last, _), (_, next, _)| {
+            held += last.content.bytes;
+            let fits = held + next.content.bytes <= bytes;
+            held *= u64::from(fits);
+            fits
+        });
+        let whole = || self.by_cutoffs(self.current.view.settings.cutoffs());
+        groups.map(|extents| Self { extents: extents.to_vec(), ..whole() }).collect()
+    }
+
     /// Takes a snapshot and reads it, again whenever data has moved meanwhile.
     pub async fn read<T, F: Future<Output = Outcome<T>>>(
         reading: &Arc<Reading>,

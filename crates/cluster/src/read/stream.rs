@@ -97,6 +97,11 @@ impl Stream {
         (self.search, self.total) = (plain_search(Query::And(Vec::new()), filter, Order::Newest, 1), Some(1));
     }
 
+    /// Becomes another stream of the same sequence number, which stays readable meanwhile.
+    pub fn go_on_with(&mut self, next: Self) {
+        *self = Self { prolonging: self.prolonging.take(), ..next };
+    }
+
     /// Where the spans that it locates are.
     pub fn snapshot(&self) -> &Arc<Snapshot> {
         &self.snapshot

@@ -40,6 +40,8 @@ const KEPT: Duration = Duration::from_secs(3);
 const SPAN_MEMORY: u64 = 512;
 /// So many bytes of origins need no reservation.
 const SMALL_ORIGINS: usize = 32 << 10;
+/// The extents that a rescue reads side by side have no more, so that the smallest node can keep all their tails built.
+const LEG_BYTES: u64 = 16 << 20;
 
 /// Takes the hits that are not to be read out of a page.
 type Sieve = Box<dyn FnMut(&mut Vec<(u32, Hit)>) + Send + Sync>;
@@ -47,6 +49,8 @@ type Sieve = Box<dyn FnMut(&mut Vec<(u32, Hit)>) + Send + Sync>;
 /// Spans, oldest first, all of one snapshot. It fails if the rest of them is no longer there.
 pub struct TraceReader {
     stream: Stream,
+    /// If it reads a few extents at a time, and only each such leg oldest first: the legs to come, last first.
+    legs: Option<Vec<Stream>>,
     /// Hits that are located but not yet asked for, and the charge for their memory.
     located: VecDeque<(u32, Hit)>,
     charge: Charge,
@@ -90,9 +94,21 @@ impl Reading {
     }
 
     /// See [`Node::read_unsealed`](crate::Node::read_unsealed).
-    pub async fn read_unsealed(self: &Arc<Self>, caller: &Caller, work: &Work) -> Result<TraceReader> {
+    pub async fn read_unsealed(
+        self: &Arc<Self>,
+        caller: &Caller,
+        work: &Work,
+        may_be_sealed: bool,
+    ) -> Result<TraceReader> {
         let snapshot = self.snapshot_to_stream(caller, work, None, true).await?;
-        Ok(TraceReader::new(Stream::new(snapshot, Query::And(Vec::new()), Filter::default(), None)))
+        let all_of = |snapshot| Stream::new(snapshot, Query::And(Vec::new()), Filter::default(), None);
+        // In order of start, each page of a backlog may need every tail built again. But a leg can't follow its spans into segments.
+        let legs = if may_be_sealed { Vec::new() } else { snapshot.divided(LEG_BYTES) };
+        let mut legs = Vec::from_iter(legs.into_iter().rev().map(all_of));
+        Ok(match legs.pop() {
+            Some(first) if !legs.is_empty() => TraceReader { legs: Some(legs), ..TraceReader::new(first) },
+            _ => TraceReader::new(all_of(snapshot)),
+        })
     }
 }
 
@@ -105,6 +121,7 @@ impl TraceReader {
         Self {
             charge: stream.snapshot().reading.cx.engine.charge(Share::Downloads, 0),
             stream,
+            legs: None,
             located: VecDeque::new(),
             fetching: VecDeque::new(),
             lead: CHUNK_BYTES * AHEAD as u64,
@@ -174,7 +191,10 @@ impl TraceReader {
 
     /// Whether more spans may follow.
     pub fn has_more(&self) -> bool {
-        !self.stream.is_all_located() || !self.located.is_empty() || !self.fetching.is_empty()
+        self.legs.as_ref().is_some_and(|legs| !legs.is_empty())
+            || !self.stream.is_all_located()
+            || !self.located.is_empty()
+            || !self.fetching.is_empty()
     }
 
     /// Keeps a part of the reply in a temporary file, unless there is no room for that.
@@ -212,6 +232,9 @@ impl TraceReader {
 
     /// The same in a newer view.
     async fn recover(&mut self, fault: Fault, replans: usize) -> Outcome<()> {
+        if let (Some(_), Fault::Moved(cause)) = (&self.legs, &fault) {
+            return Err(Fault::unavailable(format!("unsealed spans have moved while they were being read: {cause}")));
+        }
         self.go_back();
         self.stream.recover(fault, replans).await
     }
@@ -240,7 +263,11 @@ impl TraceReader {
                     }
                     chunk => return Ok(chunk),
                 },
-                ended => return ended.map(|_| None),
+                Ok(None) => match self.legs.as_mut().and_then(Vec::pop) {
+                    Some(next) => self.stream.go_on_with(next),
+                    None => return Ok(None),
+                },
+                Err(fault) => return Err(fault),
             }
         }
     }
