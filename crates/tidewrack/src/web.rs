@@ -14,7 +14,7 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 30] = [
+const FILES: [(&str, &str, &str); 31] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
@@ -42,6 +42,7 @@ const FILES: [(&str, &str, &str); 30] = [
     script!("span.js"),
     script!("transcript.js"),
     script!("tree.js"),
+    script!("typed.js"),
     script!("unsaved.js"),
     script!("values.js"),
     script!("waterfall.js"),

@@ -3,6 +3,7 @@
 import { call, tracePath, wasNumber } from "./api.js";
 import { attempt, button, clip, div, instant, make, paged, span } from "./dom.js";
 import { quoted } from "./query.js";
+import { TYPES, typedValue, usualType } from "./typed.js";
 import { drafts, save, saves } from "./unsaved.js";
 
 /**
@@ -14,15 +15,6 @@ import { drafts, save, saves } from "./unsaved.js";
  * @property {string} [key_id]
  * @property {string} [time_unix_nano]
  */
-
-/**
- * A number or a boolean, unless it would not read the same again.
- * @param {string} text
- */
-function typedValue(text) {
-  if (text === "true" || text === "false") return text === "true";
-  return Number.isFinite(Number(text)) && String(Number(text)) === text ? Number(text) : text;
-}
 
 /**
  * The list, and the button that opens its form.
@@ -55,9 +47,10 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
     // The second click of two would hit the row that has moved up.
     const onclick = (/** @type {MouseEvent} */ { detail }) => detail < 2 && change({ span_id, name, value: null });
     const link = { className: "chip", href: `#${new URLSearchParams({ q })}`, title: "Search for this" };
+    const shown = isText && usualType(value) !== "text" ? `"${value}"` : String(value);
     return div(
       "note",
-      make("a", link, `${name} = ${clip(String(value))}`),
+      make("a", link, `${name} = ${clip(shown)}`),
       span_id && button(`Span ${span_id}`, () => spans.go(span_id)),
       span("", comment),
       span("faint when", `${instant(time_unix_nano)}, key ${key_id}`),
@@ -70,16 +63,23 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
   const [name, value, comment] = [box("Name", true), box("Value", true), box("Comment", false)];
   const choices = ["The whole trace", "The chosen span"].map((label) => make("option", {}, label));
   const subject = make("select", { ariaLabel: "About" }, ...choices);
+  const automatic = make("option", { value: "" });
+  const type = make("select", { ariaLabel: "Type" }, automatic, ...TYPES.map((name) => make("option", {}, name)));
+  const showType = () => {
+    const usual = usualType(value.value.trim());
+    automatic.textContent = usual ? `Automatic: ${usual}` : "Choose a type";
+  };
   const form = make(
     "form",
     { className: "note" },
     name,
     value,
+    type,
     comment,
     subject,
     make("button", { className: "primary" }, "Save"),
   );
-  const boxes = [name, value, comment, subject];
+  const boxes = [name, value, comment, subject, type];
   const keepDraft = () => {
     const draft = boxes.map((box) => box.value);
     if (name.value || value.value || comment.value) drafts.set(trace_id, draft);
@@ -87,16 +87,21 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
     return draft;
   };
   form.oninput = keepDraft;
+  value.oninput = showType;
   form.onsubmit = (event) => {
     event.preventDefault();
     const about = { span_id: subject.selectedIndex ? spans.chosen : null, name: name.value.trim() };
-    change({ ...about, value: typedValue(value.value.trim()), comment: comment.value || null }, keepDraft());
+    attempt(failure, signal, async () => {
+      const typed = typedValue(value.value.trim(), type.value);
+      change({ ...about, value: typed, comment: comment.value || null }, keepDraft());
+    });
   };
   const onSaved = (/** @type {Event} */ event) => {
     const { detail } = /** @type {CustomEvent} */ (event);
     if (detail.trace_id !== trace_id) return;
     if (detail.isDone) {
       form.reset();
+      showType();
       form.remove();
     }
     if (document.activeElement === document.body || list.contains(document.activeElement)) open.focus();
@@ -111,5 +116,6 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
   if (/^[0-9a-f]{32}$/i.test(trace_id)) attempt(list, signal, load);
   const draft = drafts.get(trace_id);
   for (const [at, box] of boxes.entries()) box.value = draft?.[at] ?? box.value;
+  showType();
   return { open, list: div("notes", failure, draft && form, list) };
 }
