@@ -17,8 +17,8 @@ def test_a_copy_of_the_first_bucket_does_not_share_the_second(rig):
     site.stop(0)
     shutil.copytree(site.store_folder() / "first", site.store_folder() / "copy")
 
-    def is_refused(cause):
-        done = site.cli("restore", "--store-url", mixed, "--yes")
+    def is_refused(cause, *options):
+        done = site.cli("restore", "--store-url", mixed, "--yes", *options)
         return done.returncode != 0 and cause in done.stderr
 
     # So far this is a move of the first bucket.
@@ -37,3 +37,23 @@ def test_a_copy_of_the_first_bucket_does_not_share_the_second(rig):
     site.flush()
     site.stop(0)
     expect(is_refused(b"lacks a checkpoint"), "a restore takes a bucket with segments that its copy has not heard of")
+    expect(is_refused(b"lacks a checkpoint", "--without-damaged"), "--without-damaged passes a mixed list")
+    site.must("restore", "--store-url", mixed, "--yes", "--unshared")
+
+
+@takes(45)
+def test_an_undo_leaves_the_second_bucket_the_mark_that_it_had(rig):
+    site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])
+    site.bucket = f"{site.store_url('first')},{site.store_url('second')}"
+    site.serve(0)
+    site.stop(0)
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(1, seeds=[1])
+    site.at(1).team("acme")
+    site.at(1).flush()
+    site.stop(1)
+    mark = site.store_folder() / "second/named%2Flast-epoch"
+    before = mark.read_bytes()
+    for step in "--yes", "--undo":
+        site.must("restore", "--store-url", site.bucket, step)
+    expect(mark.exists() and mark.read_bytes() == before, "the mark of the first restore is gone")

@@ -39,12 +39,15 @@ def test_an_older_checkpoint_does_not_pass_for_a_corrupt_one(rig):
 def test_a_segment_that_is_known_to_be_corrupt_is_read_again(rig):
     site = rig.single(disk_cache="0", latency="0", fail=0)
     key = site.team("acme")
-    site.put(key, batch(1, 10))
+    site.put(key, batch(1, 5000))
     site.flush()
     site.stop(0)
     site.must("restore", "--store-url", site.bucket, "--share", "1/1")
     for path in site.objects(containing="data/").values():
-        decay(path)
+        # All but the last page, which is what `--quick` reads.
+        stored = path.read_bytes()
+        last = (len(stored) - 1) // 8196 * 8196
+        path.write_bytes(bytes(last) + stored[last:])
     site.serve(0)
 
     def is_known():
@@ -53,8 +56,9 @@ def test_a_segment_that_is_known_to_be_corrupt_is_read_again(rig):
 
     assert wait(is_known, 60)
     site.kill(0)
-    done = site.cli("restore", "--store-url", site.bucket)
-    expect(b"missing or corrupt" in done.stderr, "the restore takes it for whole")
+    for options in [], ["--quick"]:
+        done = site.cli("restore", "--store-url", site.bucket, *options)
+        expect(b"missing or corrupt" in done.stderr, f"a restore with {options} takes it for whole")
 
 
 def test_a_flush_fails_for_a_segment_that_is_cut_short(rig):

@@ -14,8 +14,12 @@
 | has stored segments there since the copy | That endpoint has the number of a later checkpoint, and the command refuses (`bucket/progress.rs`) |
 | neither | This can't be told from a move of the first bucket. The command leaves its mark at every endpoint, and the original refuses to start or stops saving |
 
-**Test.** `faults/test_mixed_lists.py`.
+A backup notes the number of its last run at the other endpoints, and refuses a first one that lacks it.
 
-**Cost.** With several URLs, two more reads of each in a round, and one more write for each that a checkpoint has new objects at. Copies that were taken while the cluster ran may need `--without-damaged`.
+The first fix had two gaps. `--without-damaged` switched the second check off, which now takes `--unshared`. And an undo deleted the mark, where it now puts the earlier one back.
 
-**Left.** Nodes of 0.3.0 answer and write only at the first endpoint. A backup to a list that mixes a backup and its plain copy is not noticed.
+**Test.** `faults/test_mixed_lists.py`, and `no_backup_goes_to_an_old_copy_of_a_first_url_beside_the_original_second` in the simulation.
+
+**Cost.** With several URLs, two more reads of each in a round, and one more write for each that a checkpoint has new objects at. Copies that were taken while the cluster ran may need `--unshared`.
+
+**Left.** Nodes of 0.3.0 answer and write only at the first endpoint. A backup to a list that mixes a backup and its plain copy is noticed only once either has had a run since the copy. A group with no checkpoint at all at the first endpoint counts as damaged, and not as a sign of a mixed list.

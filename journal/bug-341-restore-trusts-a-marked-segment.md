@@ -6,7 +6,7 @@
 
 **Cause.** `restore` trusted its earlier checks even where the checkpoint marks an object as damaged.
 
-**Fix.** It always reads those (`bucket/restore/reading.rs`). Decay that no node has noticed within two days of a check still passes; the report counts those objects as not read again.
+**Fix.** It always reads those through, also with `--quick` (`bucket/restore/reading.rs`). Decay that no node has noticed within two days of a check still passes; the report counts those objects as not read again.
 
 **Cost.** None.
 

@@ -51,7 +51,11 @@ pub fn reached(format: u8) {
 
 /// Adds a message to some bytes: postcard in the current format, and then that format's number.
 pub fn encode(message: &impl Serialize, bytes: Vec<u8>) -> postcard::Result<Vec<u8>> {
-    let format = current();
+    encode_in(current(), message, bytes)
+}
+
+/// The same in a given format.
+pub fn encode_in(format: u8, message: &impl Serialize, bytes: Vec<u8>) -> postcard::Result<Vec<u8>> {
     let mut bytes = in_format(format, || postcard::to_extend(message, bytes))?;
     bytes.push(format);
     Ok(bytes)
@@ -59,7 +63,12 @@ pub fn encode(message: &impl Serialize, bytes: Vec<u8>) -> postcard::Result<Vec<
 
 /// Reads a message from a node of this process's cluster.
 pub fn decode<T: DeserializeOwned>(message: &[u8]) -> postcard::Result<T> {
+    decode_foreign(message).inspect(|_| reached(message[message.len() - 1]))
+}
+
+/// Reads one from a node of another cluster, whose format says nothing of this one's.
+pub fn decode_foreign<T: DeserializeOwned>(message: &[u8]) -> postcard::Result<T> {
     let known = message.split_last().filter(|(format, _)| **format <= latest());
     let (&format, bytes) = known.ok_or(postcard::Error::DeserializeBadEncoding)?;
-    in_format(format, || postcard::from_bytes(bytes)).inspect(|_| reached(format))
+    in_format(format, || postcard::from_bytes(bytes))
 }

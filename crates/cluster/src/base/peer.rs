@@ -129,14 +129,19 @@ pub fn frame(header: &impl Serialize, payload: Vec<u8>) -> Bytes {
     framed(header, payload).into()
 }
 
-fn framed(header: &impl Serialize, mut payload: Vec<u8>) -> Vec<u8> {
+fn framed(header: &impl Serialize, payload: Vec<u8>) -> Vec<u8> {
+    framed_in(tidewrack_format::current(), header, payload)
+}
+
+fn framed_in(format: u8, header: &impl Serialize, mut payload: Vec<u8>) -> Vec<u8> {
     let start = payload.len();
     if start > SHORT_REPLY {
         // Growing as usual would double it.
         let len = postcard::serialize_with_flavor(header, postcard::ser_flavors::Size::default()).unwrap_or(0);
         payload.reserve_exact(len + 5);
     }
-    let mut message = tidewrack_format::encode(header, payload).expect("messages have no type that postcard refuses");
+    let mut message =
+        tidewrack_format::encode_in(format, header, payload).expect("messages have no type that postcard refuses");
     message.extend(((message.len() - start) as u32).to_le_bytes());
     message
 }
@@ -146,16 +151,29 @@ pub fn outcome_of<C: Call>(reply: &Bytes) -> Outcome<(C::Reply, Bytes)> {
     Ok((outcome?, payload))
 }
 
-fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
+/// A message's header, and the length of its payload.
+fn header_of(message: &[u8]) -> Outcome<(&[u8], usize)> {
     let (rest, length) = message.split_last_chunk().ok_or_else(Fault::garbled)?;
     let start = rest.len().checked_sub(u32::from_le_bytes(*length) as usize).ok_or_else(Fault::garbled)?;
-    Ok((tidewrack_format::decode(&rest[start..]).map_err(|_| Fault::garbled())?, message.slice(..start)))
+    Ok((&rest[start..], start))
 }
 
-/// Makes a call for a command, which is no node of the cluster. Any node of it may answer that has the address now.
+fn unframe<T: DeserializeOwned>(message: &Bytes) -> Outcome<(T, Bytes)> {
+    let (header, start) = header_of(message)?;
+    Ok((tidewrack_format::decode(header).map_err(|_| Fault::garbled())?, message.slice(..start)))
+}
+
+/// Makes a call for a process that is no node of the cluster. Any node of it may answer that has the address now. Neither side
+/// takes on the other's format.
 pub async fn call_from_outside<C: Call>(network: &dyn Network, cluster: u64, to: &Addr, call: &C) -> Outcome<C::Reply> {
-    Ok(outcome_of::<C>(&network.call_anyone(to, C::SERVICE.number(cluster), C::LANE, frame(call, Vec::new())).await?)?
-        .0)
+    let call = framed_in(tidewrack_format::OLDEST, call, Vec::new());
+    let reply = network.call_anyone(to, C::SERVICE.number(cluster), C::LANE, call.into()).await?;
+    tidewrack_format::decode_foreign(header_of(&reply)?.0).map_err(|_| Fault::garbled())?
+}
+
+/// Whether a call failed because the peer runs another release.
+pub fn is_other_release(failure: &impl ToString) -> bool {
+    failure.to_string().contains("speaks protocol")
 }
 
 impl Context {

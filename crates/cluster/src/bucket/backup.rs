@@ -292,7 +292,9 @@ impl Copier<'_> {
             let newest = match self.charter.last_whole_checkpoint(self.from, group).await {
                 // Running nodes mend it.
                 Ok(Some((_, Age::Outdated))) if !self.without_damaged || round < TRIES => {
-                    obstacle = "its newest checkpoint is corrupt, and only --without-damaged takes an older one".into();
+                    obstacle =
+                        "its newest checkpoint is corrupt or missing, and only --without-damaged takes an older one"
+                            .into();
                     continue;
                 }
                 Ok(Some((newest, _))) if newest.durable < durable => {

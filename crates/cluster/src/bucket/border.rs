@@ -217,6 +217,10 @@ impl Network for Border {
         self.0.network.call_anyone(at, service, lane, body)
     }
 
+    fn is_stalled<'a>(&'a self, address: &'a Addr) -> BoxFuture<'a, bool> {
+        self.0.network.is_stalled(address)
+    }
+
     fn found_at(&self, address: &Addr) -> Addr {
         self.0.network.found_at(address)
     }

@@ -1,7 +1,5 @@
 //! A cluster's identity, and the names of its records.
 
-use std::collections::BTreeSet;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
@@ -27,7 +25,7 @@ pub struct Charter {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Age {
     Newest,
-    /// A later one is corrupt, and a flush may have relied on that.
+    /// A later one is corrupt or missing, and a flush may have relied on that.
     Outdated,
 }
 
@@ -95,8 +93,9 @@ impl Charter {
         group: u32,
     ) -> Result<Option<(Checkpoint, Age)>, StoreError> {
         'listing: for _ in 0..LISTINGS {
-            let (mut read, mut age) = (Ok(None), Age::Newest);
-            for number in backup::runs::counted(store, self, group).await?.into_iter().rev() {
+            let (numbers, lacks_newest) = backup::runs::counted(store, self, group).await?;
+            let (mut read, mut age) = (Ok(None), if lacks_newest { Age::Outdated } else { Age::Newest });
+            for number in numbers.into_iter().rev() {
                 read = get_with_format(store, &self.checkpoint_name(group, number)).await;
                 match read {
                     Ok(None) => continue 'listing,
@@ -110,24 +109,6 @@ impl Charter {
                 .map(|(newest, _)| (newest, age)));
         }
         Err(StoreError::Unavailable("checkpoints are still being written; stop every node first".into()))
-    }
-
-    /// Whether the records beside the deeds show that this cluster has the bucket. A backup is never formed, and a restore
-    /// leaves checkpoints under another id.
-    pub(super) async fn is_alone_in(&self, store: &Store) -> Result<bool, StoreError> {
-        let (names, own) = (store.list_named("").await?, self.name(""));
-        let is_anothers = |name: &String| name.split('/').nth(1) == Some("checkpoints") && !name.starts_with(&own);
-        Ok(names.contains(&self.name(FORMED)) && !names.iter().any(is_anothers))
-    }
-
-    /// The cluster that has taken this one's place, as the records beside the deeds show: it has formed, and has the only
-    /// checkpoints. Its secret is unknown, so the charter serves to read the bucket, and no node.
-    pub(super) async fn unrecorded_successor(&self, store: &Store) -> Result<Option<Self>, StoreError> {
-        let names = store.list_named("").await?;
-        let owners = names.iter().filter_map(|name| u64::from_str_radix(name.split_once("/checkpoints/")?.0, 16).ok());
-        let [id] = Vec::from_iter(BTreeSet::from_iter(owners))[..] else { return Ok(None) };
-        let successor = Self { id, proof: [u8::MAX; 32], ..self.clone() };
-        Ok((id != self.id && names.contains(&successor.name(FORMED))).then_some(successor))
     }
 
     pub(super) fn restored_name(&self, group: u32) -> String {

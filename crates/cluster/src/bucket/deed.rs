@@ -14,7 +14,7 @@
 //! A deed that is corrupt is void, since its writer may have died before it saw that. Should a sound one be lost, the
 //! one before it counts again, and no step back along these arrows gives up anything. Nor is a cluster passed over whose
 //! deeds are all lost, once it has the only checkpoints. The first has none before it, so its
-//! holder repeats it as the second. If none is whole, a node of the only cluster in the bucket writes both again.
+//! holder repeats it as the second. If none is whole, [the checkpoints tell](super::deedless), and a node writes both again.
 //!
 //! Earlier releases know only the record `charter`. It holds just the format's byte, so that they refuse the bucket.
 //! An upgrade repeats the latest deed in the next format, which no late request can undo, and then changes that byte.
@@ -77,9 +77,9 @@ impl Title {
 /// A title as it was read, which can be replaced only if it is still the latest.
 #[derive(Debug, Clone)]
 pub struct Deed {
-    /// It is 0 in a bucket that only an earlier release has used.
+    /// It is 0 in a bucket that only an earlier release has used, or that has lost its deeds.
     pub number: u64,
-    /// The bucket's format, or the oldest that this build writes if that is later.
+    /// The bucket's format. Where that is from before deeds, it is the oldest that this build writes.
     pub format: u8,
     pub title: Title,
 }
@@ -98,10 +98,13 @@ impl Deed {
     /// The latest, unless nobody has the bucket. Nothing is written.
     pub async fn read(store: &Store) -> Result<Option<Self>, StoreError> {
         // An upgrade writes its deed before the marker, so the marker is read first.
-        let (earlier, mut damage) = match store.get_named(CHARTER).await {
+        let (marker, mut damage) = match store.get_named(CHARTER).await {
             Err(damage @ StoreError::Corrupt(_)) => (None, Some(damage)),
-            record => (earlier(record?.as_deref())?, None),
+            record => (record?, None),
         };
+        let earlier = earlier(marker.as_deref())?;
+        // Release 0.3.0 took a bucket over by the marker alone.
+        let least = if let Some(&[format]) = marker.as_deref() { format.min(OLDEST) } else { OLDEST };
         let names = store.list_named(FOLDER).await?;
         for number in names.iter().rev().filter_map(|name| name.strip_prefix(FOLDER)?.parse().ok()) {
             match get_with_format::<Title>(store, &name(number)).await {
@@ -115,7 +118,7 @@ impl Deed {
                         }
                         title => title,
                     };
-                    return Ok(Some(Self { number, format: format.max(OLDEST), title }));
+                    return Ok(Some(Self { number, format: format.max(least), title }));
                 }
                 Ok(None) => {}
                 Err(error @ StoreError::Corrupt(_)) => damage = Some(error),
@@ -128,8 +131,13 @@ impl Deed {
     /// That of a bucket that must have one, and whose endpoints must be listed as they were. If `with_gaps`, some of them
     /// may have been emptied. Nothing is written.
     pub async fn required(store: &Store, with_gaps: bool) -> Result<Self, StartError> {
-        let mut deed =
-            Self::read(store).await?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
+        let mut read = Self::read(store).await;
+        if matches!(read, Ok(None) | Err(StoreError::Corrupt(_)))
+            && let Some(charter) = Charter::of_checkpoints(store).await?
+        {
+            read = Ok(Some(Self { number: 0, format: OLDEST, title: Title::held(charter) }));
+        }
+        let mut deed = read?.ok_or_else(|| StartError::Mismatch("the bucket holds no cluster".into()))?;
         endpoints::fit(store).await?.require(with_gaps)?;
         reached(deed.format);
         let old = deed.title.origin().charter.clone();
@@ -167,7 +175,16 @@ impl Deed {
 
     /// Replaces this deed, unless another has already.
     pub async fn advance(&self, store: &Store, title: Title) -> Result<Option<Self>, StoreError> {
-        let next = Self { number: self.number + 1, format: self.format.max(current()), title };
+        self.advance_in(self.format.max(current()), store, title).await
+    }
+
+    /// The same for a restore. It keeps a format that this build no longer writes, so that an undo leaves the bucket to that release.
+    pub async fn hand_over(&self, store: &Store, title: Title) -> Result<Option<Self>, StoreError> {
+        self.advance_in(if current() > OLDEST { self.format.max(current()) } else { self.format }, store, title).await
+    }
+
+    async fn advance_in(&self, format: u8, store: &Store, title: Title) -> Result<Option<Self>, StoreError> {
+        let next = Self { number: self.number + 1, format, title };
         if !store.create_named(&name(next.number), encode_in(next.format, &next.title)).await? {
             return Ok(None);
         }

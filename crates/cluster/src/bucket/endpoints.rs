@@ -5,11 +5,12 @@
 //! endpoints of a cluster and of its backup have the same place. And the first lists the ids of the others, since rival
 //! founders with different lists leave the same mark. A copy has all of these, so the first must also know the others' [epochs](super::epochs).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
+use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Charter, Record, StartError, agree, deed::Deed, encode, epochs::Mark, get, sound};
@@ -19,6 +20,7 @@ pub const PLACE: &str = "place";
 pub const MARK: &str = "mark";
 const ID: &str = "id";
 const IDS: &str = "ids";
+const OFFERED_FOR: Duration = Duration::from_secs(3);
 const OUT_OF_ORDER: &str = "the store's URLs are not the cluster's list in the cluster's order";
 
 /// What the endpoints say of a list.
@@ -199,7 +201,24 @@ fn mark_of(charter: &Charter) -> u64 {
 /// Writes a record at an endpoint other than the first, and says whether it is there. One that answers reads but takes no writes
 /// is passed over: it may be full, and only checkpoints and a working ledger can make room.
 pub(super) async fn offer(endpoint: &Store, name: &str, record: bytes::Bytes) -> Result<bool, StoreError> {
-    let Err(error) = endpoint.put_named(name, record.clone()).await else { return Ok(true) };
+    // A full store answers with a 507, which is tried again for long.
+    let refused = async {
+        loop {
+            sleep(OFFERED_FOR).await;
+            if let Some(error) = endpoint.failing_write()
+                && endpoint.ping(name, None).await.is_ok()
+                && endpoint.may_write().await.is_err()
+            {
+                return Err(error);
+            }
+        }
+    };
+    let put = tokio::select! {
+        biased;
+        put = endpoint.put_named(name, record.clone()) => put,
+        refusal = Box::pin(refused) => refusal,
+    };
+    let Err(error) = put else { return Ok(true) };
     tracing::warn!(name, %error, "one of the store's URLs takes no writes, so another cluster's use of it may go unnoticed");
     Ok(super::sound(endpoint.get_named(name).await)? == Some(record))
 }

@@ -41,10 +41,9 @@ impl Mark {
             Err(StoreError::Corrupt(_)) => return Ok(true),
             number => return Ok(number? == Some(self.number)),
         }
-        let number = |name: &String| name.split_once("/checkpoints/")?.1.rsplit('/').next()?.parse().ok();
         let deed = bucket::sound(Deed::read(store).await)?;
         let folder = deed.map(|deed| deed.title.origin().charter.name("checkpoints/")).unwrap_or_default();
-        Ok(store.list_named(&folder).await?.iter().filter_map(number).any(|number| epoch::of(number) >= self.epoch))
+        Ok(last_of_checkpoints(store, &folder).await? >= Some(self.epoch))
     }
 }
 
@@ -71,10 +70,24 @@ pub async fn claim(store: &Store, random: &Random) -> Result<Mark, StoreError> {
     Err(StoreError::Corrupt("the bucket has no epoch left".into()))
 }
 
-/// Gives the other endpoints back, after a restore that has come to nothing.
-pub(super) async fn unmark(store: &Store) -> Result<(), StoreError> {
-    let delete = async |endpoint: Store| endpoint.delete_named(LAST).await;
-    try_join_all(store.each_endpoint().skip(1).map(delete)).await.map(drop)
+/// Gives the other endpoints the `old` cluster's mark again, after a restore that has come to nothing.
+pub(super) async fn give_back(store: &Store, old: &Charter) -> Result<(), StoreError> {
+    let give = async |endpoint: Store| {
+        let epoch = last_of_checkpoints(store, &old.name("checkpoints/")).await?.unwrap_or(0);
+        let number = bucket::sound(bucket::get(store, &format!("{FOLDER}{epoch}")).await)?;
+        match (Mark::at(&endpoint).await?.filter(|mark| mark.epoch > epoch), number) {
+            (None, _) => Ok(()),
+            (_, Some(number)) => endpoint.put_named(LAST, bucket::encode(&Mark { epoch, number })).await,
+            (_, None) => endpoint.delete_named(LAST).await,
+        }
+    };
+    try_join_all(store.each_endpoint().skip(1).map(give)).await.map(drop)
+}
+
+/// The highest epoch of the checkpoints in a folder.
+async fn last_of_checkpoints(store: &Store, folder: &str) -> Result<Option<Epoch>, StoreError> {
+    let number = |name: &String| name.split_once("/checkpoints/")?.1.rsplit('/').next()?.parse().ok();
+    Ok(store.list_named(folder).await?.iter().filter_map(number).map(epoch::of).max())
 }
 
 /// Keeps `to` from giving out an epoch that `from` has.

@@ -1,6 +1,7 @@
 //! Watches whether the bucket is still this cluster's. If not, the node changes nothing there and acknowledges nothing.
 
 pub mod lease;
+pub mod old_nodes;
 pub mod tokens;
 
 use std::{
@@ -18,6 +19,7 @@ use futures::{
 };
 use prometheus_client::metrics::counter::Counter;
 use tidewrack_engine::{Store, StoreError};
+use tidewrack_format::{OLDEST, current, reached};
 use tidewrack_mesh::Addr;
 use tokio::{
     sync::{Mutex, Notify, watch},
@@ -71,7 +73,7 @@ pub struct Bucket {
     is_stranger: AtomicBool,
     /// That of the last accepted loss that this node has gone through.
     mark: parking_lot::RwLock<Option<Mark>>,
-    /// This node and a peer disagree on whether it has something.
+    /// This node and a peer disagree on whether it has something, or it has a later format than this node.
     pub challenged: Notify,
     /// Why it keeps old versions of deleted objects, for the groups that this node leads.
     pub unerased: parking_lot::Mutex<BTreeMap<u32, String>>,
@@ -238,21 +240,46 @@ impl Bucket {
         }
     }
 
-    async fn look(&self) -> Result<Option<Loss>, StoreError> {
+    /// That of the deed, as it was last read.
+    pub fn format(&self) -> u8 {
+        self.deed.lock().as_ref().map_or(OLDEST, |deed| deed.format)
+    }
+
+    /// Moves on to the [format](Self::format) that the bucket had `before` it was seen to be the other nodes', if it has that still.
+    /// No node takes a format on less, since an upgrade may have been rehearsed on a copy.
+    pub async fn take_format(&self, before: u8) -> Outcome<()> {
+        if before > current() {
+            self.confirm().await?;
+            reached(before.min(self.format()));
+        }
+        Ok(())
+    }
+
+    async fn read_deed(&self) -> Result<Result<Deed, Loss>, StoreError> {
         let known = self.deed.lock().clone();
-        self.is_unanswered.store(true, Ordering::Relaxed);
-        let found = match known {
-            Some(deed) if deed.stands(&self.store).await? => Ok(deed),
+        match known {
+            Some(deed) if deed.stands(&self.store).await? => Ok(Ok(deed)),
             Some(_) => {
                 self.doubts.fetch_add(1, Ordering::Relaxed);
                 scopeguard::defer!(_ = self.doubts.fetch_sub(1, Ordering::Relaxed));
-                self.charter.deed(&self.store).await?
+                self.charter.deed(&self.store).await
             }
-            None => self.charter.deed(&self.store).await?,
+            None => self.charter.deed(&self.store).await,
+        }
+    }
+
+    async fn look(&self) -> Result<Option<Loss>, StoreError> {
+        self.is_unanswered.store(true, Ordering::Relaxed);
+        let found = match self.read_deed().await {
+            Err(StoreError::UnknownFormat(_)) => Err(Loss::Later),
+            found => found?,
         };
         let loss = found.as_ref().err().copied();
         *self.deed.lock() = found.ok();
         self.owner.note(loss);
+        if self.format() > current() {
+            self.challenged.notify_one();
+        }
         self.is_unanswered.store(false, Ordering::Relaxed);
         Ok(loss)
     }

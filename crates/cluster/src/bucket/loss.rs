@@ -53,12 +53,18 @@ pub enum Loss {
          Give the node that --store-url, or else an empty data folder"
     )]
     History,
+    /// Nodes tell each other of it as [`Self::Foreign`], which release 0.3.0 knows.
+    #[error(
+        "the bucket has a later format than this node knows: its cluster was upgraded, or one that was restored from it. \
+         Keep the data folder, and start the node with the later release"
+    )]
+    Later,
 }
 
 impl Loss {
     /// Whether another cluster may be taking spans in this one's place.
     pub fn is_to_another(self) -> bool {
-        matches!(self, Self::Restored | Self::Succeeded | Self::Foreign)
+        matches!(self, Self::Restored | Self::Succeeded | Self::Foreign | Self::Later)
     }
 }
 
@@ -68,7 +74,7 @@ impl Charter {
     pub(super) async fn deed(&self, store: &Store) -> Result<Result<Deed, Loss>, StoreError> {
         loop {
             let deed = match Deed::read(store).await {
-                Err(StoreError::Corrupt(_)) if self.is_alone_in(store).await? => {
+                Ok(None) | Err(StoreError::Corrupt(_)) if Box::pin(self.is_alone_in(store)).await? => {
                     tracing::warn!("the bucket has no whole deed, so this node writes its cluster's again");
                     Deed::found(store, self.clone()).await?;
                     Deed::read(store).await?
@@ -77,14 +83,14 @@ impl Charter {
             };
             let Some(deed) = deed else { return Ok(Err(Loss::Missing)) };
             let title = if let Stage::Restoring(from) = &deed.title.stage { from } else { &deed.title };
-            if title.charter != *self {
+            if title.charter != *self && !title.charter.stands_in_for(self) {
                 return Ok(Err(self.loss_to(title, store).await));
             }
-            tidewrack_format::reached(deed.format);
             // The deed of an upgrade is written again if it has been lost.
-            let is_enough = !deed.is_the_only() && deed.format == tidewrack_format::current();
+            let is_enough = !deed.is_the_only() && deed.format >= tidewrack_format::current();
             let own = match title.stage {
                 Stage::Earlier(_) => Title::held(self.clone()),
+                _ if title.charter != *self => Title { charter: self.clone(), ..title.clone() },
                 _ if *title == deed.title && is_enough => return deed.mark(store).await.map(|()| Ok(deed)),
                 _ => title.clone(),
             };
@@ -99,6 +105,7 @@ impl Charter {
         loop {
             let deed = self.deed(store).await?.map_err(Fault::unavailable)?;
             if deed.format >= format {
+                tidewrack_format::reached(format);
                 return Ok(());
             }
             Deed { format, ..deed.clone() }.advance(store, deed.title).await?;

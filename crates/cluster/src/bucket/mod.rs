@@ -28,6 +28,7 @@
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
 //! | `{cluster}/fences/{group}/{epoch}` | the node that accepts a loss of the group's majority, and those that have answered it |
 //! | `{cluster}/reached/{group}` | at each endpoint but the first, the number of a checkpoint; see [`progress`] |
+//! | `{cluster}/reached/run` | the same in a backup, with the number of its last run |
 //!
 //! Each record is a format version byte and postcard. A node's data folder has its [`Charter`] as `charter`,
 //! followed by its XXH3-64.
@@ -44,6 +45,7 @@ mod border;
 mod charter;
 mod checks;
 mod deed;
+mod deedless;
 pub mod endpoints;
 pub mod epochs;
 mod forming;

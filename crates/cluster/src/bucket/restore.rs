@@ -19,7 +19,7 @@ use super::{
     Charter,
     deed::{Deed, Stage, Title},
     encode, endpoints, epochs, get,
-    guard::lease::refuse_if_cut_off,
+    guard::old_nodes::refuse_if_cut_off,
     progress,
     roll_call::{TIME_TO_ANSWER, while_stopped},
     sound,
@@ -46,6 +46,8 @@ pub struct Restore {
     pub quick: bool,
     /// To lift the teams' retentions, which may have been made longer since the checkpoints.
     pub without_retention: bool,
+    /// No other cluster uses any of the store's URLs, so the first may be older than the others.
+    pub unshared: bool,
 }
 
 /// Reports what the bucket holds and what a restore would lose. If confirmed, and no node is running on it, it also makes
@@ -84,10 +86,11 @@ pub async fn restore_asking(
 ) -> Result<String, StartError> {
     let (before, random) = (Deed::required(store, asked.without_damaged).await?, Random::new(&seed));
     let old = before.title.origin();
-    if !asked.without_damaged
-        && let Some(&group) = progress::groups_behind(store, &old.charter).await?.first()
-    {
-        return Err(StartError::Mismatch(progress::refusal(group, "add --without-damaged")));
+    for group in progress::groups_behind(store, &old.charter).await? {
+        // A group without any checkpoint is damaged, and is reported so.
+        if !asked.unshared && !old.charter.checkpoints(store, group).await?.is_empty() {
+            return Err(StartError::Mismatch(progress::refusal(group, "add --unshared")));
+        }
     }
     // An earlier restore's id is not taken again, even with the same seed.
     let new = old.charter.successor(random.number().wrapping_add(before.number << 32), secret);
@@ -113,7 +116,7 @@ pub async fn restore_asking(
         }
     };
     let stage = Stage::Restored { from: Box::new(old.clone()), is_settled: false };
-    fence.advance(store, Title { charter: new, stage }).await?.ok_or_else(overtaken)?;
+    fence.hand_over(store, Title { charter: new, stage }).await?.ok_or_else(overtaken)?;
     reading.delete_checks().await.ok();
     if let Some(unstarted) = unstarted {
         unstarted.delete_records(store, "").await.ok();
@@ -142,15 +145,12 @@ async fn prepare(
     // A cluster that is running must not be disturbed, so it gets its time to answer first.
     let answers = sleep(TIME_TO_ANSWER * u32::from(!before.title.charter.is_of_backup()));
     let (Examined { read, checkpoints, report }, ()) = futures::try_join!(look, answers.map(Ok))?;
-    // Nodes of earlier releases can't be asked.
-    if !matches!(old.stage, Stage::Earlier(_)) {
-        refuse_if_cut_off(store, &old.charter, networks).await?;
-    }
+    refuse_if_cut_off(store, &old.charter, networks).await?;
     if !endpoints::claim(store, &old.charter, random.number()).await? {
         return Err(overtaken());
     }
     let fence = Title { charter: new.clone(), stage: Stage::Restoring(Box::new(old.clone())) };
-    let fence = before.advance(store, fence).await?.ok_or_else(overtaken)?;
+    let fence = before.hand_over(store, fence).await?.ok_or_else(overtaken)?;
     if newest_checkpoints(store, &old.charter).await? != read {
         return Err(overtaken());
     }
@@ -167,8 +167,8 @@ async fn prepare(
 /// Gives the bucket back after a restore for the `new` cluster has failed.
 async fn withdraw(store: &Store, new: &Charter, before: Title) -> Result<(), StoreError> {
     if let Some(fence) = Deed::read(store).await?.filter(|deed| deed.title.charter == *new) {
-        fence.advance(store, before).await?;
-        epochs::unmark(store).await?;
+        fence.hand_over(store, before.clone()).await?;
+        epochs::give_back(store, &before.origin().charter).await?;
     }
     new.delete_records(store, "").await
 }
@@ -195,8 +195,8 @@ pub async fn undo_restore(store: &Store, random: u64) -> Result<String, StartErr
         return Err(StartError::Mismatch(format!("{cause}, so nothing was changed")));
     };
     while_stopped(store, new, random, std::future::ready(Ok(()))).await?;
-    deed.advance(store, old.clone()).await?.ok_or_else(overtaken)?;
-    epochs::unmark(store).await?;
+    deed.hand_over(store, old.clone()).await?.ok_or_else(overtaken)?;
+    epochs::give_back(store, &old.charter).await?;
     new.delete_records(store, "").await.ok();
     Ok(match old.charter.is_of_backup() {
         true => "The bucket is a backup again.".into(),
@@ -221,7 +221,10 @@ pub async fn nodes_without_roll_call(store: &Store) -> Result<BTreeSet<Addr>, St
     Ok(nodes)
 }
 
-async fn newest_checkpoints(store: &Store, charter: &Charter) -> Result<Vec<Option<Checkpoint>>, StoreError> {
+pub(super) async fn newest_checkpoints(
+    store: &Store,
+    charter: &Charter,
+) -> Result<Vec<Option<Checkpoint>>, StoreError> {
     try_join_all((0..charter.groups).map(async |group| sound(charter.newest_checkpoint(store, group).await))).await
 }
 
@@ -284,14 +287,15 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
 fn expiring(checkpoints: &[Option<Checkpoint>], now: u64) -> String {
     let has_passed_some = |view: &&View| {
         let cutoff = retention::cutoff(view.settings.retention, now.saturating_mul(1_000_000_000));
-        view.segments.values().any(|sealed| sealed.bounds().starts.0 < cutoff)
+        view.segments.values().any(|sealed| sealed.expiring().starts.0 < cutoff)
+            || view.found.values().any(|found| found.starts.0 < cutoff)
     };
     let teams = Vec::from_iter(views(checkpoints).filter(has_passed_some).map(|view| &view.settings.name));
     if teams.is_empty() {
         return String::new();
     }
     format!(
-        "\n{} teams have spans past their retention, which the restored cluster erases from this bucket at once: {:?}. If a \
+        "\n{} teams have spans or annotations past their retention, which the restored cluster erases from this bucket at once: {:?}. If a \
          retention has been made longer since, add --without-retention, and set them all again afterwards.",
         teams.len(),
         &teams[..teams.len().min(NAMED)]
@@ -302,7 +306,7 @@ fn expiring(checkpoints: &[Option<Checkpoint>], now: u64) -> String {
 pub(super) fn outdated_groups(groups: &BTreeSet<u32>) -> String {
     let line = |group| {
         format!(
-            "\nThe newest checkpoint of ledger group {group} is corrupt. The one before it may lack flushed spans, and have \
+            "\nThe newest checkpoint of ledger group {group} is corrupt or missing. The one before it may lack flushed spans, and have \
              keys that were revoked."
         )
     };

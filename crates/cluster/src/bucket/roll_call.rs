@@ -73,9 +73,11 @@ async fn ask<T, E: From<StoreError>>(
 ) -> Result<Result<T, Reply>, E> {
     let (call, present, question) = (charter.name(CALL), charter.name(PRESENT), encode(&question));
     let put = async |(at, endpoint): (usize, Store)| {
-        endpoint.delete_named(&present).await?;
-        match at {
-            0 => endpoint.put_named(&call, question.clone()).await.map(|()| Some(endpoint)),
+        match (at, endpoint.delete_named(&present).await) {
+            (0, Ok(())) => endpoint.put_named(&call, question.clone()).await.map(|()| Some(endpoint)),
+            (0, Err(error)) => Err(error),
+            // No node could answer there. It is passed over like one that takes no writes.
+            (_, Err(_)) => endpoint.has_named(&call).await.map(|_| None),
             _ => Ok(offer(&endpoint, &call, question.clone()).await?.then_some(endpoint)),
         }
     };
@@ -110,7 +112,7 @@ async fn ask<T, E: From<StoreError>>(
         endpoint.delete_named(&call).await?;
         endpoint.delete_named(&present).await
     };
-    try_join_all(store.each_endpoint().map(clear)).await?;
+    try_join_all(asked.iter().cloned().map(clear)).await?;
     outcome
 }
 

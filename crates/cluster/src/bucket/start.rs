@@ -68,8 +68,11 @@ impl Charter {
             let Some(deed) = Deed::read(store).await? else {
                 return refuse("the bucket has no charter; check the store's URL, or put its `named/charters/` back");
             };
-            tidewrack_format::reached(deed.format);
             let Title { mut charter, stage } = deed.title.clone();
+            // Once there are members, their word counts, since this may be a copy of their bucket.
+            if deed.format > tidewrack_format::current() && !charter.is_formed(store).await? {
+                tidewrack_format::reached(deed.format);
+            }
             match stage {
                 _ if charter.is_of_backup() => {
                     return refuse("the bucket holds a backup; run `tidewrack restore` on it first");

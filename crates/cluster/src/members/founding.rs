@@ -13,6 +13,7 @@ use crate::{
     Config, StartError,
     base::{
         fault::{Fault, Outcome},
+        peer::is_other_release,
         random::Random,
     },
     bucket::{self, Charter, FORMED},
@@ -23,6 +24,7 @@ use crate::{
 const HELLO: u32 = 0;
 /// Wrong keys and a wrong bucket are refused sooner than this. An outage is tried for longer.
 const REFUSED_WITHIN: Duration = Duration::from_secs(15);
+const FORMED_CHECK: Duration = Duration::from_secs(20);
 const HELLO_PATIENCE: Duration = Duration::from_millis(300);
 
 pub fn serve_hello(members: &Members) {
@@ -41,9 +43,19 @@ pub fn other_setting(failure: &impl ToString) -> Option<String> {
     }
 }
 
-/// Whether a call failed because the peer runs another release.
-pub fn is_other_release(failure: &impl ToString) -> bool {
-    failure.to_string().contains("speaks protocol")
+/// Writes the record [`FORMED`] again if the bucket loses it. Without it no node could join.
+pub async fn keep_formed(members: Arc<Members>) {
+    members.formed.subscribe().wait_for(|&formed| formed).await.ok();
+    let (store, charter) = (members.cx.engine.store(), &members.charter);
+    loop {
+        members.cx.tasks.tick(FORMED_CHECK).await;
+        if members.ledger.root.leads(0)
+            && charter.is_formed(store).await == Ok(false)
+            && members.bucket.confirm().await.is_ok()
+        {
+            store.create_named(&charter.name(FORMED), Bytes::new()).await.ok();
+        }
+    }
 }
 
 /// Finds or founds the node's cluster. While a seed runs, a node that needs the bucket for that waits out its outage.

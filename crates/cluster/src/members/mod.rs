@@ -30,7 +30,7 @@ use std::{
 
 pub use clocks::{AgreedTime, Clocks, Reading, too_few_clocks};
 pub use detour::Detour;
-pub use founding::{find_cluster, is_other_release};
+pub use founding::find_cluster;
 pub use heartbeat::HEARTBEAT;
 pub use homes::Demand;
 use parking_lot::{Mutex, MutexGuard};
@@ -173,6 +173,7 @@ impl Members {
         founding::serve_hello(self);
         self.point_at_voters();
         self.cx.tasks.keep_running(join);
+        self.cx.tasks.keep_running(founding::keep_formed(self.clone()));
         self.cx.tasks.keep_running(discovery::tend(self.clone()));
         self.cx.tasks.keep_running(heartbeat::send(self.clone()));
         self.cx.tasks.keep_running(space::tend(self.cx.clone(), self.disk.clone(), self.journal.clone()));

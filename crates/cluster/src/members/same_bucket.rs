@@ -3,6 +3,7 @@
 //! So the node stores a token that is new, and asks the root voters and a few other members whether they see it. It changes
 //! nothing else in the bucket until they do. Nodes that have passed this outweigh those that have not, so a running cluster
 //! keeps its bucket however many nodes start on a copy. If none has, as after a power cut, most of the voters decide.
+//! So they do in a tie. Until then both sides stay, and each [keeps the other from sealing](super::second_look).
 //!
 //! A newcomer stays out of the roster until it has passed, so it gets no vote and no spans, and has no say in this test.
 
@@ -19,7 +20,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::{Members, Placement, health::Test};
 use crate::{
     Error,
-    base::fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        peer::frame,
+    },
     bucket::{
         roll_call::lease::Sees,
         tokens::{Sighting, Token},
@@ -36,13 +40,17 @@ const PATIENCE: (Duration, Duration) = (Duration::from_secs(2), Duration::from_s
 const PAUSE: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(10));
 
 /// Whether the bucket is the cluster's, if these answers tell. This node's own is among them.
-fn verdict(answers: &BTreeMap<Addr, Sighting>, voters: &[Addr]) -> Option<bool> {
+fn verdict(answers: &BTreeMap<Addr, Sighting>, voters: &[Addr], has_passed: bool) -> Option<bool> {
     let passed = |sees| answers.values().filter(|answer| answer.has_passed && answer.sees == sees).count();
-    let agreeing = voters.iter().filter(|voter| answers.get(*voter).is_some_and(|answer| answer.sees)).count();
+    let most_voters = |sees| {
+        2 * voters.iter().filter(|it| answers.get(*it).is_some_and(|answer| answer.sees == sees)).count() > voters.len()
+    };
     if passed(true) != passed(false) {
         Some(passed(true) > passed(false))
-    } else if 2 * agreeing > voters.len() {
+    } else if most_voters(true) {
         Some(true)
+    } else if has_passed {
+        most_voters(false).then_some(false)
     } else {
         answers.values().any(|answer| !answer.sees).then_some(false)
     }
@@ -95,27 +103,30 @@ impl Members {
         Token { number: self.cx.random.number(), has_passed: self.bucket.is_shared() }
     }
 
-    pub(super) async fn sighting_by(&self, peer: &Addr, token: Token) -> Outcome<Sighting> {
-        self.cx.call(peer, &Sees(Some(token))).await?.token.ok_or_else(Fault::garbled)
+    pub(super) async fn sighting_by(&self, peer: &Addr, token: Token, passed_over: Vec<u8>) -> Outcome<Sighting> {
+        self.cx.send::<Sees>(peer, frame(&Sees(Some(token)), passed_over)).await?.0.token.ok_or_else(Fault::garbled)
     }
 
     /// Fails unless each of these nodes shows that it has this node's bucket.
     pub async fn require_same_bucket(&self, nodes: &BTreeSet<Addr>) -> Outcome<()> {
-        let (me, token) = (&self.cx.me, self.new_token());
+        let (me, token, format) = (&self.cx.me, self.new_token(), self.bucket.format());
+        if nodes.iter().all(|node| node == me) {
+            return self.bucket.take_format(format).await;
+        }
+        let passed_over = self.bucket.offer_token(token).await?;
         let refusal = |peer, cause| format!("node {peer} {cause}, so nothing was changed. Put that right, or stop it");
-        let ask = async |peer: Addr| match timeout(PATIENCE.1, self.sighting_by(&peer, token)).await {
+        let ask = async |peer: Addr| match timeout(PATIENCE.1, self.sighting_by(&peer, token, passed_over.clone()))
+            .await
+        {
             Ok(Ok(Sighting { sees: true, .. })) => Ok(()),
             Ok(Ok(_)) => Err(Error::Invalid(refusal(peer, format!("has another copy of the bucket than {me}"))).into()),
             _ => Err(Fault::unavailable(refusal(peer, format!("has not shown that it has the same bucket as {me}")))),
         };
         let asks = Vec::from_iter(nodes.iter().filter(|node| *node != me).cloned().map(ask));
-        if asks.is_empty() {
-            return Ok(());
-        }
-        self.bucket.show_token(token).await?;
         let outcome = try_join_all(asks).await;
         self.bucket.remove_token(token).await;
-        outcome.map(drop)
+        outcome?;
+        self.bucket.take_format(format).await
     }
 
     /// Acts on the verdict, and returns the voters that have not answered. Once a node that has passed has outweighed this one,
@@ -130,19 +141,31 @@ impl Members {
         voters.retain(|_| placement.roster.version > 0);
         let token = self.new_token();
         let mut answers = BTreeMap::from([(cx.me.clone(), Sighting { sees: true, has_passed: token.has_passed })]);
+        let mut format = bucket.format();
         if !peers.is_empty() {
             bucket.show_token(token).await?;
-            let ask = async |peer: Addr| Some((peer.clone(), self.sighting_by(&peer, token).await.ok()?));
+            format = bucket.format();
+            let ask = async |peer: Addr| Some((peer.clone(), self.sighting_by(&peer, token, Vec::new()).await.ok()?));
             let (mut calls, began) = (FuturesUnordered::from_iter(peers.clone().into_iter().map(ask)), Instant::now());
-            while let patience = verdict(&answers, &voters).map_or(PATIENCE.1, |_| PATIENCE.0)
+            while let patience = verdict(&answers, &voters, token.has_passed).map_or(PATIENCE.1, |_| PATIENCE.0)
                 && let Ok(Some(answer)) = timeout_at(began + patience, calls.next()).await
             {
                 answers.extend(answer);
             }
         }
         let has_passed_with = |sees| answers.values().any(|answer| answer.has_passed && answer.sees == sees);
-        if let Some(is_shared) = verdict(&answers, &voters).filter(|_| !*is_outweighed || has_passed_with(true)) {
+        let verdict = verdict(&answers, &voters, token.has_passed);
+        if verdict.is_none() && has_passed_with(false) {
+            tracing::error!(
+                "this node and another have different copies of the bucket; nothing is sealed until a third decides"
+            );
+        }
+        if let Some(is_shared) = verdict.filter(|_| !*is_outweighed || has_passed_with(true)) {
             *is_outweighed = !is_shared && has_passed_with(false);
+            if is_shared {
+                // Failing this, the next look at the deed calls for another comparison.
+                bucket.take_format(format).await.ok();
+            }
             bucket.note_shared(is_shared);
             if is_shared && self.applied_to.lock().is_some() {
                 self.must_report.notify_one();

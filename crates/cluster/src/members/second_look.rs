@@ -74,14 +74,17 @@ impl Members {
     /// [compare their buckets](super::same_bucket), after which one side stands aside.
     #[crate::boxed]
     pub async fn show(&self, uploaded: Uploaded) -> Outcome<()> {
-        let began = Instant::now();
+        let (began, mut was_missed) = (Instant::now(), false);
         loop {
-            match self.do_others_see(&uploaded).await? {
+            match self.do_others_see(&uploaded, was_missed).await? {
                 Some(true) => return Ok(()),
                 Some(false) if !uploaded.is_in(self.cx.engine.store()).await? => {
                     return Err(Fault::elsewhere("what this node has just stored is not in its bucket"));
                 }
-                Some(false) => self.bucket.challenged.notify_one(),
+                Some(false) => {
+                    was_missed = true;
+                    self.bucket.challenged.notify_one();
+                }
                 None => {}
             }
             self.bucket.is_kept()?;
@@ -93,12 +96,12 @@ impl Members {
     }
 
     /// `None` if none of them can tell. The store may then be down, and have failed over for this node alone. But a single
-    /// sick node does not outweigh this one.
-    async fn do_others_see(&self, uploaded: &Uploaded) -> Outcome<Option<bool>> {
+    /// sick node does not outweigh this one, unless it is known to have another bucket.
+    async fn do_others_see(&self, uploaded: &Uploaded, was_missed: bool) -> Outcome<Option<bool>> {
         let (placement, mut peers) = (self.placement(), self.witnesses());
         let members = &placement.roster.members;
         peers.retain(|peer| members.get(peer).is_some_and(|member| member.up));
-        let is_alone = matches!(&peers[..], [only] if self.is_sick(&placement, only));
+        let is_alone = !was_missed && matches!(&peers[..], [only] if self.is_sick(&placement, only));
         if !peers.iter().any(|peer| self.healthy(&placement, peer) && !self.is_sick(&placement, peer)) {
             let stays = |voter: &&Addr| members.get(*voter).is_some_and(|member| member.standing != Standing::Left);
             let voters = placement.roster.voters.last().into_iter().flatten().filter(stays);
@@ -114,8 +117,8 @@ impl Members {
         // Nodes of release 0.3.0 can only look for a token.
         let token = self.new_token();
         self.bucket.show_token(token).await?;
-        let ask = async |peer: Addr| match self.sighting_by(&peer, token).await? {
-            Sighting { sees: false, has_passed: false } => Err(Fault::elsewhere("it may have a copy")),
+        let ask = async |peer: Addr| match self.sighting_by(&peer, token, Vec::new()).await? {
+            Sighting { sees: false, has_passed: false } if !is_alone => Err(Fault::elsewhere("it may have a copy")),
             Sighting { sees, .. } => Ok(sees),
         };
         let verdict = agreed(peers.into_iter().map(ask).collect()).await.or(is_alone.then_some(true));

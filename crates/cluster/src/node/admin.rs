@@ -86,8 +86,18 @@ impl Node {
     /// Succeeds if no other cluster had taken this one's place before the call.
     #[crate::boxed]
     pub async fn check_not_superseded(&self) -> Result<()> {
+        self.after_a_look(self.0.lease.may_answer()).await
+    }
+
+    /// Succeeds if the cluster had not lost its bucket either, so that no backup is about to take its place.
+    #[crate::boxed]
+    pub async fn check_has_bucket(&self) -> Result<()> {
+        self.after_a_look(self.0.lease.may_change_settings()).await
+    }
+
+    async fn after_a_look(&self, check: impl Future<Output = Outcome<()>>) -> Result<()> {
         self.0.has_formed()?;
-        let checked = timeout_at(Instant::now() + LOOKING, self.0.lease.may_answer()).await;
+        let checked = timeout_at(Instant::now() + LOOKING, check).await;
         Ok(checked.map_err(|_| Fault::unavailable("this node has yet to see whether its bucket was restored"))??)
     }
 

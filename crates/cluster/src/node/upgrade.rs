@@ -34,6 +34,7 @@ impl Node {
             }
             let raise = async {
                 bucket.check().await?;
+                bucket.refuse_to_hide_a_restore(&*cx.network, roster.members.keys().cloned().collect()).await?;
                 bucket.charter.raise(cx.engine.store(), format).await
             };
             bucket.while_reachable(raise).await?;

@@ -255,7 +255,7 @@ impl Upkeep {
         }
         if store.each_endpoint().len() > 1 {
             let new = last.map(|last| &*own - &last.objects);
-            progress::note(store, charter, (group, ledger.durable), new.as_ref().unwrap_or(&own)).await?;
+            progress::note(store, charter, (group, ledger.durable), new.as_ref().unwrap_or(&own)).await;
         }
         Ok(own)
     }

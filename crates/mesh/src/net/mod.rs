@@ -182,6 +182,11 @@ pub trait Network: Send + Sync {
         self.call(at, service, lane, body)
     }
 
+    /// Whether an address takes connections and greets none, as that of a paused process does. It takes seconds to tell.
+    fn is_stalled<'a>(&'a self, _address: &'a Addr) -> BoxFuture<'a, bool> {
+        Box::pin(std::future::ready(false))
+    }
+
     /// The name of the node that an address led to when it was last dialled, or else the address itself. It is a hint for finding nodes.
     fn found_at(&self, address: &Addr) -> Addr {
         address.clone()

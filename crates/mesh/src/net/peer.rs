@@ -141,6 +141,11 @@ async fn connect(addr: &Addr) -> io::Result<TcpStream> {
     Err(io::ErrorKind::TimedOut.into())
 }
 
+pub(super) async fn is_stalled(addr: &Addr) -> bool {
+    let Ok(Ok(stream)) = timeout(HANDSHAKE, connect(addr)).await else { return false };
+    timeout(HANDSHAKE / 2, stream.peek(&mut [0])).await.is_err()
+}
+
 /// An address has led to a node of another name.
 #[derive(Debug, thiserror::Error)]
 #[error("that address leads to node {0}")]

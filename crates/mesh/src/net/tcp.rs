@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::handshake::Credentials;
 use super::link::Ticket;
-use super::peer::{Callee, HANDSHAKE, Peer, probe};
+use super::peer::{Callee, HANDSHAKE, Peer, is_stalled, probe};
 use super::server::{self, Services};
 use super::turns::Turns;
 use super::{Addr, Handler, Lane, MAX_BODY, Meter, NetError, Network, Offer, wait_until};
@@ -198,6 +198,10 @@ impl Network for TcpNetwork {
             }
         }
         .boxed()
+    }
+
+    fn is_stalled<'a>(&'a self, address: &'a Addr) -> BoxFuture<'a, bool> {
+        is_stalled(address).boxed()
     }
 
     fn found_at(&self, address: &Addr) -> Addr {

@@ -22,7 +22,7 @@ use bytes::Bytes;
 use openraft::EntryPayload;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tidewrack_format::{current, latest, stored::in_format};
+use tidewrack_format::{current, latest, reached, stored::in_format};
 
 use super::log::Log;
 use super::types::{Command, Entry, LogId, Meta, Vote};
@@ -189,7 +189,11 @@ fn frame_body(bytes: &[u8], salt: u32) -> Option<&[u8]> {
 
 fn split_version(body: &[u8]) -> io::Result<(u8, &[u8])> {
     match body.split_first() {
-        Some((&version, rest)) if (FORMER..=latest()).contains(&version) => Ok((version, rest)),
+        Some((&version, rest)) if (FORMER..=latest()).contains(&version) => {
+            // A crash may have come before the rest of the data folder had the news.
+            reached(version);
+            Ok((version, rest))
+        }
         _ => Err(unreadable(format!("its format is later than version {}", latest()))),
     }
 }

@@ -1,4 +1,5 @@
-//! Keeps a cluster that another has replaced from acknowledging changes to teams, keys and the log. The other would not have them.
+//! Keeps a cluster that has lost its bucket from acknowledging changes to teams, keys and the log. The one that is restored in its
+//! place would not have them.
 
 use axum::{
     extract::{Request, State},
@@ -17,9 +18,13 @@ pub async fn refuse_changes(State(api): State<Api>, _: Admin, request: Request, 
     if !is_change || request.headers().contains_key(RESCUE_HEADER) {
         return Ok(next.run(request).await);
     }
-    api.node.check_not_superseded().await?;
+    // Nodes that only lack their bucket still answer searches, so a revocation must take effect there too.
+    match Vec::from_iter(request.uri().path().split('/').skip(3))[..] {
+        ["keys", _] | ["teams", _, "keys", _] => api.node.check_not_superseded().await?,
+        _ => api.node.check_has_bucket().await?,
+    }
     let response = next.run(request).await;
     // The node may have been paused in between. A 404 counts too, since a client takes it for a success.
-    api.node.check_not_superseded().await?;
+    api.node.check_has_bucket().await?;
     Ok(response)
 }

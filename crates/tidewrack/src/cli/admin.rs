@@ -238,7 +238,15 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 async fn upgrade(client: &Client, yes: bool) -> Result<()> {
-    let report: ClusterReport = client.get(&["admin", "status"]).await?;
+    let began = std::time::Instant::now();
+    let report = loop {
+        let report: ClusterReport = client.get(&["admin", "status"]).await?;
+        if report.nodes.iter().any(|node| node.up && node.latest_format > 0) {
+            break report;
+        }
+        ensure!(began.elapsed().as_secs() < 10, "no node has reported its release yet, so nothing was changed");
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    };
     let format = report.nodes.iter().map(|node| node.latest_format).fold(report.format, u8::max);
     ensure!(
         yes || format == report.format,

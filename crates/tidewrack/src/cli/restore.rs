@@ -40,6 +40,10 @@ pub struct Args {
     /// Lift every team's retention, so that nothing expires until you have set them again
     #[arg(long, conflicts_with_all = ["share", "undo"])]
     without_retention: bool,
+    // It is off because a list that mixes copies and originals would cost the original cluster its objects.
+    /// No other cluster uses any of the URLs, so go on though the first is older than another, as a copy of a running cluster may be
+    #[arg(long, conflicts_with_all = ["share", "undo"])]
+    unshared: bool,
     /// Only read this share of the objects, such as 3/16, and note in the bucket which are whole. For two days no run reads those again
     #[arg(long, value_name = "I/N", conflicts_with_all = ["yes", "without_damaged", "quick", "undo"])]
     share: Option<Share>,
@@ -73,6 +77,7 @@ pub async fn run(args: Args) -> Result<()> {
         without_damaged: args.without_damaged,
         quick: args.quick,
         without_retention: args.without_retention,
+        unshared: args.unshared,
     };
     let report = tidewrack_cluster::restore_asking(&store, &secret, process::random()?, asked, &networks, now).await?;
     terminal::report(&report)?;

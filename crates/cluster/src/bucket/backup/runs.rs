@@ -15,7 +15,7 @@ use tidewrack_engine::{Store, StoreError};
 
 use crate::{
     StartError,
-    bucket::{self, Charter, deed::Deed},
+    bucket::{self, Charter, deed::Deed, progress},
     ledger::Checkpoint,
 };
 
@@ -76,13 +76,29 @@ impl Signs {
     }
 }
 
-/// The numbers of a group's checkpoints that count, lowest first. In a cluster's bucket all do.
-pub(in crate::bucket) async fn counted(store: &Store, charter: &Charter, group: u32) -> Result<Vec<u64>, StoreError> {
-    let numbers = charter.checkpoints(store, group).await?;
-    if charter.is_of_backup() && numbers.len() > 1 {
-        return Ok(Runs::read(store, charter).await?.counted(&numbers));
+/// The numbers of a group's checkpoints that count, lowest first, and whether the last run's is missing. In a cluster's bucket all count.
+pub(in crate::bucket) async fn counted(
+    store: &Store,
+    charter: &Charter,
+    group: u32,
+) -> Result<(Vec<u64>, bool), StoreError> {
+    let mut numbers = charter.checkpoints(store, group).await?;
+    if !charter.is_of_backup() {
+        return Ok((numbers, false));
     }
-    Ok(numbers)
+    loop {
+        let runs = Runs::read(store, charter).await?;
+        let counted = runs.counted(&numbers);
+        if counted.last() >= runs.finished.difference(&runs.withdrawn).max() {
+            return Ok((counted, false));
+        }
+        // That run may have come between the two listings.
+        let again = charter.checkpoints(store, group).await?;
+        if again == numbers {
+            return Ok((counted, true));
+        }
+        numbers = again;
+    }
 }
 
 pub(super) fn overtaken() -> StartError {
@@ -101,12 +117,20 @@ pub(super) struct Run<'a> {
 
 impl<'a> Run<'a> {
     /// This comes before the source is read, and before the backup's objects are listed.
-    pub async fn begin(to: &'a Store, own: &'a Charter) -> Result<Self, StoreError> {
+    pub async fn begin(to: &'a Store, own: &'a Charter) -> Result<Self, StartError> {
+        let heard_of = progress::last_run(to, own).await?;
         let at_first = Signs::read(to, own).await?;
         let groups = try_join_all((0..own.groups).map(|group| latest(to, own, group))).await?;
         let (numbers, earlier): (Vec<_>, _) = groups.into_iter().unzip();
         let Runs { begun, finished, withdrawn } = &at_first.runs;
         let number = numbers.iter().chain(begun).chain(finished).chain(withdrawn).max().map_or(1, |last| last + 1);
+        if heard_of >= Some(number) {
+            return Err(StartError::Mismatch(
+                "the destination's first URL lacks a run that another of its URLs has heard of, so nothing was changed. The \
+                 list mixes a backup with a copy of it. Give the backup's own URLs, or make a new one"
+                    .into(),
+            ));
+        }
         Ok(Self { to, own, number, at_first, earlier })
     }
 
@@ -142,9 +166,10 @@ impl<'a> Run<'a> {
         (is_kept && is_alone).then_some(()).ok_or_else(overtaken)
     }
 
-    /// Deletes the checkpoints and records of the runs before it, once it has finished.
+    /// Once it has finished, tells the other endpoints, and deletes the checkpoints and records of the runs before it.
     pub async fn delete_earlier(&self) -> Result<(), StoreError> {
         let Self { to, own, number, .. } = *self;
+        progress::note_run(to, own, number).await?;
         let of_group = async |group| {
             for older in own.checkpoints(to, group).await?.into_iter().filter(|&older| older < number) {
                 to.delete_named(&own.checkpoint_name(group, older)).await?;

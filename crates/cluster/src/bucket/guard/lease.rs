@@ -9,10 +9,9 @@
 //! the leader and not those who hear it. So [`RELIEF`] after a call was made, every node that runs is looking for itself.
 //!
 //! An outage of the bucket must not stop it. So a round also counts if the node has tried in vain, and has then asked
-//! the voters what they see. A restore in turn asks the voters directly, and gives way to one that is without the bucket.
+//! the voters what they see. A restore in turn [asks the voters directly](super::old_nodes), and gives way to one that is without the bucket.
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -24,8 +23,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::Store;
-use tidewrack_mesh::{Addr, Network};
+use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
@@ -33,18 +31,15 @@ use super::{
     tokens::{Sighting, Token},
 };
 use crate::{
-    SUPERSEDED, StartError,
+    SUPERSEDED,
     base::{
         Context,
         fault::{Fault, Outcome},
-        peer::{Call, Service, call_from_outside},
+        peer::{Call, Service},
     },
     bucket::{
-        Charter, get,
         loss::Loss,
         roll_call::{LOOK_EVERY, RELIEF, TIME_TO_ANSWER},
-        sound,
-        voters::Voters,
     },
 };
 
@@ -66,14 +61,15 @@ struct Clocks {
     woke: Option<Instant>,
 }
 
-/// Asks a node what it sees of the bucket, and may have it look for a token there.
+/// Asks a node what it sees of the bucket, and may have it look for a token there. The payload names the endpoints that were
+/// [passed over](Bucket::offer_token).
 #[derive(Serialize, Deserialize)]
 pub struct Sees(pub Option<Token>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Sight {
     /// Whether it has lost the bucket. It is `None` unless it has lately seen that for itself, or been relieved.
-    loss: Option<Option<Loss>>,
+    pub(super) loss: Option<Option<Loss>>,
     pub token: Option<Sighting>,
 }
 
@@ -82,10 +78,12 @@ impl Call for Sees {
     type Server = Lease;
     type Reply = Sight;
 
-    async fn serve(self, lease: Arc<Lease>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let token = OptionFuture::from(self.0.map(|token| lease.bucket.look_for(token))).await.transpose()?;
+    async fn serve(self, lease: Arc<Lease>, passed_over: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let token =
+            OptionFuture::from(self.0.map(|token| lease.bucket.look_for(token, &passed_over))).await.transpose()?;
         let seen = *lease.bucket.seen.lock();
-        let loss = lease.is_within(seen, TIME_TO_ANSWER).then(|| lease.bucket.owner.loss());
+        let loss = lease.bucket.owner.loss().map(|loss| if loss == Loss::Later { Loss::Foreign } else { loss });
+        let loss = lease.is_within(seen, TIME_TO_ANSWER).then_some(loss);
         Ok((Sight { loss, token }, Vec::new()))
     }
 }
@@ -109,6 +107,13 @@ impl Lease {
             return Err(Fault::unavailable(SUPERSEDED));
         }
         Ok(())
+    }
+
+    /// The same, and no other may yet take it, as one does that is restored from a backup. A node that is alone with a copy of the bucket
+    /// still speaks for its cluster.
+    pub async fn may_change_settings(&self) -> Outcome<()> {
+        self.may_answer().await?;
+        super::refuse_if(self.bucket.loss().filter(|&loss| loss != Loss::Copy))
     }
 
     /// The age of the last round, if that may relieve other nodes.
@@ -184,32 +189,5 @@ impl Lease {
                 bucket.vouch(began);
             }
         }
-    }
-}
-
-/// For a restore whose roll call has stood for its time. It fails if a founder or a voter runs that could not have heard that.
-pub async fn refuse_if_cut_off(
-    store: &Store,
-    charter: &Charter,
-    networks: &[Arc<dyn Network>],
-) -> Result<(), StartError> {
-    let bucket = Arc::new(Bucket::new(charter.clone(), store.clone()));
-    let noted = Voters { bucket, store: store.clone(), of_root: true }.last_noted(0).await?;
-    let founders = sound(get::<Vec<Addr>>(store, &charter.name("founders")).await)?;
-    let nodes = BTreeSet::from_iter(founders.into_iter().chain(noted.map(|noted| noted.voters)).flatten());
-    let is_cut_off = async |node: Addr| {
-        for network in networks {
-            if let Ok(seen) = call_from_outside(&**network, charter.id, &node, &Sees(None)).await {
-                return seen.loss.is_none().then_some(node);
-            }
-        }
-        None
-    };
-    match join_all(Vec::from_iter(nodes.into_iter().map(is_cut_off))).await.into_iter().flatten().next() {
-        None => Ok(()),
-        Some(node) => Err(StartError::Mismatch(format!(
-            "node {node} is running, though it can't reach the bucket, so nothing was changed. It may hold spans that \
-             the bucket lacks: reconnect it and run `tidewrack flush`, and stop every node first"
-        ))),
     }
 }

@@ -115,7 +115,10 @@ impl<'a> Reading<'a> {
             unread.retain(|object| seen.insert(object.id));
             // Small ones are the next to be merged.
             unread.sort_unstable_by_key(|object| object.len);
-            let found = damaged(self.store, unread, self.checks.is_none(), note).await?;
+            let marked = marked(&checkpoints);
+            let (doubted, unread) = unread.into_iter().partition(|object| marked.contains(&object.id));
+            let mut found = damaged(self.store, doubted, false, note).await?;
+            found.extend(damaged(self.store, unread, self.checks.is_none(), note).await?);
             if found.is_empty() {
                 let outdated = BTreeSet::from_iter((age == Some(Age::Outdated)).then_some(group));
                 return Ok(Read { checkpoints, outdated, damaged: failed });
@@ -129,8 +132,7 @@ impl<'a> Reading<'a> {
 
     /// The objects of this share that an earlier run has read lately and no node has found damaged, and the rest.
     fn trusted_and_others(&self, checkpoints: &[Option<Checkpoint>]) -> (Vec<Object>, Vec<Object>) {
-        let marked = views(checkpoints).flat_map(View::irreplaceable).filter(|&(_, is_damaged)| is_damaged);
-        let marked = BTreeSet::from_iter(marked.map(|(object, _)| object.id));
+        let marked = marked(checkpoints);
         let is_own = |object: &Object| xxh3_64(&object.id.to_be_bytes()) % self.share.of == self.share.number - 1;
         let is_trusted = |object: &Object| {
             let age = self.checks.as_ref().and_then(|checks| checks.age(object.id));
@@ -152,6 +154,12 @@ impl<'a> Reading<'a> {
     pub async fn delete_checks(&self) -> Result<(), StoreError> {
         if let Some(checks) = &self.checks { checks.delete_all().await } else { Ok(()) }
     }
+}
+
+/// The objects that a node has found damaged.
+fn marked(checkpoints: &[Option<Checkpoint>]) -> BTreeSet<u128> {
+    let marked = views(checkpoints).flat_map(View::irreplaceable).filter(|&(_, is_damaged)| is_damaged);
+    marked.map(|(object, _)| object.id).collect()
 }
 
 /// Those of the objects that are missing or corrupt. It tells `whole` of each other one as soon as it is read.

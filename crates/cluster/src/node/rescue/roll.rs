@@ -18,14 +18,13 @@ use crate::{
     Error,
     base::{
         fault::{Fault, Outcome},
-        peer::{Call, Service, frame},
+        peer::{Call, Service, frame, is_other_release},
     },
     bucket::roll_call::{self, Reply},
     ledger::{
         ExtentSummary,
         root::{Roster, Standing},
     },
-    members::is_other_release,
     tails::{Holds, Replica, stream},
 };
 

@@ -21,7 +21,8 @@ use crate::{
     world::SECRET,
 };
 
-const CONFIRMED: Restore = Restore { confirmed: true, without_damaged: false, quick: false, without_retention: false };
+const CONFIRMED: Restore =
+    Restore { confirmed: true, without_damaged: false, quick: false, without_retention: false, unshared: false };
 
 /// The bucket's objects with this in their names.
 async fn named(bucket: &Bucket, part: &str) -> Vec<Path> {

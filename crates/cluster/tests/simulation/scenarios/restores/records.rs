@@ -349,3 +349,79 @@ fn a_restored_clusters_bucket_is_restored_however_many_of_its_deeds_are_lost() {
         }
     });
 }
+
+/// Does what a rule that expires old objects would.
+async fn take_away_first_records(bucket: &Bucket) {
+    for part in ["charter", "place", "formed", "founders", "seeds/"] {
+        drop(take_away(bucket, named(bucket, part).await).await);
+    }
+}
+
+#[test]
+fn a_cluster_whose_first_records_are_gone_serves_and_takes_new_nodes() {
+    for is_restarted in [false, true] {
+        play(3, calm(), async |world| {
+            world.seal_each([1]).await;
+            take_away_first_records(&world.bucket).await;
+            if is_restarted {
+                world.restart_all().await;
+            }
+            wait(30_000).await;
+            world.add_machine();
+            world.start_all().await;
+            world.seal_each([2]).await;
+            assert_eq!(world.spans_in(&world.bucket).await, [1, 2].map(span));
+        });
+    }
+}
+
+#[test]
+fn a_bucket_or_a_backup_without_its_first_records_is_restored_and_given_back() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        let kept = Bucket::new(world.sim.rng());
+        world.try_backup(&kept).await.unwrap();
+        for bucket in [&world.bucket, &kept] {
+            take_away_first_records(bucket).await;
+            assert_eq!(world.spans_in(bucket).await, [span(1)]);
+        }
+        world.try_restore().await.unwrap();
+        world.try_undo().await.unwrap();
+        world.start_all().await;
+        world.seal_each([2]).await;
+    });
+}
+
+#[test]
+fn an_earlier_runs_checkpoint_does_not_pass_for_a_missing_one() {
+    play(1, calm(), async |world| {
+        let kept = Bucket::new(world.sim.rng());
+        world.seal_each([1]).await;
+        world.try_backup(&kept).await.unwrap();
+        kept.lock(named(&kept, "checkpoints").await);
+        world.seal_each([2]).await;
+        world.try_backup(&kept).await.unwrap();
+        drop(take_away(&kept, named(&kept, "checkpoints").await.split_off(1)).await);
+        let refusal = world.try_restore_of(&kept, CONFIRMED).await.unwrap_err();
+        assert!(refusal.contains("newest checkpoint of ledger group 0"), "{refusal}");
+        world.try_backup(&kept).await.unwrap();
+        assert_eq!(world.spans_in(&kept).await, [1, 2].map(span));
+    });
+}
+
+#[test]
+fn no_backup_goes_to_an_old_copy_of_a_first_url_beside_the_original_second() {
+    play(1, calm(), async |world| {
+        let [first, second] = &[(); 2].map(|()| Bucket::new(world.sim.rng()));
+        let run = async |first: &Bucket| {
+            let (to, random) = (Bucket::spread(&[first, second]), world.random(|rng| rng.bits()));
+            backup(&world.bucket.store(None), &to, random, false).await
+        };
+        world.seal_each([1]).await;
+        run(first).await.unwrap();
+        let copy = first.copy();
+        run(first).await.unwrap();
+        assert!(run(&copy).await.unwrap_err().to_string().contains("mixes a backup with a copy"));
+    });
+}

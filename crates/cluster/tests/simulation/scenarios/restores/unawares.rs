@@ -165,3 +165,14 @@ fn the_rescue_has_the_seals_that_no_checkpoint_had() {
         assert_eq!(world.until("the rescue is answered", rescue).await.unwrap(), [renamed, span(3), span(4)]);
     });
 }
+
+#[test]
+fn a_bucket_of_a_later_format_is_no_outage() {
+    play(3, calm(), async |world| {
+        world.warm_up().await;
+        let later = vec![tidewrack_format::latest() + 1];
+        world.bucket.store(None).put_named("charter", later.into()).await.unwrap();
+        wait(5_000).await;
+        world.assert_all_refuse().await;
+    });
+}

@@ -67,3 +67,26 @@ fn a_merges_inputs_stay_until_its_output_has_followed_its_checkpoint() {
         world.until("the inputs are deleted", are_gone).await;
     });
 }
+
+#[test]
+fn no_seal_into_a_replica_counts_while_a_third_node_is_down() {
+    // It is a matter of chance which of the two compares first.
+    for round in 0..8 {
+        play(3, calm(), async |world| {
+            world.seal_each([1]).await;
+            world.sim.power_loss(&world.machines()[2].addr);
+            wait(25_000 + 1_300 * round).await;
+            world.save(TEAM, &[span(2)]).await;
+            let stray = world.machines()[round as usize % 2].clone();
+            world.bucket.lead(&stray.addr, &world.bucket.copy());
+            for _ in 0..3 {
+                stray.ask(async |node| node.flush().await).await;
+                wait(5_000).await;
+            }
+            world.bucket.lead(&stray.addr, &world.bucket);
+            world.start_all().await;
+            world.flush().await;
+            assert_eq!(world.spans_in(&world.bucket).await, [1, 2].map(span));
+        });
+    }
+}
