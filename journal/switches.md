@@ -14,4 +14,5 @@ needs something that only the operator has, or has a price that not everyone sho
 | A team's retention | A bound on what it stores, and so on what its counts cost | It deletes for good ([retention.md](retention.md)) | Once the team knows how long it needs its traces |
 | `restore --quick` | It reads the end of each object, not the whole bucket | It misses corruption inside an object ([upload-integrity.md](upload-integrity.md)) | When the outage can't wait for that reading |
 | `--without-damaged` | `backup` and `restore` go on past damage | What the damaged objects held is given up ([backup.md](backup.md)) | When no whole copy is left |
+| `--unshared` | `restore` takes a first URL that is older than the others | A cluster that uses one of the others loses objects there | When all URLs are copies of a cluster that was running |
 | A search's `hint` | The query that was probably meant, tried | It can take several more searches, and up to 2 s. By default only sums and counts by a field pay for any ([hints.md](hints.md)) | Where a person or a model wrote the query. The page, the command line and MCP always ask for it |
