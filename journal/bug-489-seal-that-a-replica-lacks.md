@@ -10,6 +10,8 @@
 
 **Turned down.** Holding back the whole report would make every journal of the group grow. Undoing the seal would need no operator, but the ledger has by then forgotten the identities of the extent's spans, so resends would be saved twice.
 
-**Cost.** Format 6, and about one HEAD for each seal. Searches that need the segment fail until an operator acts.
+**Attempts.** At first a group missed the seals from before its first checkpoint. Once it kept those, `export --unsealed` had spans for a second after their flush, so a flush now waits for the report.
+
+**Cost.** Format 6, about one HEAD for each seal, and one more round to the bucket in a flush. Searches that need the segment fail until an operator acts.
 
 **Test.** `test_a_holder_keeps_the_spans_of_a_seal_…` in `faults/test_copies.py`, which fails without the fix.

@@ -143,18 +143,26 @@ impl Upkeep {
         if !stored.as_ref().is_some_and(|stored| stored.durable == ledger.durable && stored.seen > arrived) {
             self.secure(group, &ledger, &mut stored).await?;
         }
+        drop(stored);
+        // Until then a rescue takes its seals for unsealed.
+        self.report(group, ledger.durable).await;
         let needed = ledger.views().flat_map(|(view, _)| view.irreplaceable());
         Ok(needed.map(|(object, was_damaged)| Needed { object, was_damaged }).collect())
     }
 
-    /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news. The store may have failed over
-    /// to a replica since a seal, so the holders keep an extent until its segment has been seen beside the checkpoint.
+    /// Tells a group that this node leads of the last checkpoint that it has stored, if that is news.
     pub(super) async fn report_checkpoint(&self, group: u32) {
         let stored =
             self.checkpoints[group as usize].stored.try_lock().ok().and_then(|stored| Some(stored.as_ref()?.durable));
-        let Some(ledger) = self.ledger.groups.leading(group) else { return };
         // A group remembers its seals only from its first report on.
-        let durable = stored.unwrap_or(0);
+        self.report(group, stored.unwrap_or(0)).await;
+    }
+
+    /// The store may have failed over to a replica since a seal, so its holders keep the extent until its segment has been seen
+    /// beside the checkpoint.
+    #[crate::boxed]
+    async fn report(&self, group: u32, durable: u64) {
+        let Some(ledger) = self.ledger.groups.leading(group) else { return };
         let seals = if tidewrack_format::current() < 6 { Vec::new() } else { ledger.seals_through(durable) };
         let (secured, unseen_before) = (ledger.secured, ledger.unseen_seals());
         drop(ledger);

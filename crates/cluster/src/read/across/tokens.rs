@@ -41,7 +41,10 @@ pub struct ByTeam<T>(Vec<(TeamId, T)>);
 
 impl<T> ByTeam<T> {
     pub(super) fn of(covered: &Covered, parts: &BTreeMap<usize, Part>, each: impl Fn(&Part) -> Option<T>) -> Self {
-        let known = parts.iter().filter_map(|(&at, part)| Some((covered.teams[at].number, each(part)?)));
+        Self::new(parts.iter().filter_map(|(&at, part)| Some((covered.teams[at].number, each(part)?))))
+    }
+
+    pub(super) fn new(known: impl Iterator<Item = (TeamId, T)>) -> Self {
         let step = |last: &mut TeamId, (team, it)| Some((team - std::mem::replace(last, team), it));
         Self(BTreeMap::from_iter(known).into_iter().scan(0, step).collect())
     }

@@ -125,8 +125,6 @@ fn is_whole(route: Route, change: Change, pieces: usize, is_across: bool) -> Res
     play(1, calm(), async |world| {
         world.save(TEAM, &[Version::new(OTHER, 1, 1)]).await;
         world.flush().await;
-        // A seal counts as unsealed until its leader has reported the checkpoint.
-        wait(2_000).await;
         let (expected, machine) = (route.save(world, 0).await, world.any());
         let last = expected.last().unwrap().0.trace;
         let (key, name) = (world.clients.key(TEAM), world.team_statuses().await.remove(0).name);
