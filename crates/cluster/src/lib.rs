@@ -44,7 +44,7 @@ pub use bucket::{
 pub use node::{Advance, Node};
 pub use read::{FieldCursor, NoteReader, TraceReader};
 use tidewrack_boxed::boxed;
-pub use write::{Arrival, Codec, Connection, Packed};
+pub use write::{Codec, Connection, Packed};
 
 /// The engine of the smallest node, with no threads and an empty store.
 #[cfg(test)]

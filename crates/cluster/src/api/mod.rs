@@ -2,6 +2,7 @@
 
 mod across;
 mod aggregate;
+mod arrival;
 mod config;
 mod found;
 mod limits;
@@ -17,6 +18,7 @@ use std::{
 pub(crate) use across::{Access, NamedTeam};
 pub use across::{AcrossKeyStatus, Covered};
 pub use aggregate::{Aggregate, Aggregated, AggregatedRow, By, Measure, Statistic};
+pub use arrival::Arrival;
 pub use config::{Config, Host, Roles};
 pub use found::{Handled, Listed, ListedSpan, Reason, Selection};
 pub use limits::{Limit, TeamLimits};
@@ -146,7 +148,7 @@ pub struct Caller {
     pub seen: Option<u64>,
     /// When its request reached this node. It replaces no copy with the same end that may be much later.
     #[serde(skip)]
-    pub arrived: Option<crate::Arrival>,
+    pub arrived: Option<Arrival>,
     /// Whether its spans may wait a little, to be logged together with others. See [`crate::Connection::is_patient`].
     #[serde(skip)]
     pub is_patient: bool,

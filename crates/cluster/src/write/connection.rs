@@ -6,23 +6,6 @@ use tokio::time::Instant;
 
 use super::limits::LULL;
 
-/// When a client's request reached this node.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub struct Arrival {
-    /// When it came off its socket.
-    pub at: Instant,
-    /// When the first of the requests did that it has waited behind on its connection.
-    pub queued_since: Instant,
-}
-
-impl Arrival {
-    /// That of a request which has just come, behind no other.
-    pub fn now() -> Self {
-        let at = Instant::now();
-        Self { at, queued_since: at }
-    }
-}
-
 /// The recent writes of one client's connection.
 #[derive(Default)]
 pub struct Connection {

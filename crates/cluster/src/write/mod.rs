@@ -25,7 +25,7 @@ mod writer;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-pub use connection::{Arrival, Connection};
+pub use connection::Connection;
 pub use packed::{Codec, Packed};
 use parking_lot::Mutex;
 use tidewrack_mesh::Addr;
