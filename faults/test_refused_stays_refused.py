@@ -4,6 +4,7 @@ import shutil
 import time
 
 from rig import background, expect, missed, takes, wait
+from rig.api import ADMIN
 from rig.otlp import request, span
 from test_lost_and_found import HOLDING, START, VOTING, listed, texts, version
 
@@ -65,7 +66,7 @@ def test_an_import_of_all_leaves_out_what_got_a_412_or_a_401(rig):
     site.outage(True)
     site.put(leaked["api_key"], [version(1, "right"), version(2, "right")])
     assert site.ask("POST", "/v1/traces", key, REFUSED, STALE).status == 412
-    site.admin("DELETE", f"/teams/acme/keys/{leaked['id']}")
+    assert site.once("DELETE", f"/v1/admin/teams/acme/keys/{leaked['id']}", ADMIN).status == 503
     assert site.post(leaked["api_key"], [version(4, "revoked")]).status == 401
     lose_the_ledger(site)
     expect(texts(site, key) == ["right"] * 2, f"{texts(site, key)} stand")
@@ -94,7 +95,7 @@ def test_a_401_from_a_deleted_team_is_not_saved_if_the_deletion_is_lost(rig):
 
     clients = [background(first_refused, range(first, 10**5, 16)) for first in range(1, 17)]
     time.sleep(1)
-    site.admin("DELETE", "/teams/acme")
+    assert site.once("DELETE", "/v1/admin/teams/acme", ADMIN).status == 503
     refused = [client.result() for client in clients]
     lose_the_ledger(site)
     saved = [number for number in refused if site.count(key, f"n{number}")]
