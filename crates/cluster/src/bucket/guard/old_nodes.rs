@@ -63,6 +63,8 @@ impl Bucket {
     /// For the upgrade of a restored cluster, which has these `members`. It fails if a node of the old one may not know of the restore,
     /// since release 0.3.0 takes a bucket of a later format for an outage, and serves on.
     pub async fn refuse_to_hide_a_restore(&self, network: &dyn Network, members: BTreeSet<Addr>) -> Outcome<()> {
+        // The last look may be from before the cluster formed.
+        self.confirm().await?;
         let stage = self.deed.lock().as_ref().map(|deed| deed.title.stage.clone());
         let Some(Stage::Succeeded(old)) = stage else { return Ok(()) };
         let is_unaware = async |node: Addr| {
