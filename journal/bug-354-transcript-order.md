@@ -4,7 +4,7 @@ A model tester found it. JavaScript's clock starts spans at whole milliseconds, 
 
 **Cause.** A result waited for its span's end though an input had repeated it. Spans with equal starts came in the order of their ids. Only a child could be a second record of a call. Any span's output was the assistant's.
 
-**Fix.** An input that repeats a waiting entry shows it there. Equal starts are ordered from the outside in, and then by their ends (`transcript/order.rs`). An agent's input waits for its model's instructions.
+**Fix.** An input that repeats a waiting entry shows it there. Equal starts are ordered from the outside in, and then by their ends (`transcript/order.rs`). An agent's input waits for its model's instructions, if that model gets it.
 Two overlapping spans of different names, with one question and answer, are one call. What a framework's inner step gives, if nobody has said it, is a result under that step's name.
 
 **Cost.** Each span of up to 4 MiB is copied once.

@@ -141,7 +141,7 @@ impl Snapshot {
             if !request.shown_notes().is_empty() {
                 snapshot.add_notes(request, &mut hits, &mut values).boxed().await?;
             }
-            Ok((hits, values, of_page.is_cut))
+            Ok((hits, values, of_page.may_remain))
         };
         let hits = async {
             match matches {
@@ -158,8 +158,10 @@ impl Snapshot {
                 Ok(None)
             }
         };
-        let ((hits, mut values, is_cut), counts, unknown_fields) =
+        let ((hits, mut values, may_remain), counts, unknown_fields) =
             futures::try_join!(hits, counts, self.unknown_fields(request))?;
+        let may_repeat_calls =
+            may_remain || repeats.may_remain || counts.as_ref().is_some_and(|it| it.may_repeat_calls);
         // From here on nothing has the search planned again, so a pool gets these groups once.
         let counts = match counts {
             Some(grouped) => self.totals(grouped, request, pool).boxed().await?,
@@ -177,7 +179,7 @@ impl Snapshot {
             next_cursor: None,
             snapshot: self.reading.tokens(self.current.view.team).write(self.sequence),
             unknown_fields,
-            may_repeat_calls: is_cut || repeats.is_cut,
+            may_repeat_calls,
             segments: self.segments().into(),
             segments_read: self.read.lock().len() as u64,
             stats: self.stats(),

@@ -67,6 +67,8 @@ pub struct Grouped<'a> {
     /// Those of the aggregate, unless they are among the others.
     table: Option<Spills<'a>>,
     is_pooled: bool,
+    /// Whether a key of a trace may have the value of a call's second span.
+    pub may_repeat_calls: bool,
 }
 
 impl Snapshot {
@@ -93,7 +95,8 @@ impl Snapshot {
             Some(aggregate) => Some(self.joined(aggregate, &keyed.groups).boxed().await?),
             None => None,
         };
-        Ok(Grouped { total, groups: keyed.groups, table, is_pooled: false })
+        let (table, may_repeat) = table.unzip();
+        Ok(Grouped { total, groups: keyed.groups, table, is_pooled: false, may_repeat_calls: may_repeat == Some(true) })
     }
 
     /// With a `pool`, the groups go there and only the total is returned.

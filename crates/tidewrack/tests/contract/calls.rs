@@ -130,7 +130,7 @@ fn two_spans_of_one_call_count_once_and_two_calls_twice() {
         ("nested", reply("openai.response", "a", vec![reply("openai.response", "a", vec![])]), one),
         ("three", reply("chat", "a", vec![reply("request", "a", vec![own("a")])]), one),
         ("one id", Tree("ChatOpenAI", chat(json!({})), vec![reply("chat", "a", vec![])]), one),
-        ("one id, side by side", agent(vec![leaf("ChatAnthropic", chat(json!({}))), own("a")]), one),
+        ("one id, side by side", agent(vec![leaf("ChatAnthropic", chat(json!({}))), own("a")]), two),
         ("two ids", reply("chat", "a", vec![own("b")]), two),
         ("a server with one id", agent(vec![reply("chat", "a", vec![]); 2]), two),
         ("ADK's first schema", Tree("call_llm", adk, vec![generate.clone()]), one),
@@ -202,4 +202,53 @@ fn an_attribute_with_the_name_of_a_computed_field_gets_a_hint() {
     let hint = &team.search(json!({"count_by": ["@call.model"]}))["hint"];
     assert!(hint["message"].as_str().unwrap().contains(r#"@"call.model""#));
     assert_eq!(team.search(json!({"q": "@span.root:=true"}))["hint"], Value::Null);
+}
+
+#[test]
+fn calls_are_paired_one_to_one_and_a_doubt_is_told() {
+    let own = |id| reply("anthropic.messages.create", id, vec![]);
+    let traced = |inside| Tree("ChatAnthropic", chat(json!({})), inside);
+    let asked = leaf("Chat Completion", json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": "small"}));
+    check(vec![
+        ("a batch", agent(["a", "b", "c"].map(|id| traced(vec![own(id)])).into()), [3, 300, 30, 0]),
+        ("two requests", traced(vec![own("a"), own("b")]), [2, 200, 20, 0]),
+        ("between two ids", reply("chat", "a", vec![traced(vec![own("b")])]), [2, 200, 20, 0]),
+        ("pairs with one id", agent(vec![reply("chat", "a", vec![own("a")]); 2]), [2, 200, 20, 0]),
+        ("a stream", reply("chat", "a", vec![asked]), [1, 100, 10, 0]),
+    ]);
+    let team = SHARED.team();
+    team.save(agent(vec![traced(vec![]), own("a")]).spans(1));
+    let both = team.search(json!({"q": "@call.model:*", "count": true}));
+    assert!(both["total"] == 2 && both["hint"]["message"].as_str().unwrap().contains("may count twice"));
+}
+
+#[test]
+fn totals_pages_and_tables_agree_on_which_span_is_the_repeat() {
+    let team = SHARED.team();
+    let asked = json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": "sm", "user": "ann"});
+    team.save(Tree("wrapper", asked, vec![reply("chat", "a", vec![])]).spans(1));
+    let mut slow = tool(json!({}), vec![tool(json!({"mcp.method.name": "tools/call"}), vec![])]).spans(2);
+    slow[1]["startTimeUnixNano"] = 900_000_000_000_u64.into();
+    team.save(slow.into_iter().map(|span| with(span, json!({"endTimeUnixNano": 901_000_000_000_u64}))));
+    SHARED.fresh_and_sealed(|| {
+        for (q, spans) in [
+            ("@user:ann @call.model:*", vec![]),
+            ("@call.tool:*", vec![20]),
+            ("@call.model:=sm OR @call.tool:* OR @name:chat", vec![20, 11]),
+            ("NOT @call.model:* NOT @call.tool:*", vec![21, 10]),
+        ] {
+            let reply = team.search(json!({"q": q, "count": true}));
+            assert_eq!((&reply["total"], numbers(&reply["hits"])), (&json!(spans.len()), spans), "{q}");
+        }
+        let table = json!({"q": "@name:chat", "aggregate": {"by": ["TRACE(@call.model)", "TRACE(@user)"]}});
+        assert_eq!(team.search(table)["aggregate"]["rows"], json!([{"by": ["small", "ann"], "values": [1]}]));
+    });
+}
+
+#[test]
+fn many_conditions_leave_room_for_as_many_repeats() {
+    let (team, run) = (SHARED.team(), reply("outer", "a", vec![reply("inner", "a", vec![])]));
+    team.save((1..=2_000).flat_map(|trace| run.spans(trace)));
+    let parts = Vec::from_iter((90..110).map(|tokens| format!("(@call.model:=small @call.input_tokens:={tokens})")));
+    assert_eq!(team.count(&parts.join(" OR ")), 2_000);
 }

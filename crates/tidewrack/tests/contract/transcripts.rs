@@ -223,3 +223,39 @@ fn a_message_that_an_sdk_has_parsed_stays_whole() {
     team.save([chat(1, 2, json!({"input.value": [{"role": "user", "content": typed}]}))]);
     assert_eq!(transcript(&team, 1), [format!("user {typed}")]);
 }
+
+#[test]
+fn what_another_speaker_also_said_is_there() {
+    let team = SHARED.team();
+    let turn = |number, given, gave| step(1, number, json!({"input.value": given, "output.value": gave}));
+    team.save([turn(2, "Due?", "yes"), turn(3, "yes", "Paid")]);
+    assert_eq!(transcript(&team, 1), ["user Due?", "assistant yes", "user yes", "assistant Paid"]);
+    let vote = |number, model: &str, rule: &str| {
+        let given = [said("system", rule), said("user", "Pay")];
+        let own = json!({"gen_ai.response.model": model, "input.value": given, "output.value": "yes"});
+        with(until(step(2, number, own), 9), json!({"name": format!("{model} {rule}")}))
+    };
+    team.save([vote(2, "a", "Polite?"), vote(3, "a", "Safe?"), vote(4, "b", "Safe?")]);
+    assert_eq!(transcript(&team, 2).iter().filter(|line| *line == "assistant yes").count(), 3);
+}
+
+#[test]
+fn typed_messages_stay_text_if_a_step_comes_before_the_model() {
+    let (team, typed) = (SHARED.team(), json!([said("system", "Pay")]).to_string());
+    let found = json!({"openinference.span.kind": "RETRIEVER", "output.value": typed});
+    for (trace, given, first) in [(1, &*typed, tool(1, 3, json!({}))), (2, "Hello", step(2, 3, found))] {
+        let model = chat(trace, 4, json!({"input.value": [said("user", &typed)], "output.value": "No"}));
+        team.save([until(step(trace, 2, json!({"input.value": given})), 9), first, model]);
+        let all = transcript(&team, trace);
+        assert!(!all.contains(&"system Pay".into()) && all.iter().any(|line| line.ends_with(&typed)), "{all:?}");
+    }
+}
+
+#[test]
+fn data_with_the_members_of_a_message_or_a_schema_is_there() {
+    let (team, result, order) = (SHARED.team(), json!({"input_schema": "v2", "note": "Pay"}), json!({"id": "17"}));
+    let (given, gave) =
+        (json!([{"role": "tool", "content": result}]), json!({"role": "assistant", "content": [order]}));
+    team.save([chat(1, 2, json!({"input.value": given, "output.value": gave}))]);
+    assert_eq!(transcript(&team, 1), [format!("tool_result {result}"), format!("assistant {order}")]);
+}

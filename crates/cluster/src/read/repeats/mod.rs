@@ -6,13 +6,14 @@
 //! | The search | The spans that are judged |
 //! |---|---|
 //! | A page of spans that a repeat can only leave | Its hits |
-//! | Any other | The newest [`SUSPECTS`] that may match, up to [`MOST_JUDGED`]. If there are more, only for as long as they have pairs |
+//! | Any other | The newest [`SUSPECTS`] that may match, and then the other calls that may, up to [`MOST_JUDGED`]. If there are more, only for as long as they have pairs |
 //!
 //! See `journal/bug-358-calls-recorded-twice.md`.
 
 mod pairs;
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -24,11 +25,11 @@ use tidewrack_spans::{
     query::{CallField, Condition, Fields, Query, Traces},
 };
 
-use self::pairs::Record;
+use self::pairs::{NEAR, Record, Verdict};
 use super::{
     coordinator::HIT_MEMORY,
     gathered::Room,
-    matches::{Hits, Matches, traces_of},
+    matches::{Hits, Matches},
     scan::Keyed,
     snapshot::Snapshot,
 };
@@ -38,8 +39,6 @@ use crate::{SearchRequest, base::fault::Outcome};
 const MOST_JUDGED: usize = 50_000;
 /// The first page of spans that is read for that, and each later one.
 const PAGES: (usize, usize) = (2_000, 8_000);
-/// Two spans of one call start within so many nanoseconds.
-const NEAR: u64 = 600_000_000_000;
 /// What a repeat adds to a query.
 const REPEAT_BYTES: usize = 40;
 
@@ -69,7 +68,7 @@ fn not(query: Query) -> Query {
     Query::Not(Box::new(query))
 }
 
-fn is_of_call(fields: &Fields) -> bool {
+pub fn is_of_call(fields: &Fields) -> bool {
     fields.base().call_field().is_some()
 }
 
@@ -98,6 +97,37 @@ fn only_loses(query: &Query) -> bool {
     }
 }
 
+/// Whether only a span with `@call` fields can match.
+fn needs_call(query: &Query) -> bool {
+    match query {
+        Query::And(parts) => parts.iter().any(needs_call),
+        Query::Or(parts) => parts.iter().all(needs_call),
+        Query::Not(_) | Query::Trace(_) => false,
+        leaf => names_calls(leaf),
+    }
+}
+
+/// The query in which no repeat meets a condition on `@call`. Their list is long, so it stands there as seldom as it can.
+fn without(query: &Query, repeats: &impl Fn() -> Query) -> Query {
+    let inner = |part: &Query| without(part, repeats);
+    let conditions = query.fields().into_iter().filter(|it| is_of_call(it)).count();
+    let is_of_span = !query.trace_conditions().into_iter().flat_map(Condition::queries).any(names_calls);
+    let of_others = || Query::And(vec![query.clone(), not(repeats())]);
+    match query {
+        _ if conditions == 0 => query.clone(),
+        _ if is_of_span && needs_call(query) => of_others(),
+        Query::Not(part) => not(inner(part)),
+        Query::Trace(condition) => Query::Trace(Box::new(condition.map(&inner))),
+        Query::And(parts) | Query::Or(parts) if is_of_span && parts.iter().filter(|it| names_calls(it)).count() > 1 => {
+            let blank = replaced(query, false, &|leaf, _| names_calls(leaf).then(|| Query::Or(Vec::new())));
+            Query::Or(vec![of_others(), Query::And(vec![repeats(), blank])])
+        }
+        Query::And(parts) => Query::And(parts.iter().map(inner).collect()),
+        Query::Or(parts) => Query::Or(parts.iter().map(inner).collect()),
+        _ => of_others(),
+    }
+}
+
 fn id(key: &SpanKey) -> (TraceId, SpanId) {
     (key.trace, key.span)
 }
@@ -110,10 +140,8 @@ pub struct Repeats<'a> {
     /// Each with whether it is one of a pair.
     judged: BTreeMap<(TraceId, SpanId), bool>,
     found: BTreeSet<(TraceId, SpanId)>,
-    /// Set if [`ADK`] has too many repeats to list. All its spans are then taken for such.
-    has_all_of_adk: bool,
-    /// Whether there were pairs, and more spans than could be judged.
-    pub is_cut: bool,
+    /// Whether a call may still count twice: two spans are in doubt, or there were pairs and more spans than could be judged.
+    pub may_remain: bool,
     /// How often the repeats stand in the query.
     uses: usize,
     room: Room<'a>,
@@ -121,13 +149,30 @@ pub struct Repeats<'a> {
 
 impl<'a> Repeats<'a> {
     pub fn new(snapshot: &'a Arc<Snapshot>, request: &SearchRequest) -> Self {
-        let conditions = request.query.fields();
-        let uses = 1 + conditions.iter().filter(|it| is_of_call(it)).count();
-        let named = conditions.into_iter().chain(&request.fields).chain(request.count_by.fields());
+        Self::of(snapshot, &request.query, request.fields.iter().chain(request.count_by.fields()).collect())
+    }
+
+    fn of(snapshot: &'a Arc<Snapshot>, query: &Query, fields: Vec<&Fields>) -> Self {
+        let uses = Cell::new(1);
+        without(query, &|| {
+            uses.set(uses.get() + 1);
+            Query::Or(Vec::new())
+        });
+        let named = query.fields().into_iter().chain(fields);
         let sides = named.filter_map(|it| Some(usize::from(it.base().call_field()? == CallField::Tool))).collect();
         let room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, 0);
-        let (judged, found, has_all_of_adk, is_cut) = Default::default();
-        Repeats { snapshot, sides, judged, found, has_all_of_adk, is_cut, uses, room }
+        let (judged, found, may_remain) = Default::default();
+        Repeats { snapshot, sides, judged, found, may_remain, uses: uses.get(), room }
+    }
+
+    /// Finds those that lose some `@call` fields among a query's matches. Returns the query for the other matches too.
+    pub async fn among(snapshot: &'a Arc<Snapshot>, query: Query, fields: Vec<&Fields>) -> Outcome<(Self, Query)> {
+        let mut repeats = Self::of(snapshot, &query, fields);
+        if !repeats.sides.is_empty() {
+            repeats.find_for(&Search::new(query.clone(), 0)).boxed().await?;
+        }
+        let others = if repeats.found.is_empty() { query } else { Query::And(vec![query, not(repeats.query())]) };
+        Ok((repeats, others))
     }
 
     /// Finds those that must be known before a search begins. Returns the search to make in its place, if there are any.
@@ -151,18 +196,32 @@ impl<'a> Repeats<'a> {
             scopes.push((Query::And(Vec::new()), Filter { trace: search.filter.trace, ..Filter::default() }));
         }
         for (query, filter) in scopes {
-            if !self.has_suspects(Query::And(Vec::new()), &filter).await? {
+            // The suspect of a pair may be the span that does not match.
+            let around = Filter { trace: filter.trace, ..self.around(filter.start, filter.end) };
+            if !self.has_suspects(Query::And(Vec::new()), &around).await? {
                 continue;
             }
-            for kind in self.suspects() {
+            let mut kinds = self.suspects();
+            kinds.extend(self.sides.iter().map(|&side| RELATIVES[side]));
+            for kind in kinds {
                 let query = Query::And(vec![any_of([kind]), query.clone()]);
                 let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).await?;
-                self.has_all_of_adk |=
-                    kind == ADK && !is_whole && !self.is_cut && 3 * self.found.len() > self.judged.len();
-                self.is_cut |= !is_whole && !self.found.is_empty();
+                self.may_remain |= !is_whole && !self.found.is_empty();
             }
         }
         self.cover(0)
+    }
+
+    /// Where the other spans of the calls in a range of time may start. A tool may ask its server at any time.
+    fn around(&self, start: u64, end: Option<u64>) -> Filter {
+        if self.sides.contains(&1) {
+            return Filter::default();
+        }
+        Filter {
+            start: start.saturating_sub(NEAR),
+            end: end.and_then(|end| end.checked_add(NEAR)),
+            ..Filter::default()
+        }
     }
 
     fn suspects(&self) -> Vec<&'static str> {
@@ -203,10 +262,11 @@ impl<'a> Repeats<'a> {
     /// Finds the repeats among the calls around some hits. Returns false if those were too many.
     async fn judge(&mut self, hits: &Hits) -> Outcome<bool> {
         let new = Vec::from_iter(hits.iter().map(|(_, hit)| hit.key).filter(|key| !self.judged.contains_key(&id(key))));
-        let (Some(first), Some(last)) = (new.iter().min(), new.iter().max()) else { return Ok(true) };
-        let filter =
-            Filter { start: first.start.saturating_sub(NEAR), end: last.start.checked_add(NEAR), ..Filter::default() };
-        let traces = Query::InTraces(traces_of(hits));
+        let times = new.iter().map(|key| key.start).min().zip(new.iter().map(|key| key.start).max());
+        let Some((first, last)) = times else { return Ok(true) };
+        let filter = self.around(first, Some(last));
+        let traces = BTreeSet::from_iter(new.iter().map(|key| key.trace));
+        let traces = Query::InTraces(Traces::Among(traces.into_iter().collect()));
         if !self.has_suspects(traces.clone(), &filter).await? {
             return Ok(true);
         }
@@ -222,9 +282,13 @@ impl<'a> Repeats<'a> {
             (search.after, search.limit) = (page.last().map(|(_, hit)| hit.key), PAGES.1);
         }
         let most = self.snapshot.room_for_part() / REPEAT_BYTES / self.uses;
-        for (at, original) in pairs::originals(&mut records).await.into_iter().enumerate() {
+        for (at, Verdict { original, is_in_doubt }) in pairs::verdicts(&mut records).await.into_iter().enumerate() {
             let own = id(&records[at].key);
-            *self.judged.entry(own).or_default() |= original.is_some();
+            self.may_remain |= is_in_doubt;
+            // The other span of one at the edge may not have been read.
+            if original.is_some() || (first..=last).contains(&records[at].key.start) {
+                *self.judged.entry(own).or_default() |= original.is_some();
+            }
             if let Some(original) = original {
                 self.judged.insert(id(&records[original].key), true);
                 is_whole &= self.found.len() < most;
@@ -255,15 +319,13 @@ impl<'a> Repeats<'a> {
         // Only a set of traces can rule segments out.
         let traces = BTreeSet::from_iter(self.found.iter().map(|&(trace, _)| trace)).into_iter().collect();
         let sets = [Traces::Among(traces), Traces::Spans(self.found.iter().copied().collect())];
-        let listed = Query::And(sets.map(Query::InTraces).into());
-        if self.has_all_of_adk { Query::Or(vec![listed, any_of([ADK])]) } else { listed }
+        Query::And(sets.map(Query::InTraces).into())
     }
 
     /// The search in which no repeat meets a condition on `@call`.
     fn applied_to(&self, search: &Search) -> Search {
-        let others = not(self.query());
-        let apply = |leaf: &Query, _| names_calls(leaf).then(|| Query::And(vec![leaf.clone(), others.clone()]));
-        Search { query: replaced(&search.query, false, &apply), ..search.clone() }
+        let repeats = self.query();
+        Search { query: without(&search.query, &|| repeats.clone()), ..search.clone() }
     }
 
     /// Judges a page that was found in a view. If that shows further repeats, it is found again without them.
@@ -276,7 +338,7 @@ impl<'a> Repeats<'a> {
             };
             let known = on_page(&self.found);
             let is_whole = self.judge(&hits).boxed().await?;
-            self.is_cut |= !is_whole && !self.found.is_empty();
+            self.may_remain |= !is_whole && !self.found.is_empty();
             if on_page(&self.found) == known || !is_mended {
                 break;
             }

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap, sync::LazyLock};
 
 use tidewrack_index::{Hit, Scalar, Values, pause};
-use tidewrack_spans::{SpanId, SpanKey, query::Fields};
+use tidewrack_spans::{SpanId, SpanKey, Status, query::Fields};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What is read of each span, in the order in which [`Record::new`] takes it.
@@ -16,6 +16,10 @@ pub static FIELDS: LazyLock<[Fields; 7]> = LazyLock::new(|| {
 const NEIGHBOURS: usize = 32;
 /// A log record may follow its call by so many nanoseconds.
 const LATEST_RECORD: u64 = 1_000_000_000;
+/// Two spans of a model's call start within so many nanoseconds.
+pub const NEAR: u64 = 600_000_000_000;
+/// The most spans that record one response.
+const MOST_OF_CALL: usize = 8;
 /// So many spans of MCP may lie between two that record a tool's run.
 const MOST_BETWEEN: usize = 3;
 
@@ -31,6 +35,7 @@ pub struct Record {
     /// Those of the response, and of ADK's event.
     ids: [Option<u64>; 2],
     is_mcp: bool,
+    has_failed: bool,
     /// Whether Anthropic's client made it. It does so for every request, whatever else records that.
     is_clients: bool,
     is_embedding: bool,
@@ -56,6 +61,7 @@ impl Record {
             tool: hash(3),
             ids: [hash(4), hash(5)],
             is_mcp: first(6).is_some(),
+            has_failed: hit.status == Status::Error,
             is_clients: hit.name.starts_with("anthropic.") && hit.name.contains("messages."),
             is_embedding: hit.name.starts_with("embeddings ") || hit.name.starts_with("rerank "),
         }
@@ -76,61 +82,152 @@ impl Record {
         self.model.as_ref().zip(other.model.as_ref()).is_some_and(|(a, b)| a.contains(b) || b.contains(a))
     }
 
-    /// Whether it knows nothing of a response, and only stands around the span that does.
+    fn overlaps(&self, other: &Record) -> bool {
+        let (own, others) = (self.key, other.key);
+        let is_near = own.start.abs_diff(others.start) < NEAR - LATEST_RECORD;
+        own.trace == others.trace
+            && own.span != others.span
+            && is_near
+            && own.start <= other.end
+            && others.start <= self.end
+    }
+
+    /// Whether it knows nothing of a response.
+    fn is_empty(&self) -> bool {
+        self.tokens == [None; 2] && self.ids == [None; 2]
+    }
+
+    /// Whether it only stands around the span that knows the response.
     fn wraps(&self, inner: &Record) -> bool {
         let is_request = inner.ids[0].is_some() || inner.is_clients || inner.is_embedding && inner.name == self.name;
-        let is_empty = self.tokens == [None; 2] && self.ids == [None; 2];
-        inner.is_child_of(self) && is_empty && is_request && self.has_model_of(inner)
+        inner.is_child_of(self) && self.is_empty() && is_request && self.has_model_of(inner) && self.overlaps(inner)
+    }
+
+    fn is_nested_with(&self, other: &Record) -> bool {
+        self.is_child_of(other) || other.is_child_of(self)
+    }
+
+    /// `None` unless both have one.
+    fn has_id_of(&self, other: &Record) -> Option<bool> {
+        (0..2).find_map(|at| Some(self.ids[at]? == other.ids[at]?))
+    }
+
+    /// Whether the counts of the input, and of the output, are equal.
+    fn has_tokens_of(&self, other: &Record) -> [Option<bool>; 2] {
+        [0, 1].map(|at| Some(self.tokens[at]? == other.tokens[at]?))
+    }
+
+    /// Whether the two must count apart, whatever a third span has in common with both.
+    fn excludes(&self, other: &Record) -> bool {
+        let (id, is_nested) = (self.has_id_of(other), self.is_nested_with(other));
+        id == Some(false)
+            || self.has_tokens_of(other)[1] == Some(false)
+            // One instrumentation records a call once. So equal ids there come from a server that gives out few.
+            || self.name == other.name && !is_nested
+            || id.is_none() && self.parent == other.parent
     }
 
     fn has_response_of(&self, other: &Record) -> bool {
-        let is_nested = self.is_child_of(other) || other.is_child_of(self);
-        let outputs = self.tokens[1].zip(other.tokens[1]).map(|(a, b)| a == b);
-        // One instrumentation records a call once. So equal ids there come from a server that gives out few.
-        if outputs == Some(false) || self.name == other.name && !is_nested {
-            return false;
-        }
-        let ids = (0..2).find_map(|at| Some(self.ids[at]? == other.ids[at]?));
-        let has_id = self.ids != [None; 2] || other.ids != [None; 2];
-        let is_linked = is_nested && has_id || self.is_clients != other.is_clients;
-        ids.unwrap_or_else(|| is_linked && outputs.is_some() && self.has_model_of(other))
+        let is_child = |child: &Record, parent: &Record| {
+            let has_id = child.ids != [None; 2] || parent.ids != [None; 2];
+            let is_equal = has_id && matches!(child.has_tokens_of(parent), [None | Some(true), Some(true)]);
+            // The span of a stream's request ends before the response is known.
+            let only_asks = child.is_empty() && !child.has_failed && parent.ids[0].is_some();
+            child.is_child_of(parent) && (is_equal || only_asks) && child.has_model_of(parent)
+        };
+        self.overlaps(other) && self.has_id_of(other).unwrap_or_else(|| is_child(self, other) || is_child(other, self))
     }
 
-    /// Of two spans with one response the fuller counts, and else the outer.
-    fn repeats(&self, other: &Record) -> bool {
-        let rank = |it: &Record| (it.values(), it.tokens[0], Reverse(it.key.start), it.end, it.key.span);
-        let is_near = self.key.trace == other.key.trace && self.key.start <= other.end && other.key.start <= self.end;
-        let adds_nothing = self.values() != 0 && self.values() & !other.values() == 0;
-        is_near
-            && adds_nothing
-            && self.key.span != other.key.span
-            && (self.wraps(other) || rank(self) < rank(other) && self.has_response_of(other))
+    /// Whether the two may well be one call, though no id can tell.
+    fn resembles(&self, other: &Record) -> bool {
+        let has_id = self.ids != [None; 2] || other.ids != [None; 2];
+        (self.is_clients != other.is_clients || has_id && self.is_nested_with(other))
+            && self.overlaps(other)
+            && self.has_id_of(other).is_none()
+            && self.tokens[1] == other.tokens[1]
+            && self.has_model_of(other)
     }
 }
 
-/// Sorts the records. For each it returns the index of one that counts in its place, if there is one.
-pub async fn originals(records: &mut [Record]) -> Vec<Option<usize>> {
+/// What is known of a record.
+pub struct Verdict {
+    /// The index of one that counts in its place.
+    pub original: Option<usize>,
+    /// Whether it counts beside another that may be the same call.
+    pub is_in_doubt: bool,
+}
+
+/// The records of each response.
+struct Responses {
+    /// For each record, its index in `members`.
+    of: Vec<usize>,
+    members: Vec<Vec<usize>>,
+}
+
+impl Responses {
+    fn join(&mut self, records: &[Record], one: usize, other: usize) {
+        let (from, to) = (self.of[one], self.of[other]);
+        let (own, others) = (&self.members[from], &self.members[to]);
+        if from != to
+            && own.len() + others.len() <= MOST_OF_CALL
+            && records[one].has_response_of(&records[other])
+            && !own.iter().any(|&a| others.iter().any(|&b| records[a].excludes(&records[b])))
+        {
+            for at in std::mem::take(&mut self.members[from]) {
+                self.of[at] = to;
+                self.members[to].push(at);
+            }
+        }
+    }
+}
+
+async fn pace(at: usize) {
+    if at.is_multiple_of(256) {
+        pause().await;
+    }
+}
+
+/// Sorts the records, and judges each.
+pub async fn verdicts(records: &mut [Record]) -> Vec<Verdict> {
     records.sort_unstable_by_key(|it| (it.key.trace, it.key.start, it.key.span));
-    let records = &*records;
+    let (records, len) = (&*records, records.len());
     pause().await;
     let places =
         HashMap::<_, _>::from_iter(records.iter().enumerate().map(|(at, it)| ((it.key.trace, it.key.span), at)));
     let parent = |at: usize| places.get(&(records[at].key.trace, records[at].parent?)).copied();
-    let mut by_id = Vec::from_iter(0..records.len());
+    let later = |at: usize| {
+        let next = records[at + 1..].iter().take(NEIGHBOURS);
+        at + 1..at + 1 + next.take_while(|it| it.key.trace == records[at].key.trace).count()
+    };
+    let mut by_id = Vec::from_iter(0..len);
     by_id.sort_by_key(|&at| (records[at].key.trace, records[at].ids[0]));
-    let (mut originals, mut is_repeated) = (vec![None; records.len()], vec![false; records.len()]);
+    let (mut originals, mut is_repeated) = (vec![None; len], vec![false; len]);
+    let mut responses = Responses { of: (0..len).collect(), members: (0..len).map(|at| vec![at]).collect() };
+    // Parent and child go first, since ids may be shared.
     for (at, record) in records.iter().enumerate() {
-        if at.is_multiple_of(256) {
-            pause().await;
+        pace(at).await;
+        match parent(at) {
+            Some(outer) if records[outer].wraps(record) => originals[outer] = Some(at),
+            Some(outer) => responses.join(records, at, outer),
+            None => {}
         }
-        let later =
-            (at + 1..records.len()).take(NEIGHBOURS).take_while(|&it| records[it].key.trace == record.key.trace);
-        let pairs = later.flat_map(|next| [(at, next), (by_id[at], by_id[next])]).chain(Some(at).zip(parent(at)));
-        for (one, other) in pairs.flat_map(|(a, b)| [(a, b), (b, a)]) {
-            if records[one].repeats(&records[other]) {
-                originals[one] = Some(other);
-            }
+    }
+    for (at, &with_id) in by_id.iter().enumerate() {
+        pace(at).await;
+        for next in later(at) {
+            responses.join(records, at, next);
+            responses.join(records, with_id, by_id[next]);
         }
+    }
+    for (at, record) in records.iter().enumerate() {
+        pace(at).await;
+        // The fullest counts, and else the outermost.
+        let best = responses.members[responses.of[at]].iter().copied().max_by_key(|&member| {
+            let it = &records[member];
+            (it.values(), !it.is_empty(), it.tokens[0], Reverse(it.key.start), it.end, it.key.span)
+        });
+        let has_all = |&it: &usize| it != at && record.values() != 0 && record.values() & !records[it].values() == 0;
+        originals[at] = originals[at].or(best.filter(has_all));
         if record.is_mcp && record.tool.is_some() {
             let mut above = std::iter::successors(parent(at), |&at| parent(at)).take(MOST_BETWEEN + 1);
             // If an agent's tool asks the server twice, the tool has run twice.
@@ -141,5 +238,14 @@ pub async fn originals(records: &mut [Record]) -> Vec<Option<usize>> {
             originals[at] = original.inspect(|&it| is_repeated[it] = true);
         }
     }
-    originals
+    let mut verdicts = Vec::from_iter(originals.iter().map(|&original| Verdict { original, is_in_doubt: false }));
+    for (at, record) in records.iter().enumerate() {
+        pace(at).await;
+        for other in later(at).chain(parent(at)) {
+            if originals[at].or(originals[other]).is_none() && record.resembles(&records[other]) {
+                (verdicts[at].is_in_doubt, verdicts[other].is_in_doubt) = (true, true);
+            }
+        }
+    }
+    verdicts
 }

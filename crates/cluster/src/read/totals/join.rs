@@ -16,6 +16,7 @@ use crate::{
     Aggregate, By,
     base::fault::{Fault, Outcome},
     read::{
+        repeats::{Repeats, is_of_call},
         snapshot::Snapshot,
         spill::{Merged, Spill},
     },
@@ -29,14 +30,27 @@ const STEP: usize = 1024;
 type Groups<'a> = Merged<'a, GroupKey, Group>;
 
 impl Snapshot {
-    /// The groupings of an aggregate, with all its keys in order.
-    pub(super) async fn joined(self: &Arc<Self>, asked: &Aggregate, by_trace: &Spills<'_>) -> Outcome<Spills<'_>> {
+    /// The groupings of an aggregate, with all its keys in order, and whether those may have the values of repeats.
+    pub(super) async fn joined(
+        self: &Arc<Self>,
+        asked: &Aggregate,
+        by_trace: &Spills<'_>,
+    ) -> Outcome<(Spills<'_>, bool)> {
         let of_field = |fields| Grouping::by([Dimension::trace(), Dimension::Fields(fields)]);
         let keys = Vec::from_iter(asked.keys_of_traces().cloned().map(of_field));
         let among = few_traces(by_trace[&without_team(&asked.grouping())].merged().await?).await?;
         let query = Query::And(among.into_iter().map(Query::InTraces).collect());
-        // A later page may have expired spans for its verdicts, but must not show their values.
-        let values = self.keys_of(&query, self.later_cutoff, Breakdown::of(keys.clone(), 0)).await?.groups;
+        let (of_calls, plain): (Vec<_>, Vec<_>) = asked.keys_of_traces().partition(|it| is_of_call(it));
+        let (repeats, originals) = Repeats::among(self, query.clone(), of_calls.clone()).await?;
+        let mut values = Spills::new();
+        for (fields, query) in [(plain, query), (of_calls, originals)] {
+            if !fields.is_empty() {
+                let asked = Breakdown::of(fields.into_iter().cloned().map(of_field), 0);
+                // A later page may have expired spans for its verdicts, but must not show their values.
+                let groups = self.keys_of(&query, self.later_cutoff, asked).await?.groups;
+                values.extend(groups);
+            }
+        }
         let mut joined = Spills::new();
         let by = Vec::from_iter(asked.by.iter().filter(|by| !by.own_fields().is_some_and(Fields::is_team)).cloned());
         for grouping in Vec::from_iter(asked.groupings(false).iter().map(without_team)) {
@@ -47,7 +61,7 @@ impl Snapshot {
             let groups = self.join(&by, by_trace[&grouping].merged().await?, of_keys).await?;
             joined.insert(grouping, groups);
         }
-        Ok(joined)
+        Ok((joined, repeats.may_remain))
     }
 
     async fn join(

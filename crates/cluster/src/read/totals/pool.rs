@@ -120,7 +120,7 @@ impl Pool {
                 .insert(sum.grouping, Spill::with_runs(&self.scratch, self.room(), sum.runs));
         }
         let [groups, table] = spills;
-        let grouped = Grouped { total: 0, groups, table: Some(table), is_pooled: true };
+        let grouped = Grouped { total: 0, groups, table: Some(table), is_pooled: true, may_repeat_calls: false };
         grouped.totals(request, &self.scratch, [self.room(), self.room()]).await
     }
 }

@@ -21,8 +21,8 @@ const SAMPLE: (usize, usize) = (64, 512);
 
 /// For a reply that may have some calls twice. It is given whatever the request's `hint` is.
 pub fn uncompared_calls(q: &str) -> Hint {
-    let message = "Two spans record some of these calls, and only the newest could be compared, so older calls may count twice. \
-                   Search a shorter time range, or turn one of the two instrumentations off.";
+    let message = "Some of these calls may count twice: two spans look like one call but share no response id, or there \
+                   were too many to compare. Turn one of two instrumentations off, or search a shorter time range.";
     hint(message, q)
 }
 

@@ -17,6 +17,7 @@ use super::{
     shown::{Doubt, Said, Shown},
     sides::{self, Actor},
     texts::Version,
+    typed::{Read, Undecided},
 };
 
 /// So many of the last calls are compared with the next, and so many inputs are held back.
@@ -24,6 +25,14 @@ const RECENT: usize = 16;
 /// The most bytes of one input that is held back, and the most spans that are known to be inside a model's.
 const MAX_HELD: usize = 1 << 20;
 const MAX_INSIDE: usize = 1024;
+
+const MODEL_KEYS: [&str; 5] = [
+    "gen_ai.response.model",
+    "gen_ai.request.model",
+    "llm.model_name",
+    "langfuse.observation.model.name",
+    "ai.model.id",
+];
 
 /// A model's call that had an answer.
 struct Call {
@@ -33,18 +42,31 @@ struct Call {
     /// The last piece of its input, and the first ones of its answer.
     question: Option<u64>,
     answer: Vec<u64>,
+    /// The digests of all its input, of its response's id and of its model's names.
+    input: Option<u64>,
+    id: Option<u64>,
+    models: Vec<u64>,
 }
 
-/// The input of a span around others. A model's instructions go before it, and that model's input may show that it was typed.
+impl Call {
+    /// Whether nothing tells it from a call that runs beside it.
+    fn has_request_of(&self, other: &Call) -> bool {
+        let is_unnamed = self.models.is_empty() || other.models.is_empty();
+        self.input.zip(other.input).is_none_or(|(own, other)| own == other)
+            && (is_unnamed || self.models.iter().any(|model| other.models.contains(model)))
+    }
+}
+
+/// The input of a span around others. The instructions of a model that gets it go before it.
 struct Opening {
     given: Vec<Said>,
-    typed: Option<(String, Said)>,
     /// Whether it starts a turn of the conversation, and is not only passed along.
     is_turn: bool,
 }
 
 pub struct History {
     text_bytes: usize,
+    undecided: Undecided,
     shown: Shown,
     openings: Vec<Opening>,
     /// The inputs that are arriving as log records, each after its call's span.
@@ -72,11 +94,22 @@ fn remember<T>(last: &mut VecDeque<T>, one: T) {
 impl History {
     pub fn new(text_bytes: usize) -> Self {
         let (shown, openings, records, held_bytes, calls, inside, tools, wrapped_until) = Default::default();
-        History { text_bytes, shown, openings, records, held_bytes, calls, inside, tools, wrapped_until }
+        History {
+            text_bytes,
+            undecided: Undecided::default(),
+            shown,
+            openings,
+            records,
+            held_bytes,
+            calls,
+            inside,
+            tools,
+            wrapped_until,
+        }
     }
 
     pub fn memory(&self) -> usize {
-        self.shown.memory() + 3 * self.held_bytes
+        self.undecided.memory() + self.shown.memory() + 3 * self.held_bytes
     }
 
     fn said(&self, span: &Span, Piece { kind, name, .. }: &Piece, text: &str) -> Said {
@@ -103,13 +136,19 @@ impl History {
 
     /// Takes the span that starts next, and returns the entries that are now due.
     pub async fn add(&mut self, span: &Span) -> Vec<(Entry, u64)> {
+        for (span, sides) in self.undecided.push(span, sides::of(span).await).await {
+            self.take(&span, sides).await;
+        }
+        self.shown.take()
+    }
+
+    async fn take(&mut self, span: &Span, sides: Read) {
         self.advance(span.key.start).await;
         let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
         self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
         let own = |kind, text| self.said(span, &Piece::new(kind, "").named(span.name()), text);
         let unread = own(Kind::Unread, "This span is too large for a transcript.");
         let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
-        let sides = sides::of(span).await;
         if !is_inside && sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty())) {
             self.shown.release_answer();
         }
@@ -132,11 +171,13 @@ impl History {
         if self.held_bytes > MAX_HELD || self.openings.len() + self.records.len() > RECENT {
             self.flush().await;
         }
-        self.shown.take()
     }
 
     /// The entries that are left at the end of the trace.
     pub async fn finish(&mut self) -> Vec<(Entry, u64)> {
+        for (span, sides) in self.undecided.take() {
+            self.take(&span, sides).await;
+        }
         self.flush().await;
         self.advance(u64::MAX).await;
         self.shown.take()
@@ -159,24 +200,12 @@ impl History {
     }
 
     async fn open(&mut self) {
-        for Opening { given, is_turn, .. } in std::mem::take(&mut self.openings) {
+        for Opening { given, is_turn } in std::mem::take(&mut self.openings) {
             if is_turn { self.shown.begin_turn(given).await } else { self.shown.pass(given).await }
         }
     }
 
-    /// An opening that a model got as the text of one message is no list of messages.
-    async fn find_typed(&mut self, given: &Version) {
-        for opening in &mut self.openings {
-            let is_inside = |(text, _): &mut (String, _)| given.pieces.iter().any(|it| it.text.contains(&**text));
-            if let Some((_, whole)) = opening.typed.take_if(is_inside) {
-                opening.given = vec![whole];
-            }
-            pause().await;
-        }
-    }
-
     async fn record(&mut self, span: &Span, given: Version) {
-        self.find_typed(&given).await;
         let given = self.all_said(span, given.pieces).await;
         self.held_bytes += given.iter().map(Said::weight).sum::<usize>();
         match self.records.iter_mut().find(|(call, _)| *call == span.parent) {
@@ -189,14 +218,16 @@ impl History {
         if given.pieces.is_empty() && gave.pieces.is_empty() {
             return;
         }
-        self.find_typed(&given).await;
         let (mut given, mut gave) = (self.all_said(span, given.pieces).await, self.all_said(span, gave.pieces).await);
         if let Some(at) = self.records.iter().position(|(call, _)| *call == span.parent && given.is_empty()) {
             given = self.records.remove(at).1;
         }
         let (name, times) = (gist::digest(span.name()), (span.key.start, end_of(span)));
         let (question, answer) = (given.last().map(|it| it.gist), gave.iter().take(256).map(|it| it.gist).collect());
-        let call = Call { span: span.key.span, name, times, question, answer };
+        let input = given.iter().map(|it| it.gist).reduce(|all, next| all.wrapping_mul(31).wrapping_add(next));
+        let id = span.attributes_among(&["gen_ai.response.id"]).find(|id| !id.is_empty()).map(gist::digest);
+        let models = span.attributes_among(&MODEL_KEYS).take(MODEL_KEYS.len()).map(gist::digest).collect();
+        let call = Call { span: span.key.span, name, times, question, answer, input, id, models };
         let mut is_again = false;
         for other in &self.calls {
             let (start, end) = other.times;
@@ -205,7 +236,8 @@ impl History {
             let is_child = span.parent == Some(other.span);
             is_again |= is_alike && (is_during || is_child);
             // Two instrumentations record one call.
-            if is_alike && (is_child || is_during && name != other.name) {
+            let is_same = call.id.zip(other.id).map_or(is_child || call.has_request_of(other), |(a, b)| a == b);
+            if is_alike && is_same && (is_child || is_during && name != other.name) {
                 gave.retain(|said| !other.answer.contains(&said.gist));
             }
         }
@@ -215,8 +247,12 @@ impl History {
             let same = given.iter_mut().find(|said| said.gist == message.gist).filter(|_| !self.shown.has(message));
             same.map(|same| same.take_span_of(message, &span.key.span.to_string())).is_none()
         });
-        let instructions = given.iter().take_while(|said| said.kind() == Kind::System);
-        self.shown.pass(instructions.cloned().collect()).await;
+        // An input that the model did not get stays before its instructions.
+        let first = self.openings.iter().find_map(|opening| opening.given.last());
+        if first.is_none_or(|message| given.iter().any(|said| said.gist == message.gist)) {
+            let instructions = given.iter().take_while(|said| said.kind() == Kind::System);
+            self.shown.pass(instructions.cloned().collect()).await;
+        }
         if self.records.is_empty() {
             self.flush().await
         } else {
@@ -290,17 +326,14 @@ impl History {
             let as_result = |piece: Piece| Piece::new(Kind::ToolResult, piece.text).named(span.name());
             gave.pieces = gave.pieces.into_iter().map(as_result).collect();
         }
-        // A span that takes the last answer, or nothing, only works on what has been said.
-        let is_new = !given.pieces.is_empty() && !input.is_some_and(|text| self.shown.has_text(text, true));
-        let is_turn = !is_inner && !is_step && is_new;
-        let is_passed_on = !is_turn && input.is_some_and(|text| self.shown.has_text(text, false));
-        if !is_passed_on {
-            let said = |text: &str| self.said(span, &Piece::new(Kind::User, ""), text);
-            let typed = given.typed.map(|text| (said(&text), text)).map(|(said, text)| (text, said));
+        let is_turn = !is_inner && !is_step && !given.pieces.is_empty();
+        // Only an inner step may work on any earlier answer. Elsewhere a user may have said the same.
+        let is_known =
+            |text| if is_inner && is_step { self.shown.has_text(text, false) } else { self.shown.is_at_hand(text) };
+        if is_turn || !input.is_some_and(is_known) {
             let given = self.all_said(span, given.pieces).await;
-            self.held_bytes +=
-                given.iter().map(Said::weight).sum::<usize>().max(typed.as_ref().map_or(0, |it| it.0.len()));
-            self.openings.push(Opening { given, typed, is_turn });
+            self.held_bytes += given.iter().map(Said::weight).sum::<usize>();
+            self.openings.push(Opening { given, is_turn });
         }
         let unless = output.map(|text| (text, is_turn && gave.typed.is_none()));
         let gave = self.all_said(span, gave.pieces).await;

@@ -34,6 +34,8 @@ const RESULTS: &[&str] = &["response", "result", "output", "content"];
 const TEXTS: [&str; 2] = ["text", "content"];
 /// Members that say nothing by themselves.
 const LABELS: &[&str] = &["role", "type", "id", "index", "finish_reason", "tool_call_id", "encrypted_content"];
+/// Those of a tool that a model is offered.
+const SCHEMA: &[&str] = &["type", "name", "description", "input_schema", "parameters", "strict", "cache_control"];
 const MAX_DEPTH: usize = 16;
 /// A longer list is not taken for the parts of one text.
 const MAX_PARTS: usize = 256;
@@ -121,6 +123,8 @@ struct Place<'a> {
     is_in_message: bool,
     /// Whether they are that message's list of calls.
     is_listed: bool,
+    /// Whether they are the items of any list.
+    is_item: bool,
     /// Whether they are its text, which an SDK has parsed as JSON.
     is_data: bool,
     /// That message's role, if it is none of the usual ones.
@@ -141,13 +145,16 @@ impl<'a> Reader<'a> {
     /// With `is_message`, the JSON is one message of that kind, or its parts.
     pub fn new(json: &'a str, kind: Kind, is_message: bool) -> Self {
         let mut reader = Reader { open: Vec::new(), calls: HashSet::new(), is_chat: is_message };
-        reader
-            .enter(json.trim(), Place { kind, is_in_message: is_message, is_listed: false, is_data: false, role: "" });
+        reader.enter(
+            json.trim(),
+            Place { kind, is_in_message: is_message, is_listed: false, is_item: false, is_data: false, role: "" },
+        );
         reader
     }
 
     fn enter(&mut self, value: &'a str, place: Place<'a>) {
-        match value.starts_with('[') {
+        let place = Place { is_item: value.starts_with('['), ..place };
+        match place.is_item {
             true => self.open.push((place, Box::new(items(value)))),
             false => self.open.push((place, Box::new([value].into_iter()))),
         }
@@ -194,7 +201,8 @@ impl<'a> Reader<'a> {
             self.enter(data, place);
             return Some(None);
         }
-        let is_bare = place.is_in_message && (own.is_some() || sort.is_empty()) && object.has_only(&[LABELS]);
+        let is_envelope = own.is_some() || sort.is_empty() && (role.is_some() || !outer.is_item);
+        let is_bare = place.is_in_message && is_envelope && object.has_only(&[LABELS]);
         let read = match place.kind {
             Kind::ToolCall => self.call(&object, outer.is_listed),
             Kind::ToolResult if object.any(RESULTS).is_some() && !has_results(&object) => Some(Self::result(&object)),
@@ -224,8 +232,11 @@ impl<'a> Reader<'a> {
         let value = object.any(RESULTS)?;
         let inner = Object::new(value);
         // Langfuse lists the tools that a model is offered as messages of theirs.
-        let is_offer = inner.text(&["type"]) == "function" && inner.get(&["function"]).is_some()
-            || inner.get(&["input_schema"]).is_some();
+        let is_schema = |it: &Object| it.get(&["name"]).is_some() && it.has_only(&[SCHEMA]);
+        let is_offer = inner.text(&["type"]) == "function"
+            && inner.has_only(&[&["type", "function"]])
+            && inner.get(&["function"]).is_some_and(|it| is_schema(&Object::new(it)))
+            || inner.get(&["input_schema"]).is_some() && is_schema(&inner);
         if is_offer && object.has_only(&[&["role", "content"]]) {
             return None;
         }

@@ -9,6 +9,7 @@ mod order;
 mod shown;
 mod sides;
 mod texts;
+mod typed;
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};

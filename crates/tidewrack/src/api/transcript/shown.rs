@@ -94,6 +94,8 @@ pub struct Shown {
     times: HashMap<u64, Times>,
     /// Each with whether a model said it.
     texts: HashSet<(u64, bool)>,
+    /// The last of those that a model said.
+    last_answer: Option<u64>,
     waiting: BTreeMap<Turn, (Said, Option<Doubt>)>,
     /// Those that are not in doubt, after their gists.
     certain: BTreeSet<(u64, Turn)>,
@@ -130,7 +132,15 @@ impl Shown {
         self.texts.contains(&(text, true)) || self.texts.contains(&(text, is_models))
     }
 
+    /// Whether a text is the last answer, or one that no model said.
+    pub fn is_at_hand(&self, text: u64) -> bool {
+        self.last_answer == Some(text) || self.texts.contains(&(text, false))
+    }
+
     pub fn show(&mut self, said: Said) {
+        if said.kind() == Kind::Assistant {
+            self.last_answer = Some(said.text);
+        }
         let answers = self.answers;
         let times = self.times(said.gist);
         (times.shown, times.unheard, times.answers) = (times.shown + 1, times.unheard + 1, answers);
