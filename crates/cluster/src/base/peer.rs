@@ -70,6 +70,7 @@ pub enum Service {
     Detour,
     Timeline,
     Uptime,
+    HoldsSound,
 }
 
 impl Service {

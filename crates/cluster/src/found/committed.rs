@@ -106,6 +106,11 @@ impl Committed {
     /// that can't be later. It can if the team `takes_writes` meanwhile, or if a request that replaced it is given up only in part.
     pub fn cut_off(&self, batches: &Doubtful, doubtful: Sifted, takes_writes: bool) -> Sifted {
         let (retentions, mut candidates) = (Retentions::of(batches, &self.evidence), Vec::new());
+        let claim = match takes_writes {
+            false => Claim::Proven,
+            true if tidewrack_format::current() >= 6 => Claim::Stood(self.evidence.sequence),
+            true => Claim::Unproven,
+        };
         for (&place, (state, noted)) in batches.iter().filter(|((id, batch), _)| *batch >= self.whole[id]) {
             let Some(saved) = self.saved(place, *state) else { continue };
             let limit = |print: &Print| {
@@ -119,7 +124,7 @@ impl Committed {
                 spans: noted.spans.as_ref().map(|spans| spans.iter().copied().filter(is_wanted).collect()),
                 limits,
                 rank: Rank::Proven(saved),
-                claim: (self.evidence.loss, if takes_writes { Claim::Unproven } else { Claim::Proven }),
+                claim: (self.evidence.loss, claim),
                 expiry: retentions.expiry(*state, noted.note, false),
             });
         }

@@ -199,8 +199,8 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
                 out(Reason::Incomplete)
             }
             (Some(Note::Part { request, .. }), _) => (Rank::Unproven(request.began), (loss, Claim::Unproven)),
-            (Some(Note::Replay { loss, claim: Claim::Proven }), _) => {
-                (Rank::Proven(epoch::start(loss)), (loss, Claim::Proven))
+            (Some(Note::Replay { loss, claim: claim @ (Claim::Proven | Claim::Stood(_)) }), _) => {
+                (Rank::Proven(if let Claim::Stood(at) = claim { at } else { epoch::start(loss) }), (loss, claim))
             }
             (Some(Note::Replay { loss, .. }), _) => (Rank::Unproven(0), (loss, Claim::Unproven)),
             (Some(Note::Stray { turn, .. }), _) => standing(turn),

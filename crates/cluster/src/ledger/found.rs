@@ -4,7 +4,7 @@
 //! A span that is not saved stays listed for the operator. An object changes only once the copies that cleared its spans are
 //! sealed, so a second loss can replay it again.
 
-use std::{ops::Range, sync::Arc};
+use std::{cmp::Ordering, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::Object;
@@ -12,8 +12,8 @@ use tidewrack_index::Object;
 use super::epoch::{self, Epoch};
 use crate::Reason;
 
-/// What the evidence allows for some spans. They are replayed in this order.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What the evidence allows for some spans. The strongest sorts first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Claim {
     /// A receipt shows that they were committed, after all that the ledger has kept.
     Proven,
@@ -21,6 +21,26 @@ pub enum Claim {
     Unproven,
     /// They are only listed.
     None(Reason),
+    /// They stood at this sequence number, and their team went on taking writes. From format 6 on.
+    Stood(u64),
+}
+
+impl Ord for Claim {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let place = |claim: &Self| match *claim {
+            Self::Proven => (0, 0, None),
+            Self::Stood(at) => (1, !at, None),
+            Self::Unproven => (2, 0, None),
+            Self::None(reason) => (3, 0, Some(reason)),
+        };
+        place(self).cmp(&place(other))
+    }
+}
+
+impl PartialOrd for Claim {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Claim {
@@ -32,6 +52,7 @@ impl Claim {
     pub fn replaces(self, loss: Epoch) -> Option<Range<u64>> {
         match self {
             Self::Proven => Some(0..epoch::start(loss)),
+            Self::Stood(at) => Some(0..at + 1),
             Self::Unproven => Some(0..0),
             Self::None(_) => None,
         }
@@ -98,7 +119,7 @@ impl FoundObject {
 
     /// Sorts objects for replaying. A span yields to those that were replayed before it, so the strongest come first.
     pub fn precedence(self: &Arc<Self>) -> impl Ord + use<> {
-        let strength = [matches!(self.claim, Claim::None(_)), self.claim != Claim::Proven];
+        let strength = [matches!(self.claim, Claim::None(_)), self.claim >= Claim::Unproven];
         (strength, std::cmp::Reverse(self.loss), self.object.id)
     }
 }

@@ -27,6 +27,8 @@ pub enum FoundCommand {
     Discard { entries: Vec<u32> },
     /// The object is whole again. A late one only costs time.
     Mended,
+    /// A `Replay` that also expires the snapshots from before it, which lack spans that were acknowledged. From format 6 on.
+    ReplayAndExpire { entries: Vec<u32>, part: Arc<Part>, unchecked: Vec<(u32, TraceId)> },
 }
 
 impl View {
@@ -65,8 +67,10 @@ impl Account {
             let are = entries.iter().all(|&at| found.entries.get(at as usize).is_some_and(|&entry| test(entry)));
             are.then_some(()).ok_or(Refusal::Gone)
         };
+        let (expires, before) = (matches!(command, FoundCommand::ReplayAndExpire { .. }), self.view.sequence);
         let changes: Vec<(u32, Entry)> = match command {
-            FoundCommand::Replay { entries, part, unchecked } => {
+            FoundCommand::Replay { entries, part, unchecked }
+            | FoundCommand::ReplayAndExpire { entries, part, unchecked } => {
                 let all = entries.iter().copied().chain(unchecked.iter().map(|&(at, _)| at));
                 all_are(&Vec::from_iter(all), &|entry| entry == Entry::Due)?;
                 let outcomes = match (found.claim, found.claim.replaces(found.loss)) {
@@ -97,6 +101,10 @@ impl Account {
                 Vec::new()
             }
         };
+        let sequence = self.view.sequence;
+        if expires && sequence > before {
+            self.change_settings(|settings| settings.horizon = sequence);
+        }
         changes.into_iter().for_each(|(at, entry)| found.entries[at as usize] = entry);
         if found.stage == Stage::Due && !found.entries.contains(&Entry::Due) {
             found.stage = Stage::Replayed(self.view.sequence);

@@ -94,6 +94,12 @@ impl Replica {
         (records.len() as u32, records.iter().map(Bytes::len).sum())
     }
 
+    /// How many of a stream's records come before the first whose last read failed.
+    pub fn sound_len(&self, stream: u128) -> u32 {
+        let unreadable = self.journal.unreadable().into_iter().filter(|&(of, _)| of == stream);
+        unreadable.map(|(_, batch)| batch).fold(self.journal.len(stream), u32::min)
+    }
+
     /// Reads all of a stream. Returns its end, and the batches before that which neither the journal nor a tail can give.
     pub async fn holes(&self, stream: u128) -> (u32, BTreeSet<u32>) {
         let (end, mut holes, mut from) = (self.journal.end(stream), BTreeSet::new(), 0);
@@ -120,5 +126,19 @@ impl Call for Holds {
 
     async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
         Ok((replica.journal.len(self.0), Vec::new()))
+    }
+}
+
+/// The same up to the first that it knows to be damaged. From format 6 on.
+#[derive(Serialize, Deserialize)]
+pub struct HoldsSound(pub u128);
+
+impl Call for HoldsSound {
+    const SERVICE: Service = Service::HoldsSound;
+    type Server = Replica;
+    type Reply = u32;
+
+    async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(u32, Vec<u8>)> {
+        Ok((replica.sound_len(self.0), Vec::new()))
     }
 }

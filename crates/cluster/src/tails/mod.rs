@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-pub use copy::{Holds, Records};
+pub use copy::{Holds, HoldsSound, Records};
 use growth::Growth;
 pub use growth::{NAMES_PER_BYTE, Turn};
 use parking_lot::Mutex;

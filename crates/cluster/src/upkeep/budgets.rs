@@ -19,6 +19,8 @@ use crate::{
 
 /// While the node has room at all, a group has this part of a share, so that another's flood can't stop its teams.
 const LEAST_SHARE: u64 = 8;
+/// Idle teams make an equal part small. So a team may also have one part in so many of what is left until the node is full.
+const RESERVE_PARTS: u64 = 32;
 /// Teams and segments may take one part in so many of a node's memory, deleted ids one in so many, and extents too.
 const RECORDS: [(u64, Kind); 3] = [(4, |all| all.catalog), (6, |all| all.deleted), (16, |all| all.extents)];
 
@@ -37,12 +39,14 @@ impl Bounds {
     /// Those of a group on one node.
     ///
     /// Teams keep what they took while there was more room, until that is sealed. So each may have no more than is left of two shares,
-    /// or else an equal part of one. That makes three shares at most, however many groups and teams there are.
+    /// or a small part of what is left of two and a half, or else an equal part of one. That makes three and a half shares at most,
+    /// however many groups and teams there are.
     fn on(shares: &Shares, own: &Load, others: &[Load]) -> Self {
         let (share, all) = (shares.ledger as u64 / HELD_BYTES, || others.iter().chain([own]));
         // A request that overdraws has a bound of its own.
         let taken: u64 = all().map(|load| load.held - load.largest.saturating_sub(share)).sum();
         let equal = share / all().map(|load| load.teams).sum::<u64>().max(1);
+        let full = 2 * share + share / 2;
         let [catalog, deleted, extents] = RECORDS.map(|(part, kind)| {
             let (whole, used) = (shares.all as u64 / part, others.iter().map(|load| kind(load.records)).sum::<u64>());
             let step = (whole / LEAST_SHARE).max(1);
@@ -50,8 +54,8 @@ impl Bounds {
         });
         Self {
             budget: share.saturating_sub(others.iter().map(|load| load.weight).sum()).max(share / LEAST_SHARE),
-            allowance: (2 * share).saturating_sub(taken).max(equal),
-            is_full: taken > 2 * share + share / 2,
+            allowance: (2 * share).saturating_sub(taken).max(full.saturating_sub(taken) / RESERVE_PARTS).max(equal),
+            is_full: taken > full,
             room: Records { catalog, deleted, extents },
         }
     }

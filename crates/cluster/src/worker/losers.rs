@@ -19,7 +19,7 @@ use crate::{
         found::{Claim, Entry, FoundObject, Stage},
     },
     members::Uploaded,
-    tails::{Holds, stream},
+    tails::{Holds, HoldsSound, stream},
 };
 
 /// Holders that take longer cost only a copy in vain.
@@ -76,11 +76,16 @@ impl Worker {
     }
 
     async fn is_held(&self, stream: u128, extent: &Extent) -> bool {
-        let (holds, mut asked) = (Holds(stream), FuturesUnordered::new());
+        let mut asked = FuturesUnordered::new();
         for holder in &extent.replicas {
-            asked.push(self.cx.call(holder, &holds));
+            asked.push(async move {
+                match tidewrack_format::current() >= 6 {
+                    true => self.cx.call(holder, &HoldsSound(stream)).await,
+                    false => self.cx.call(holder, &Holds(stream)).await,
+                }
+            });
         }
-        let mut held = self.replica.journal.len(stream);
+        let mut held = self.replica.sound_len(stream);
         while (held as usize) < extent.saved.len() {
             let Some(reply) = asked.next().await else { return false };
             held = reply.unwrap_or(0);

@@ -17,7 +17,8 @@ use crate::{
     base::fault::{Fault, Outcome},
     found::{Note, object},
     ledger::{
-        Advice, Answer, Done, Part, Query, Refusal, TeamCommand, TeamId, Version, View,
+        Advice, Answer, Done, Inputs, Job, Leftovers, Outputs, Part, Query, Refusal, TeamCommand, TeamId, Version,
+        View,
         archive::leaf_of,
         found::{Claim, Entry, FoundObject, Stage},
         replay::FoundCommand,
@@ -31,6 +32,9 @@ const TEAMS_AT_ONCE: usize = 4;
 
 /// Spans, each with its place in their object.
 pub type Placed = Vec<(u32, Span)>;
+
+/// The places of a part's spans in order of key, the part, and the places and traces of the spans that could not be checked.
+type Prepared = (Vec<u32>, Arc<Part>, Vec<(u32, TraceId)>);
 
 /// Replays what is due in the groups that this node leads.
 pub async fn replay(writing: Arc<Writing>) {
@@ -77,17 +81,41 @@ impl Writing {
             let (spans, _memory) = object::spans_of(&found, &self.cx.engine.work(team, Class::Upkeep)).await?;
             let due = (0..).zip(spans).filter(|&(at, _)| found.entries[at as usize] == Entry::Due);
             for spans in rounds(due.collect()) {
-                let (entries, part, unchecked) = self.part_of(&view, (&found, found.claim), spans).boxed().await?;
-                let command = FoundCommand::Replay { entries, part, unchecked };
-                self.ledger.propose(team, TeamCommand::Found { object: found.object.id, command }).await?;
+                let prepared = self.part_of(&view, (&found, found.claim), spans).boxed().await?;
+                self.replay_part(team, found.object.id, prepared).await?;
             }
         }
     }
 
+    async fn replay_part(&self, team: TeamId, object: u128, (entries, part, unchecked): Prepared) -> Outcome<()> {
+        let command = match tidewrack_format::current() >= 6 {
+            true => FoundCommand::ReplayAndExpire { entries, part, unchecked },
+            false => FoundCommand::Replay { entries, part, unchecked },
+        };
+        self.ledger.propose(team, TeamCommand::Found { object, command }).await.map(drop)
+    }
+
+    /// Makes unchecked entries due, so that their object stays until their replay is sealed. Only a job can change it so.
+    async fn make_due(&self, team: TeamId, object: u128, entries: &[u32]) -> Outcome<()> {
+        let view = self.views.latest(team).await?.view;
+        let awaits_all = |it: &&Arc<FoundObject>| entries.iter().all(|&at| it.awaits(it.entries[at as usize]));
+        let found = view.found.get(&object).filter(awaits_all).filter(|it| may_become_due(it)).ok_or(Refusal::Gone)?;
+        let mut due = FoundObject { stage: Stage::Due, ..FoundObject::clone(found) };
+        entries.iter().for_each(|&at| due.entries[at as usize] = Entry::Due);
+        let read = vec![(object, found.left() as u64)];
+        let outputs = Outputs::Found { read, found: vec![Arc::new(due)], has_strays: false };
+        let job = Job { inputs: Inputs::Found, worker: self.cx.me.clone(), ticket: self.cx.random.number() };
+        let job = self.ledger.propose_new(team, TeamCommand::Begin(job)).await?;
+        self.ledger.propose(team, TeamCommand::Finish { job, outputs, leftovers: Leftovers::default() }).await.map(drop)
+    }
+
     /// Does what their claims allow with the unchecked spans that need no damaged object any more.
     async fn replay_unchecked(self: &Arc<Self>, view: &View) -> Outcome<()> {
-        for found in self.in_order(view) {
-            let Some(replaces) = found.claim.replaces(found.loss).filter(|_| found.is_awaited()) else { continue };
+        for found in self.in_order(view).into_iter().filter(|found| found.is_awaited()).collect::<Vec<_>>() {
+            // The weaker claims wait too, or their spans would stand in the way.
+            if !may_become_due(&found) {
+                break;
+            }
             let (spans, _memory) = object::spans_of(&found, &self.cx.engine.work(view.team, Class::Upkeep)).await?;
             let (mut spans, mut checkable) = (Placed::from_iter((0..).zip(spans)), BTreeSet::new());
             spans.retain(|&(at, _)| found.awaits(found.entries[at as usize]));
@@ -95,12 +123,20 @@ impl Writing {
             if !expired.is_empty() {
                 let command = FoundCommand::Discard { entries: expired.into_iter().map(|(at, _)| at).collect() };
                 self.ledger.propose(view.team, TeamCommand::Found { object: found.object.id, command }).await?;
+                break;
             }
             for spans in rounds(spans.clone()) {
                 checkable.extend(self.part_of(view, (&found, Claim::None(Reason::Conflict)), spans).boxed().await?.0);
             }
             spans.retain(|(at, _)| checkable.contains(at));
-            self.import(view, &found, spans, replaces.end.saturating_sub(1)).await?;
+            for spans in rounds(spans) {
+                // All of the team's searches wait while a span is due, so the part is written first.
+                let (entries, part, _) = self.part_of(view, (&found, found.claim), spans).boxed().await?;
+                if !entries.is_empty() {
+                    self.make_due(view.team, found.object.id, &entries).boxed().await?;
+                    self.replay_part(view.team, found.object.id, (entries, part, Vec::new())).await?;
+                }
+            }
         }
         Ok(())
     }
@@ -125,13 +161,12 @@ impl Writing {
     }
 
     /// Makes a part of the spans, but for those whose check needs a segment or a leaf that turns out to be missing or corrupt.
-    /// Returns the places of its spans in order of key, the part, and the places and traces of the others.
     async fn part_of(
         self: &Arc<Self>,
         view: &View,
         (found, claim): (&FoundObject, Claim),
         mut spans: Placed,
-    ) -> Outcome<(Vec<u32>, Arc<Part>, Vec<(u32, TraceId)>)> {
+    ) -> Outcome<Prepared> {
         // The ledger can't tell that an annotation has expired. Once it is listed, no list shows it and upkeep removes it.
         let expired = spans.extract_if(.., |(_, span)| span.is_note() && span.time() < view.cutoff_of(found));
         let mut unchecked = Vec::from_iter(expired.map(|(at, span)| (at, span.key.trace)));
@@ -209,6 +244,11 @@ impl Writing {
         }
         Ok(written?.part)
     }
+}
+
+/// A loss makes all entries of an object due unless it is final. So a final one must first be written without its discarded spans.
+fn may_become_due(found: &FoundObject) -> bool {
+    found.stage != Stage::Final || found.left() == found.entries.len()
 }
 
 /// Splits spans so that each round has a key once, as a part must.

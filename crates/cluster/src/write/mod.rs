@@ -37,7 +37,7 @@ use crate::{
     ledger::TeamId,
     ledger_client::LedgerClient,
     members::Members,
-    tails::{Holds, Replica, Tails},
+    tails::{Holds, HoldsSound, Replica, Tails},
     views::Views,
     worker::Worker,
 };
@@ -113,6 +113,7 @@ impl Writing {
         self.cx.serve::<standstill::Uptime>(self);
         self.cx.serve::<timeline::Timeline>(self);
         self.cx.serve::<Holds>(&self.replica);
+        self.cx.serve::<HoldsSound>(&self.replica);
         self.cx.tasks.keep_running(extent::retire_when_due(self.clone()));
         self.cx.tasks.keep_running(self.replica.clone().keep_standbys());
         self.cx.tasks.keep_running(found::replay(self.clone()));

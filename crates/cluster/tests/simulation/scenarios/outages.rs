@@ -410,3 +410,44 @@ fn a_backlog_is_bounded_by_the_smallest_voter_however_many_groups_there_are() {
         world.bucket.release();
     });
 }
+
+#[test]
+fn idle_teams_leave_a_quiet_team_its_room_beside_a_full_backlog() {
+    let config = Config { ledger_groups: 24, ..Config::new(String::new(), Vec::new(), SECRET.into(), 2) };
+    play(3, config, async |world| {
+        world.machines().iter().zip([128 << 20, 1 << 30, 1 << 30]).for_each(|(it, bytes)| it.memory.set(bytes));
+        world.restart_all().await;
+        while world.clients.teams() < 400 {
+            world.add_team().await;
+        }
+        world.bucket.hold(|verb, _| verb == Verb::Put);
+        let via = &world.machines()[1];
+        let fill = async |team, batch: u64, most: u64| {
+            let mut held = 0;
+            while held < most {
+                let spans = Vec::from_iter((held..held + batch).map(|id| span(id + 1).span(&Arc::default())));
+                let save = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+                if world.request((team, via), Class::Ingest, save).await != Some(Ok(0)) {
+                    break;
+                }
+                held += batch;
+                wait(200).await;
+            }
+            held
+        };
+        let (mut held, mut team) = (0, 1);
+        // That is two shares of the smallest voter, and an equal part of one is 214.
+        while held < 171_584 {
+            held += fill(team, 1_000, 171_584 - held).await;
+            team += 1;
+        }
+        wait(3_000).await;
+        let mut served = 0;
+        for quiet in team..team + 8 {
+            served += usize::from(fill(quiet, 100, 600).await == 600);
+        }
+        // Those in a busy team's group have only their part of its budget.
+        assert!(served >= 4, "{served} of 8 quiet teams had room");
+        world.bucket.release();
+    });
+}

@@ -104,6 +104,37 @@ fn no_search_lacks_an_unchecked_version_once_its_segment_is_back() {
 }
 
 #[test]
+fn an_unchecked_span_stays_in_the_bucket_until_its_replay_is_sealed() {
+    play_with_a_missing_segment(&[], async |world, _, put_back| {
+        put_back.await;
+        world.assert_the_update_is_replayed().await;
+        wait(7_000).await;
+        world.cut_the_power();
+        let restored = world.restore("r", world.bucket.clone(), true).await;
+        restored.assert_the_update_is_replayed().await;
+        restored.forget_reads();
+    });
+}
+
+#[test]
+fn a_snapshot_from_before_the_replay_of_an_unchecked_span_expires() {
+    play_with_a_missing_segment(&[], async |world, machines, put_back| {
+        let search = async |start, at: Option<String>, after: Option<String>| {
+            let filter = Filter { start, ..Filter::default() };
+            let request = tidewrack_cluster::SearchRequest { filter, at, after, ..Question::everything().request() };
+            let search =
+                async move |node: tidewrack_cluster::Node, caller, work| node.search(&caller, &work, request).await;
+            world.request((TEAM, &machines[3]), tidewrack_engine::Class::Search, search).await.unwrap()
+        };
+        let snapshot = search(recent(2).key.start, None, None).await.unwrap().snapshot;
+        put_back.await;
+        world.assert_the_update_is_replayed().await;
+        assert_eq!(search(0, Some(snapshot.clone()), None).await.err(), Some(tidewrack_cluster::Error::CursorExpired));
+        assert!(search(0, None, Some(snapshot)).await.unwrap().hits.iter().any(|(hit, _)| hit.key == update().key));
+    });
+}
+
+#[test]
 fn a_discarded_span_leaves_the_bucket_and_the_others_stay() {
     let other = Version::new(3, 1, 1_000);
     play_with_a_missing_segment(&[other], async |world, machines, put_back| {

@@ -81,6 +81,23 @@ fn the_spans_behind_a_rotten_record_are_saved_or_listed_one_by_one() {
 }
 
 #[test]
+fn an_update_behind_a_rotten_record_stands_if_the_ledger_keeps_its_majority() {
+    play_with_ledger_nodes(async |world, machines| {
+        let (holders, update) = (&machines[3..], renamed(own(3), 70));
+        let ends = world.save_each(holders, &[&[own(1), own(3)], &[own(2)], &[update]]).await.remove(1);
+        world.cut_the_power();
+        holders[1..].iter().for_each(|holder| world.switch_off(holder));
+        world.rot(&holders[..1], ends);
+        machines[..4].iter().for_each(|machine| world.boot(machine));
+        wait(30_000).await;
+        let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert!(report.contains("Gave up 1 unsealed"), "{report}");
+        assert_eq!(world.spans().await, [own(1), update]);
+        world.forget_reads();
+    });
+}
+
+#[test]
 fn holders_with_different_rotten_records_lose_nothing() {
     for loses_voters in [false, true] {
         play_with_ledger_nodes(async |world, machines| {
