@@ -10,7 +10,7 @@
 `accept-loss` takes the spans behind a hole out one by one (`index/src/tail/salvage.rs`, `found/committed.rs`), and saves those whose digests agree. No format changed.
 
 **Left.** Text that was first sent in the damaged record is gone, so the spans that shared it are only listed. If that is an extent's first record, which has the resource, they are usually all.
-A cut-off update is listed as a conflict if its group kept its majority, since a client may write during the command.
+For cut-off updates in a group that kept its majority, see bug 532.
 
 **Cost.** `accept-loss` reads every journal through. In an outage a node reads up to 16 MiB/s of its own.
 

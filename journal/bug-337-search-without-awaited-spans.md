@@ -6,7 +6,7 @@
 
 **Cause.** Searches waited only for whole objects that were due, and nothing replayed `unchecked` spans.
 
-**Fix.** A search is refused if such a span may be within its times (`found/awaited.rs`). The leader replays `unchecked` spans once their check succeeds, with the command of an import (`write/found.rs`).
+**Fix.** A search is refused if such a span may be within its times (`found/awaited.rs`). The leader replays `unchecked` spans once their check succeeds (`write/found.rs`). Bugs 530 and 531 followed.
 
 **Cost.** Those searches get a 503 until the object is back or the spans are discarded. A search that overlaps an object with `unchecked` spans reads it.
 

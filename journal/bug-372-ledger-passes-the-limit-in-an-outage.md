@@ -7,7 +7,7 @@
 **Cause.** A group's budget came from its leader's memory alone. Each group also had an eighth of the share, however many there were.
 
 **Fix** (`upkeep/budgets.rs`). A leader takes the least of what its voters have left, for spans, extents, deleted ids and the catalog. A team may have no more than is left of two shares on any voter, or else an equal part of one.
-That makes three shares at most. The leader only lowers the budget in its ticks, and a node's size follows from its profile's memory for merges, so this works in format 5.
+That made three shares at most, until bug 533 added a half. The leader only lowers the budget in its ticks, and a node's size follows from its profile's memory for merges, so this works in format 5.
 
 Two parts need format 6. A leader asks about its voters' groups that it does not host. And past two and a half shares a request must fit whole in its team's allowance, since thousands of teams could each pass it by one request.
 

@@ -1,0 +1,15 @@
+# Bug 532: updates behind a rotten record were undone if the ledger kept its majority
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** After `accept-loss`, five acknowledged updates were listed as conflicts, and the old versions stood.
+
+**Cause.** Such a team takes writes during the command. A claim could replace all copies from before the leap or none, so the fix of bug 330 chose none.
+
+**Fix** (`found/committed.rs`). `Claim::Stood` replaces the copies up to the sequence number that the command saw, and no later one.
+
+**Cost.** A new claim in format 6.
+
+**Left.** Until the format is raised they are still listed as conflicts.
+
+**Test.** `an_update_behind_a_rotten_record_stands_…` in the simulation's `losses/rot.rs`. None has a client update the same span during the command.
