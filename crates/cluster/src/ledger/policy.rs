@@ -73,11 +73,17 @@ enum Tier {
 
 /// The merges that are due, most urgent first. No two share an input, with each other or with a running job.
 pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
+    merges_keeping_apart(view, caps, &BTreeSet::new())
+}
+
+/// The same, if some segments may only be rewritten by themselves.
+pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) -> Vec<Inputs> {
     let mut busy = view.busy();
     let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
     let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
-    let together = Vec::from_iter(free.iter().copied().filter(|sealed| !view.settings.keeps_apart(sealed.expiring())));
+    let may_join = |sealed: &&Sealed| !view.settings.keeps_apart(sealed.expiring()) && !apart.contains(&sealed.id());
+    let together = Vec::from_iter(free.iter().copied().filter(may_join));
     let runs = runs(&together, view.settings.compact_through, caps);
     busy.extend(runs.iter().flatten());
     // A merge of segments reads their filters, and leaves them of no use.

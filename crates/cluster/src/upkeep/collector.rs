@@ -24,10 +24,11 @@ use self::sweeps::Sweeps;
 use super::{
     Upkeep,
     deleter::{Deleter, Garbage},
+    obstacles::Obstacles,
 };
 use crate::{
     base::fault::Outcome,
-    ledger::{RETIRED_MS, TeamCommand, TeamId, object_maker},
+    ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
 };
 
 const ROUND: Duration = Duration::from_secs(5);
@@ -46,6 +47,8 @@ pub struct Clearance {
     pub through: u64,
     /// The traces that a segment may still hold, sorted.
     pub except: Arc<[TraceId]>,
+    /// No job from this number on has written any of the traces.
+    pub clean_from: u64,
     /// The group's clock when that was seen.
     pub at: u64,
 }
@@ -63,10 +66,10 @@ impl Cleared {
         self.0.lock().get(&team)?.last().cloned()
     }
 
-    /// Each team's latest whose grace is over, and which passes a test of the team and the clock.
-    fn due(&self, now: u64, passes: impl Fn(TeamId, u64) -> bool) -> BTreeMap<TeamId, Clearance> {
+    /// Each team's latest whose grace is over, and which passes a test.
+    fn due(&self, now: u64, passes: impl Fn(TeamId, &Clearance) -> bool) -> BTreeMap<TeamId, Clearance> {
         let latest = |(&team, all): (&TeamId, &Vec<Clearance>)| {
-            Some((team, all.iter().rfind(|it| it.at + PURGING_GRACE_MS <= now && passes(team, it.at))?.clone()))
+            Some((team, all.iter().rfind(|it| it.at + PURGING_GRACE_MS <= now && passes(team, it))?.clone()))
         };
         self.0.lock().iter().filter_map(latest).collect()
     }
@@ -91,11 +94,13 @@ struct Collector {
     /// For teams with deletions: their objects retired before this reading are deleted too.
     purged: BTreeMap<TeamId, u64>,
     deleter: Deleter,
+    obstacles: Arc<Obstacles>,
 }
 
-pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
+pub async fn collect(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>, obstacles: Arc<Obstacles>) {
     let ((sweeps, purged), deleter) = (Default::default(), Deleter::new(upkeep.clone()));
-    let mut collector = Collector { upkeep, group, collected: 0, deleted_again: 0, sweeps, cleared, purged, deleter };
+    let mut collector =
+        Collector { upkeep, group, collected: 0, deleted_again: 0, sweeps, cleared, purged, deleter, obstacles };
     loop {
         sleep(ROUND).await;
         if let Err(fault) = collector.round().await {
@@ -112,16 +117,19 @@ impl Drop for Collector {
 }
 
 impl Collector {
-    /// Tells the operator if the bucket refuses to erase old versions, and has it asked again.
-    fn report_unerased(&mut self) {
+    /// Tells the operator what keeps spans in the bucket. What the bucket has refused, a sweep asks for again.
+    fn report_unerased(&mut self, ledger: &Ledger) {
+        let refusal = self.sweeps.refusal.clone().or_else(|| self.deleter.refusal());
+        if refusal.is_some() {
+            self.sweeps.plan_retry();
+        }
         let mut unerased = self.upkeep.bucket.unerased.lock();
         let before = unerased.remove(&self.group);
-        if let Some(refusal) = self.sweeps.refusal.clone().or_else(|| self.deleter.refusal()) {
-            if before.as_ref() != Some(&refusal) {
-                tracing::warn!(self.group, refusal, "deletions stay pending, since the bucket keeps old versions");
+        if let Some(cause) = refusal.or_else(|| self.deleter.failure()).or_else(|| self.obstacles.first(ledger)) {
+            if before.as_ref() != Some(&cause) {
+                tracing::warn!(self.group, cause, "deleted or expired spans may stay in the bucket");
             }
-            unerased.insert(self.group, refusal);
-            self.sweeps.plan_retry();
+            unerased.insert(self.group, cause);
         }
     }
 
@@ -150,23 +158,24 @@ impl Collector {
         let objects = BTreeMap::from_iter(again.chain(ripe.into_iter().map(|&(at, id)| (id, at))));
         let found = self.sweeps.take_found(&self.deleter);
         self.deleter.delete(objects.into_iter().map(|(id, at)| Garbage::Object(id, at)).chain(found).collect()).await;
-        self.report_unerased();
+        self.report_unerased(&ledger);
         purged.retain(|_, own| *own > through);
         (self.collected, self.purged) = (through, purged);
         if is_time {
             self.deleted_again = ledger.clock;
         }
 
-        let is_settled = |team, cleared_at| {
+        let behind = self.deleter.oldest_jobs();
+        let is_settled = |team, &Clearance { at: cleared_at, clean_from, .. }: &Clearance| {
             let is_open = |at: u64| at <= cleared_at && ledger.clock < at + SETTLED_AFTER.as_millis() as u64;
             due.get(&team).is_some_and(|collected| cleared_at <= collected.at)
                 && self.sweeps.have_covered(cleared_at)
-                && !self.deleter.is_behind(team)
+                && behind.get(&team).is_none_or(|&job| job >= clean_from)
                 && !may_return.iter().any(|&(other, at, _)| other == team && is_open(at))
         };
         let done = self.cleared.due(ledger.clock, is_settled);
         self.sweeps.begin(&self.upkeep, ledger, waiting);
-        let finish = async |(team, Clearance { through, except, at })| {
+        let finish = async |(team, Clearance { through, except, at, .. })| {
             self.upkeep.ledger.tend(team, TeamCommand::Purged { through, except: except.to_vec() }).await?;
             self.cleared.forget(team, at);
             Ok(())

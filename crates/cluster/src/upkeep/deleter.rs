@@ -1,10 +1,10 @@
-//! Deletes garbage from the bucket, so that what the bucket refuses, fails or hangs on holds up only its own team.
+//! Deletes garbage from the bucket, so that a piece which the bucket refuses, fails or hangs on holds up no other.
 //!
-//! All teams' garbage goes in one batch. If that has not gone in good time, each of its teams gets a task of its own, which
-//! takes all the team's garbage until none is left.
+//! All teams' new garbage goes in one batch. A team whose part has not gone in good time gets a task of its own, which tries
+//! the pieces in turn until none is left.
 //!
 //! Old versions that a bucket refuses to erase are not tried again here, since they would pile up for as long as a permission
-//! is lacking. Only their team is noted, and a sweep finds them again.
+//! is lacking. Only their team and their age are noted, and a sweep finds them again.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,9 +13,9 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::Unfinished;
+use tidewrack_engine::{StoreError, Unfinished};
 use tokio::{
     sync::Semaphore,
     task::JoinSet,
@@ -25,15 +25,19 @@ use tokio::{
 use super::{Upkeep, successors::Successors};
 use crate::{
     base::fault::Outcome,
-    ledger::{Ledger, TeamId, object_maker},
+    ledger::{Ledger, TeamId, epoch, object_maker},
 };
 
 /// How long a batch may take. The store itself tries a failing request for half a minute.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long the request for all its objects may take, before each gets one of its own.
+const TOGETHER: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_secs(5);
 /// How many teams' own requests may be under way. In an outage every team has one.
 const TEAMS_AT_ONCE: usize = 64;
-const ABORTS_AT_ONCE: usize = 8;
+const PIECES_AT_ONCE: usize = 16;
+/// After so many of a team's pieces have failed or were refused, the rest wait for another try.
+const MOST_SETBACKS: usize = 16;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Garbage {
@@ -45,27 +49,43 @@ pub enum Garbage {
 }
 
 impl Garbage {
-    fn team(&self) -> TeamId {
+    fn id(&self) -> u128 {
         let (Self::Object(id, _) | Self::OldVersions(id) | Self::Upload(Unfinished { object: id, .. })) = self;
-        object_maker(*id).0
+        *id
     }
 
-    fn is_among(&self, objects: &BTreeSet<u128>) -> bool {
-        matches!(self, Self::Object(id, _) if objects.contains(id))
+    fn team(&self) -> TeamId {
+        object_maker(self.id()).0
     }
+
+    /// The job that wrote it. An `accept-loss` copies spans of any age, so its objects count as the oldest.
+    fn job(&self) -> u64 {
+        let job = object_maker(self.id()).1;
+        if job == epoch::job_before(epoch::of(job).saturating_add(1)) { 0 } else { job }
+    }
+}
+
+/// Garbage that may still be in the bucket, each piece with when and why it last stayed.
+type Pieces = BTreeMap<Garbage, Option<(Instant, &'static str)>>;
+
+/// When and why the bucket refused to erase old versions of a job's object.
+struct Refusal {
+    at: Instant,
+    cause: String,
 }
 
 pub struct Deleter {
     shared: Arc<Shared>,
-    tasks: JoinSet<()>,
+    tasks: JoinSet<TeamId>,
+    /// The teams that have a task.
+    served: BTreeSet<TeamId>,
 }
 
 struct Shared {
     upkeep: Arc<Upkeep>,
-    /// The garbage of the teams that have a task.
-    left: Mutex<BTreeMap<TeamId, BTreeSet<Garbage>>>,
-    /// When and why the bucket last refused to erase a team's old versions.
-    unerased: Mutex<BTreeMap<TeamId, (Instant, String)>>,
+    left: Mutex<BTreeMap<TeamId, Pieces>>,
+    /// By team and job.
+    unerased: Mutex<BTreeMap<TeamId, BTreeMap<u64, Refusal>>>,
     turns: Semaphore,
     successors: Successors,
 }
@@ -74,7 +94,7 @@ impl Deleter {
     pub fn new(upkeep: Arc<Upkeep>) -> Self {
         let (left, unerased, successors) = Default::default();
         let shared = Shared { upkeep, left, unerased, successors, turns: Semaphore::new(TEAMS_AT_ONCE) };
-        Self { shared: Arc::new(shared), tasks: JoinSet::new() }
+        Self { shared: Arc::new(shared), tasks: JoinSet::new(), served: BTreeSet::new() }
     }
 
     /// Takes in the state whose garbage is handed in next.
@@ -82,94 +102,169 @@ impl Deleter {
         self.shared.successors.note(ledger);
     }
 
-    /// Whether some of the team's garbage that was handed in may still be in the bucket.
-    pub fn is_behind(&self, team: TeamId) -> bool {
-        self.shared.left.lock().contains_key(&team) || self.shared.unerased.lock().contains_key(&team)
+    /// For each team, the first job of which garbage that was handed in may still be in the bucket.
+    pub fn oldest_jobs(&self) -> BTreeMap<TeamId, u64> {
+        let oldest = |(&team, own): (&TeamId, &Pieces)| Some((team, own.keys().map(Garbage::job).min()?));
+        // A piece is noted as unerased before it leaves these, so it is seen in one place at least.
+        let mut jobs = BTreeMap::from_iter(self.shared.left.lock().iter().filter_map(oldest));
+        for (&team, refusals) in self.shared.unerased.lock().iter() {
+            let first = refusals.keys().next().into_iter().chain(jobs.get(&team)).min().copied();
+            jobs.extend(first.map(|job| (team, job)));
+        }
+        jobs
     }
 
     /// Why the bucket has kept old versions of some team's garbage.
     pub fn refusal(&self) -> Option<String> {
-        self.shared.unerased.lock().values().next().map(|(_, refusal)| refusal.clone())
+        self.shared.unerased.lock().values().flat_map(BTreeMap::values).next().map(|refusal| refusal.cause.clone())
     }
 
-    /// Forgets the old versions that were kept before a sweep began, whose findings are handed in next.
-    pub fn forget_unerased(&self, began: Instant) {
-        self.shared.unerased.lock().retain(|_, (at, _)| *at >= began);
+    /// Why some other piece has stayed.
+    pub fn failure(&self) -> Option<String> {
+        let left = self.shared.left.lock();
+        left.values()
+            .flatten()
+            .find_map(|(piece, stay)| stay.map(|(_, why)| format!("object {:032x} {why}", piece.id())))
     }
 
-    /// Once this returns, each piece is gone or its team [is behind](Self::is_behind).
+    /// Forgets the old versions that were kept so early that a sweep has seen them, whose findings are handed in next.
+    pub fn forget_unerased(&self, was_seen: impl Fn(Instant) -> bool) {
+        self.shared.unerased.lock().retain(|_, refusals| {
+            refusals.retain(|_, refusal| !was_seen(refusal.at));
+            !refusals.is_empty()
+        });
+    }
+
+    /// Once this returns, each piece is gone or counts among the [oldest jobs](Self::oldest_jobs).
     pub async fn delete(&mut self, mut garbage: Vec<Garbage>) {
+        garbage.retain(|piece| {
+            let mut left = self.shared.left.lock();
+            let own = left.entry(piece.team()).or_default();
+            !own.contains_key(piece) && own.insert(piece.clone(), None).is_none()
+        });
+        if !garbage.is_empty() {
+            timeout(PATIENCE, self.shared.delete(garbage)).await.ok();
+        }
         while let Some(ended) = self.tasks.try_join_next() {
-            if let Err(Ok(panic)) = ended.map_err(|error| error.try_into_panic()) {
-                resume_unwind(panic);
+            match ended.map_err(|error| error.try_into_panic()) {
+                Ok(team) => drop(self.served.remove(&team)),
+                Err(Ok(panic)) => resume_unwind(panic),
+                Err(Err(_)) => {}
             }
         }
-        garbage.retain(|it| self.shared.left.lock().get_mut(&it.team()).map(|own| own.insert(it.clone())).is_none());
-        if !garbage.is_empty()
-            && let Ok(Ok(kept)) = timeout(PATIENCE, self.shared.delete(&garbage)).await
-        {
-            garbage.retain(|piece| piece.is_among(&kept));
-        }
-        let mut left = self.shared.left.lock();
-        for piece in garbage {
-            let team = piece.team();
-            let start = || {
-                self.tasks.spawn(self.shared.clone().catch_up(team));
-                BTreeSet::new()
-            };
-            left.entry(team).or_insert_with(start).insert(piece);
+        for &team in self.shared.left.lock().keys().filter(|&&team| self.served.insert(team)) {
+            self.tasks.spawn(self.shared.clone().catch_up(team));
         }
     }
 }
 
 impl Shared {
-    /// Returns the objects that must stay for now.
-    async fn delete(&self, garbage: &[Garbage]) -> Outcome<BTreeSet<u128>> {
+    /// Tries the pieces in this order. Each that goes is taken out of `left` at once.
+    async fn delete(&self, mut garbage: Vec<Garbage>) -> Outcome<()> {
         let Upkeep { bucket, cx, .. } = &*self.upkeep;
         bucket.check().await?;
-        let (store, mut objects, mut hidden, mut aborts) = (cx.engine.store(), Vec::new(), Vec::new(), Vec::new());
-        for piece in garbage {
-            match piece {
-                Garbage::Object(id, at) => objects.push((*id, *at)),
-                Garbage::OldVersions(id) => hidden.push(*id),
-                Garbage::Upload(upload) => aborts.push(store.abort(upload)),
-            }
+        let as_object = |piece: &Garbage| if let Garbage::Object(id, at) = *piece { Some((id, at)) } else { None };
+        let objects = Vec::from_iter(garbage.iter().filter_map(as_object));
+        let kept = self.successors.stand_ins(cx.engine.store(), &objects).await?;
+        for piece in garbage.extract_if(.., |piece| matches!(piece, Garbage::Object(id, _) if kept.contains(id))) {
+            self.note_stay(&piece, "is kept, since one that may have replaced it is not found");
         }
-        let kept = self.successors.stand_ins(store, &objects).await?;
-        let mut objects = Vec::from_iter(objects.into_iter().map(|(id, _)| id).filter(|id| !kept.contains(id)));
-        store.delete(&objects).await?;
-        stream::iter(aborts).buffered(ABORTS_AT_ONCE).try_collect::<()>().await?;
-        cx.metrics.deleted_objects.inc_by((garbage.len() - hidden.len() - kept.len()) as u64);
-        hidden.append(&mut objects);
-        let refused = store.erase_old_versions(&hidden, |id| object_maker(id).0).await?;
-        self.unerased.lock().extend(refused.into_iter().map(|(team, refusal)| (team, (Instant::now(), refusal))));
-        Ok(kept)
+        let ids = Vec::from_iter(objects.into_iter().map(|(id, _)| id).filter(|id| !kept.contains(id)));
+        let allowed = TOGETHER * (1 + ids.len() as u32 / 1_000);
+        let are_deleted = matches!(timeout(allowed, cx.engine.store().delete(&ids)).await, Ok(Ok(())));
+
+        // Each team's failures and refusals.
+        let (setbacks, count) = (Mutex::new(BTreeMap::<TeamId, (usize, usize)>::new()), garbage.len());
+        let take = async |piece: Garbage| {
+            let (team, object) = (piece.team(), format!("{:032x}", piece.id()));
+            let (failures, refusals) = setbacks.lock().get(&team).copied().unwrap_or_default();
+            // A few more are picked by chance, so that versions which are locked for good don't shield later ones.
+            let is_picked = || cx.random.number() as usize % count < MOST_SETBACKS;
+            if matches!(piece, Garbage::OldVersions(_)) && refusals >= MOST_SETBACKS && !is_picked() {
+                return self
+                    .note_unerased(&piece, format!("object {object} has old versions, and others were refused"));
+            } else if failures >= MOST_SETBACKS {
+                return;
+            }
+            match self.remove(&piece, are_deleted).await {
+                Ok(None) => self.strike(&piece),
+                Ok(Some(refusal)) => {
+                    setbacks.lock().entry(team).or_default().1 += 1;
+                    self.note_unerased(&piece, format!("for object {object}, {refusal}"));
+                }
+                Err(error) => {
+                    if failures == 0 {
+                        tracing::warn!(team, object, %error, "the bucket did not delete garbage, and will be asked again");
+                    }
+                    setbacks.lock().entry(team).or_default().0 += 1;
+                    self.note_stay(&piece, "can't be deleted; the log of its ledger group's leader has the cause");
+                }
+            }
+        };
+        stream::iter(garbage).for_each_concurrent(PIECES_AT_ONCE, take).boxed().await;
+        Ok(())
     }
 
-    async fn catch_up(self: Arc<Self>, team: TeamId) {
+    /// Returns why old versions have to stay, if any do.
+    async fn remove(&self, piece: &Garbage, is_deleted: bool) -> Result<Option<String>, StoreError> {
+        let (store, deleted) = (self.upkeep.cx.engine.store(), &self.upkeep.cx.metrics.deleted_objects);
+        let refusal = match piece {
+            Garbage::OldVersions(id) => {
+                return Ok(store.erase_old_versions(&[*id], |_| ()).await?.into_values().next());
+            }
+            Garbage::Upload(upload) => store.abort(upload).await.map(|()| None)?,
+            Garbage::Object(id, _) => {
+                if !is_deleted {
+                    store.delete(&[*id]).await?;
+                }
+                store.erase_deleted(*id).await?.err()
+            }
+        };
+        deleted.inc();
+        Ok(refusal)
+    }
+
+    fn strike(&self, piece: &Garbage) {
+        let mut left = self.left.lock();
+        if left.get_mut(&piece.team()).is_some_and(|own| own.remove(piece).is_some() && own.is_empty()) {
+            left.remove(&piece.team());
+        }
+    }
+
+    fn note_stay(&self, piece: &Garbage, why: &'static str) {
+        if let Some(stay) = self.left.lock().get_mut(&piece.team()).and_then(|own| own.get_mut(piece)) {
+            *stay = Some((Instant::now(), why));
+        }
+    }
+
+    /// Only a team's oldest jobs are told apart. The last of those stands for all later ones.
+    fn note_unerased(&self, piece: &Garbage, cause: String) {
+        let (mut unerased, at) = (self.unerased.lock(), Instant::now());
+        let refusals = unerased.entry(piece.team()).or_default();
+        refusals.insert(piece.job(), Refusal { at, cause });
+        if refusals.len() > MOST_SETBACKS {
+            refusals.pop_last();
+            refusals.values_mut().rev().take(1).for_each(|last| last.at = at);
+        }
+        drop(unerased);
+        self.strike(piece);
+    }
+
+    /// New pieces go first, and then those that were tried longest ago.
+    async fn catch_up(self: Arc<Self>, team: TeamId) -> TeamId {
         loop {
             let turn = self.turns.acquire().await;
-            let garbage = Vec::from_iter(self.left.lock()[&team].iter().cloned());
-            let outcome = self.delete(&garbage).await;
+            let Some(mut own) = self.left.lock().get(&team).cloned().map(Vec::from_iter) else { return team };
+            own.sort_by_key(|(_, stay)| stay.map(|(at, _)| at));
+            if let Err(fault) = self.delete(own.into_iter().map(|(piece, _)| piece).collect()).await {
+                tracing::warn!(team, %fault, "the bucket did not delete a team's garbage, and will be asked again");
+            }
             drop(turn);
-            match &outcome {
-                Ok(kept) => {
-                    let mut left = self.left.lock();
-                    let stays = |piece: &Garbage| garbage.binary_search(piece).is_err() || piece.is_among(kept);
-                    left.entry(team).or_default().retain(stays);
-                    if left[&team].is_empty() {
-                        left.remove(&team);
-                        return;
-                    }
-                }
-                Err(fault) => {
-                    tracing::warn!(team, %fault, "the bucket did not delete a team's garbage, and will be asked again");
-                }
+            if !self.left.lock().contains_key(&team) {
+                return team;
             }
-            if !outcome.is_ok_and(|kept| kept.is_empty()) {
-                self.upkeep.bucket.failed_collections.inc();
-                sleep(RETRY).await;
-            }
+            self.upkeep.bucket.failed_collections.inc();
+            sleep(RETRY).await;
         }
     }
 }

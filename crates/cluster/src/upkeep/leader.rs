@@ -7,7 +7,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Upkeep, budgets::Budgeting, collector, expiry, homes, old_cursors, planner, purge};
+use super::{Upkeep, budgets::Budgeting, collector, expiry, homes, obstacles::Obstacles, old_cursors, planner, purge};
 use crate::ledger::{Command, Tick, View, allowance::Terms};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -23,14 +23,20 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
             }
             led.entry(group).or_insert_with(|| {
                 let (mut duties, cleared) = (JoinSet::new(), Arc::new(collector::Cleared::default()));
+                let obstacles = Arc::new(Obstacles::default());
                 duties.spawn(upkeep.cx.tasks.watched(tick(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(expiry::watch(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(count_commits(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(report_checkpoints(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(expiry::keep_date(upkeep.clone(), group)));
-                duties.spawn(upkeep.cx.tasks.watched(planner::plan(upkeep.clone(), group)));
-                duties.spawn(upkeep.cx.tasks.watched(purge::purge(upkeep.clone(), group, cleared.clone())));
-                duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared)));
+                duties.spawn(upkeep.cx.tasks.watched(planner::plan(upkeep.clone(), group, obstacles.clone())));
+                duties.spawn(upkeep.cx.tasks.watched(purge::purge(
+                    upkeep.clone(),
+                    group,
+                    cleared.clone(),
+                    obstacles.clone(),
+                )));
+                duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared, obstacles)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::forgo_copies(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(homes::rewarm(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(homes::report_demands(upkeep.clone(), group)));

@@ -15,6 +15,7 @@ mod homes;
 mod inventory;
 mod journals;
 mod leader;
+mod obstacles;
 #[path = "../earlier/upkeep/old_cursors.rs"]
 mod old_cursors;
 mod planner;

@@ -1,6 +1,12 @@
 //! A leader's round: gives up jobs whose workers are gone, and finds workers for the seals and merges that are due.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+mod failures;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{
     FutureExt, StreamExt,
@@ -11,12 +17,17 @@ use tidewrack_engine::Class;
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
-use super::Upkeep;
+use self::failures::Failures;
+use super::{
+    Upkeep,
+    obstacles::{Duty, Obstacles},
+};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{
         Extent, Inputs, TeamCommand, TeamId, View,
         assignment::FULL_WEIGHT,
+        object_maker,
         policy::{self, Caps},
     },
     members::{Placement, mix},
@@ -41,7 +52,7 @@ const MERGES_PER_TEAM: usize = 8;
 /// How many nodes of one kind are offered a merge in a round.
 const OFFERS: usize = 3;
 
-pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
+pub async fn plan(upkeep: Arc<Upkeep>, group: u32, obstacles: Arc<Obstacles>) {
     let seals = async {
         let (mut silent, mut backlog) = (BTreeMap::new(), Backlog::default());
         loop {
@@ -50,11 +61,12 @@ pub async fn plan(upkeep: Arc<Upkeep>, group: u32) {
         }
     };
     let merges = async {
-        let mut settled = BTreeMap::new();
+        let (mut settled, mut failures) = Default::default();
         loop {
             sleep(ROUND).await;
             upkeep.start_archiving(group).await;
-            upkeep.start_merges(group, &mut settled).await;
+            upkeep.note_failures(group, &mut failures, &obstacles);
+            upkeep.start_merges(group, &mut settled, &mut failures).await;
         }
     };
     futures::join!(seals, merges);
@@ -200,8 +212,26 @@ impl Upkeep {
         stream::iter(views).for_each_concurrent(8, start).boxed().await;
     }
 
+    fn note_failures(&self, group: u32, failures: &mut BTreeMap<TeamId, Failures>, obstacles: &Obstacles) {
+        let Some(ledger) = self.ledger.groups.leading(group).filter(|_| !failures.is_empty()) else { return };
+        let views = BTreeMap::from_iter(ledger.views().map(|(view, _)| (view.team, view)));
+        failures.retain(|team, own| {
+            match views.get(team) {
+                Some(view) => own.update(view),
+                None => *own = Failures::default(),
+            }
+            obstacles.set(Duty::Merges, *team, own.culprit());
+            !own.is_empty()
+        });
+    }
+
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
-    async fn start_merges(&self, group: u32, settled: &mut BTreeMap<TeamId, [u64; 10]>) {
+    async fn start_merges(
+        &self,
+        group: u32,
+        settled: &mut BTreeMap<TeamId, [u64; 10]>,
+        failures: &mut BTreeMap<TeamId, Failures>,
+    ) {
         let (caps, placement) = (self.merge_caps(), self.members.placement());
         let is_gone = |node: &Addr| !placement.roster.members.get(node).is_some_and(|member| member.takes_work());
         let state = |view: &View| {
@@ -226,22 +256,32 @@ impl Upkeep {
         }
         views.iter_mut().for_each(|view| policy::forget_keepers(view, is_gone));
         // A plan looks at every segment, which would hold up the group's barriers.
-        let plan = async move { Vec::from_iter(views.into_iter().map(|view| (policy::merges(&view, &caps), view))) };
+        let apart = BTreeSet::from_iter(failures.values().flat_map(Failures::apart));
+        let resting = BTreeSet::from_iter(apart.iter().map(|&id| object_maker(id).0));
+        let plan = move |view: View| (policy::merges_keeping_apart(&view, &caps, &apart), view);
+        let plan = async move { Vec::from_iter(views.into_iter().map(plan)) };
         let mut due = Vec::new();
-        for (merges, view) in self.cx.engine.work(0, Class::Upkeep).run(plan).await {
-            if merges.is_empty() {
+        for (mut merges, view) in self.cx.engine.work(0, Class::Upkeep).run(plan).await {
+            if merges.is_empty() && !resting.contains(&view.team) {
                 settled.insert(view.team, state(&view));
             }
+            merges.retain(|inputs| !failures.get(&view.team).is_some_and(|own| own.is_resting(inputs)));
             due.push((self.cx.random.number(), view, merges));
         }
         // In a new order each round, so that no team's merges always come last.
         due.sort_unstable_by_key(|&(turn, ..)| turn);
         let start = async |(_, view, merges): (u64, View, Vec<Inputs>)| {
+            let mut begun = Vec::new();
             for inputs in merges.into_iter().take(MERGES_PER_TEAM) {
-                self.assign_merge(&view, inputs).await.ok();
+                if self.assign_merge(&view, inputs.clone()).await.is_ok() {
+                    begun.push((view.team, inputs));
+                }
             }
+            begun
         };
-        stream::iter(due).for_each_concurrent(8, start).boxed().await;
+        for (team, inputs) in stream::iter(due).map(start).buffer_unordered(8).boxed().concat().await {
+            failures.entry(team).or_default().note_begun(inputs);
+        }
     }
 
     async fn check_jobs(&self, group: u32, silent: &mut BTreeMap<Addr, Instant>) {

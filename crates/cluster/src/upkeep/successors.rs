@@ -8,10 +8,13 @@ use std::{
     sync::Arc,
 };
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Store, StoreError};
 
 use crate::ledger::{Ledger, TeamId, object_id, object_maker};
+
+const LOOKS_AT_ONCE: usize = 32;
 
 /// The ids that an object's successors may have.
 fn later_than(id: u128) -> std::ops::RangeInclusive<u128> {
@@ -31,6 +34,21 @@ pub async fn missing_from(
     let needed = Vec::from_iter(left.into_iter().filter_map(|id| Some((id, *missing.range(later_than(id)).next()?))));
     let gone = store.missing(needed.iter().map(|&(id, _)| id).collect()).await?;
     Ok(needed.into_iter().find(|(id, _)| !gone.contains(id)).map(|(_, successor)| successor))
+}
+
+/// Those of the objects that are missing, and those that the store does not tell of. If those are many, it is out of order.
+async fn look_for(store: &Store, ids: &BTreeSet<u128>) -> Result<[BTreeSet<u128>; 2], StoreError> {
+    let look = async |id| (id, store.missing(vec![id]).await);
+    let mut looks = stream::iter(ids.clone()).map(look).buffer_unordered(LOOKS_AT_ONCE).boxed();
+    let (mut missing, mut untold) = (BTreeSet::new(), BTreeSet::new());
+    while let Some((id, answer)) = looks.next().await {
+        match answer {
+            Ok(ids) => missing.extend(ids),
+            Err(error) if untold.len() + 1 >= LOOKS_AT_ONCE => return Err(error),
+            Err(_) => drop(untold.insert(id)),
+        }
+    }
+    Ok([missing, untold])
 }
 
 /// A team's objects that can't be made again, each with the group's clock when this leader first saw it listed.
@@ -70,16 +88,16 @@ impl Successors {
             let known = self.missing.lock().clone();
             let among = Some(&known).filter(|_| only_known);
             let asked = BTreeSet::from_iter(oldest.into_iter().flat_map(|((_, at), id)| self.of(id, at, among)));
-            let missing = store.missing(Vec::from_iter(asked.iter().copied())).await?;
+            let missing = BTreeSet::from_iter(look_for(store, &asked).await?.into_iter().flatten());
             kept.extend(garbage.iter().filter(|&&(id, at)| !self.of(id, at, Some(&missing)).is_empty()).map(|it| it.0));
             let mut known = self.missing.lock();
             known.retain(|id| !asked.contains(id) || missing.contains(id));
             for id in missing.into_iter().filter(|&id| known.insert(id)) {
                 let (team, object) = (object_maker(id).0, format!("{id:032x}"));
-                tracing::error!(team, object, "an object is missing, so those that it may have replaced are kept");
+                tracing::error!(team, object, "an object is not found, so those that it may have replaced are kept");
             }
         }
-        let gone = store.missing(Vec::from_iter(kept.iter().copied())).await?;
+        let [gone, _] = look_for(store, &kept).await?;
         Ok(&kept - &gone)
     }
 

@@ -34,7 +34,7 @@ pub(super) fn in_url(path: &Path) -> String {
     format!("/{}", utf8_percent_encode(path.as_ref(), IN_KEY))
 }
 
-fn failure(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object_store::Error {
+pub(super) fn failure(cause: impl Into<Box<dyn std::error::Error + Send + Sync>>) -> object_store::Error {
     object_store::Error::Generic { store: "S3", source: cause.into() }
 }
 

@@ -7,6 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,16 +19,19 @@ use object_store::{
 };
 use parking_lot::Mutex;
 use serde::Deserialize;
+use tokio::time::sleep;
 
 use super::{
     DELETIONS_AT_ONCE, Endpoint, Store, StoreError,
     absence::Subject,
     retry::Timeout,
-    signed::{OrRefusal, Signed, read_reply},
+    signed::{OrRefusal, Signed, failure, in_url, read_reply},
 };
 
 /// Written and deleted, to see whether that makes a marker.
 const PROBE: &str = "probes/versions";
+/// The pauses between the listings that wait for a deletion to show, in milliseconds.
+const LAG_PAUSES: [u64; 7] = [0, 500, 1_000, 2_000, 4_000, 8_000, 16_000];
 
 #[derive(Deserialize)]
 enum Document {
@@ -80,9 +84,22 @@ pub(super) async fn note_marker(
         is_versioned.fetch_or(String::from_utf8_lossy(&body).contains("<DeleteMarker>true<"), Relaxed);
         *reply.body_mut() = body.into();
     } else if method == Method::DELETE {
-        is_versioned.fetch_or(reply.headers().get("x-amz-delete-marker").is_some_and(|it| it == "true"), Relaxed);
+        is_versioned.fetch_or(tells_of_marker(&reply), Relaxed);
     }
     Ok(reply)
+}
+
+fn tells_of_marker(reply: &HttpResponse) -> bool {
+    reply.headers().get("x-amz-delete-marker").is_some_and(|it| it == "true")
+}
+
+/// Deletes an object, and says whether it is then behind a marker.
+async fn makes_marker(s3: &Signed, path: &Path) -> object_store::Result<bool> {
+    let reply = s3.request(Method::DELETE, &in_url(path), &[]).await?;
+    match reply.status() {
+        status if status.is_success() || status == StatusCode::NOT_FOUND => Ok(tells_of_marker(&reply)),
+        status => Err(failure(format!("a deletion got HTTP status {status}"))),
+    }
 }
 
 impl Endpoint {
@@ -101,7 +118,7 @@ impl Endpoint {
                 || async { s3.list("versions", parameters).await.and_then(|(status, body)| read_page(status, &body)) };
             let page = match self.backoff.persist(Timeout::LISTING, ask).await? {
                 Ok(page) => page,
-                Err(code) => return Ok(Err(format!("listing them got {code}; allow s3:ListBucketVersions"))),
+                Err(code) => return Ok(Err(format!("listing old versions got {code}; allow s3:ListBucketVersions"))),
             };
             for entry in page.entries {
                 if let Entry::Version(old @ Version { is_latest: false, .. }) | Entry::DeleteMarker(old) = entry {
@@ -113,26 +130,61 @@ impl Endpoint {
         Ok(Ok(()))
     }
 
-    /// The current version stays, since the name may have been written again since its deletion.
-    pub(super) async fn erase_old_versions(&self, path: &Path) -> Result<OrRefusal<()>, StoreError> {
-        let Some(s3) = self.versioned() else { return Ok(Ok(())) };
+    /// The old versions and the delete markers of one key.
+    async fn old_of(&self, path: &Path) -> Result<OrRefusal<Vec<Version>>, StoreError> {
         let mut old = Vec::new();
         let listed = self.each_old(path.as_ref(), |it| old.extend((it.key == path.as_ref()).then_some(it))).await?;
+        Ok(listed.map(|()| old))
+    }
+
+    /// The current version stays, since the name may have been written again since its deletion.
+    pub(super) async fn erase_old_versions(&self, path: &Path) -> Result<OrRefusal<()>, StoreError> {
+        match self.old_of(path).await? {
+            Ok(old) => self.erase(path, old).await,
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    async fn erase(&self, path: &Path, mut old: Vec<Version>) -> Result<OrRefusal<()>, StoreError> {
+        let Some(s3) = self.versioned() else { return Ok(Ok(())) };
         // Without the latest marker, the version behind it would be the object again.
         old.sort_by_key(|version| version.is_latest);
-        for version in old.iter().take_while(|_| listed.is_ok()) {
+        for version in &old {
             let delete = || s3.delete(path, Some(&version.version_id));
             if let Err(code) = self.backoff.persist(Timeout::moving(0), delete).await? {
                 let advice = "allow s3:DeleteObjectVersion, without Object Lock or MFA delete";
-                return Ok(Err(format!("deleting one got {code}; {advice}")));
+                return Ok(Err(format!("deleting an old version got {code}; {advice}")));
             }
         }
-        Ok(listed)
+        Ok(Ok(()))
     }
 }
 
 impl Store {
-    /// Erases what is left of objects after [`Self::delete`]. Without versioning it sends nothing. Once the store refuses
+    /// Erases all versions of an object that [`Self::delete`] has just deleted. Without versioning it sends nothing.
+    ///
+    /// A listing counts only if it shows the deletion. Otherwise it may be behind, or an upload has brought the object back.
+    pub async fn erase_deleted(&self, id: u128) -> Result<OrRefusal<()>, StoreError> {
+        let (index, path) = self.locate(id);
+        let endpoint = &self.endpoints[index];
+        let Some(s3) = endpoint.versioned() else { return Ok(Ok(())) };
+        for pause in LAG_PAUSES {
+            sleep(Duration::from_millis(pause)).await;
+            let old = match endpoint.old_of(&path).await? {
+                Ok(old) => old,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            // MinIO makes no marker for a name that has no versions, so then there is none to wait for.
+            if old.iter().any(|version| version.is_latest)
+                || !endpoint.backoff.persist(Timeout::moving(0), || makes_marker(s3, &path)).await?
+            {
+                return endpoint.erase(&path, old).await;
+            }
+        }
+        Err(StoreError::Unavailable(format!("the object store's listing of versions lacks the deletion of {path}")))
+    }
+
+    /// Erases the old versions that a listing has shown of objects. Without versioning it sends nothing. Once the store refuses
     /// one, the rest of its `owner`'s are left alone. Returns those owners, each with the refusal and what to do about it.
     pub async fn erase_old_versions<K: Ord>(
         &self,

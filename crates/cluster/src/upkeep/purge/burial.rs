@@ -7,12 +7,12 @@ use tidewrack_engine::Work;
 use tidewrack_index::{Burial, Mark};
 use tidewrack_spans::{TraceId, note};
 
-use super::stuck::{Stuck, deleted};
+use super::{
+    reads::Reads,
+    stuck::{Stuck, deleted},
+};
 use crate::{
-    base::{
-        fault::{Fault, Outcome},
-        objects::{USUAL_MEMORY, metered},
-    },
+    base::fault::{Fault, Outcome},
     ledger::{Bounds, Refusal, Sealed, TeamCommand, View, epoch::Epoch, policy::MOST_DEAD},
     upkeep::{
         Upkeep,
@@ -81,7 +81,13 @@ fn orphans(view: &View, asked: &BTreeMap<u128, u64>) -> Vec<Mark> {
 
 impl Upkeep {
     /// Buries the copies that marks name, and has segments forget what no cursor needs.
-    pub(super) async fn bury_marks(&self, view: &View, progress: &mut Progress, work: &Work) -> Outcome<()> {
+    pub(super) async fn bury_marks(
+        &self,
+        view: &View,
+        progress: &mut Progress,
+        reads: &Reads,
+        work: &Work,
+    ) -> Outcome<()> {
         progress.keep_to(view);
         let (through, busy, asked) = (buriable_through(view), view.busy(), &mut progress.marked_through);
         asked.retain(|id, _| view.segments.contains_key(id));
@@ -98,7 +104,7 @@ impl Upkeep {
             let due = view.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced);
             due.filter(|mark| mark.replaced <= through && !view.settings.undecided.contains(&mark.replaced))
         };
-        let due = view.segments.values().filter(is_free);
+        let due = view.segments.values().filter(is_free).filter(|sealed| reads.may_ask(sealed.id()));
         let due = due.filter(|sealed| marks(sealed).next().is_some() || can_forget(view, sealed));
         let ask = async |sealed: Arc<Sealed>| {
             let mut outcome = Ok(());
@@ -109,7 +115,7 @@ impl Upkeep {
                 && sealed.segment.dead.rows() <= MOST_DEAD
                 && outcome.is_ok()
             {
-                outcome = self.bury(view, &mut sealed, (some, Arc::default()), 0, work).await;
+                outcome = self.bury(view, &mut sealed, (some, Arc::default()), 0, reads, work).await;
             }
             (sealed.id(), outcome)
         };
@@ -149,22 +155,34 @@ impl Upkeep {
         if deleted(view, before, through).is_empty() {
             return Ok(());
         }
-        filter(view, suspects, through, work).await?;
-        self.confirm(view, suspects, through, work).await?;
+        let unfiltered = filter(view, suspects, through, &stuck.reads, work).await;
+        let due = suspects.due(Step::Confirm, through).into_iter().chain(unfiltered);
+        let due = due.filter(|&(id, _)| stuck.reads.may_ask(id)).take(ASKED.0).collect();
+        self.confirm(view, suspects, (due, through), &stuck.reads, work).await?;
         if suspects.are_clean(through) {
             self.ledger.propose(view.team, TeamCommand::Buried { epoch: view.epoch(), through }).await?;
         }
         Ok(())
     }
 
-    /// Asks the suspects themselves. One that fails is asked again in the next round, and holds up no other.
-    async fn confirm(&self, view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
-        let due = suspects.due(Step::Confirm, through);
+    /// Asks some suspects themselves. One that fails is asked again later, and holds up no other.
+    async fn confirm(
+        &self,
+        view: &View,
+        suspects: &mut Suspects,
+        (due, through): (BTreeMap<u128, u64>, u64),
+        reads: &Reads,
+        work: &Work,
+    ) -> Outcome<()> {
         let Some(traces) = due.values().min().map(|&since| deleted(view, since, through)) else { return Ok(()) };
         let ask = async |(id, since): (u128, u64)| {
-            (id, self.bury(view, &mut view.segments[&id].clone(), (Arc::default(), traces.clone()), since, work).await)
+            (
+                id,
+                self.bury(view, &mut view.segments[&id].clone(), (Arc::default(), traces.clone()), since, reads, work)
+                    .await,
+            )
         };
-        let mut answers = stream::iter(due).take(ASKED.0).map(ask).buffered(ASKED.1).boxed();
+        let mut answers = stream::iter(due).map(ask).buffered(ASKED.1).boxed();
         let mut outcome = Ok(());
         while let Some((id, answer)) = answers.next().await {
             match answer {
@@ -186,13 +204,17 @@ impl Upkeep {
         sealed: &mut Arc<Sealed>,
         (marks, traces): (Arc<[Mark]>, Arc<[TraceId]>),
         clean_through: u64,
+        reads: &Reads,
         work: &Work,
     ) -> Outcome<()> {
-        let find = |io: Arc<_>| {
-            let (sealed, marks, traces) = (sealed.clone(), marks.clone(), traces.clone());
+        let asked = sealed.clone();
+        let find = move |io: Arc<_>| {
+            let (sealed, marks, traces) = (asked.clone(), marks.clone(), traces.clone());
             async move { sealed.segment.burial(&*io, &marks, &traces).await }
         };
-        let burial: Burial = metered(work, USUAL_MEMORY, find).await?;
+        let answer = reads.ask(sealed.id(), work, find).await;
+        let burial: Burial =
+            answer.ok_or_else(|| Fault::unavailable(format!("segment {:032x} was not read", sealed.id())))??;
         if burial.rows.rows() > 0 || can_forget(view, sealed) {
             let (epoch, segment) = (view.epoch(), sealed.segment.after(&burial, view.settings.horizon));
             self.ledger
@@ -204,29 +226,35 @@ impl Upkeep {
     }
 }
 
-/// Rules segments out by their directories. Those that no directory answers for remain suspects.
-async fn filter(view: &View, suspects: &mut Suspects, through: u64, work: &Work) -> Outcome<()> {
-    let mut due = suspects.due(Step::Filter, through);
+/// Rules segments out by their directories. Those that have none remain suspects. Returns those whose directory gives no answer
+/// for now, as [`Suspects::due`] does.
+async fn filter(view: &View, suspects: &mut Suspects, through: u64, reads: &Reads, work: &Work) -> Vec<(u128, u64)> {
+    let (mut due, mut unfiltered) = (suspects.due(Step::Filter, through), Vec::new());
     for listing in view.directories.values() {
         let of_listed: Vec<u64> = listing.segments.iter().filter_map(|id| due.get(id).copied()).collect();
         let Some(traces) = of_listed.iter().min().map(|&since| deleted(view, since, through)) else { continue };
         if traces.len() > LOOK_UPS_PER_SEGMENT * of_listed.len() {
             continue;
         }
-        let look_up = |io: Arc<_>| {
-            let (listing, traces) = (listing.clone(), traces.clone());
+        let asked = listing.clone();
+        let look_up = move |io: Arc<_>| {
+            let (listing, traces) = (asked.clone(), traces.clone());
             async move { listing.directory.with_traces(&*io, &traces).await }
         };
-        let may_hold = match metered(work, USUAL_MEMORY, look_up).await {
-            Err(Fault::Moved(_) | Fault::Corrupt(_)) => continue,
-            outcome => outcome?,
+        let may_hold = match reads.ask(listing.directory.object.id, work, look_up).await {
+            Some(Ok(may_hold)) => may_hold,
+            Some(Err(_)) => continue,
+            None => {
+                unfiltered.extend(listing.segments.iter().filter_map(|id| due.remove_entry(id)));
+                continue;
+            }
         };
         for (id, may_hold) in listing.segments.iter().zip(may_hold).filter(|(id, _)| due.remove(id).is_some()) {
             suspects.learn(*id, through, may_hold);
         }
     }
     due.into_keys().for_each(|id| suspects.learn(id, through, true));
-    Ok(())
+    unfiltered
 }
 
 #[cfg(test)]

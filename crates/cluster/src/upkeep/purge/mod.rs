@@ -3,6 +3,7 @@
 mod allowance;
 mod burial;
 mod found;
+mod reads;
 mod repair;
 mod stuck;
 
@@ -21,11 +22,12 @@ use self::{allowance::Allowance, burial::can_forget, stuck::Stuck};
 use super::{
     Upkeep,
     collector::{Clearance, Cleared},
+    obstacles::{Duty, Obstacles},
     suspects::Step,
 };
 use crate::{
     base::fault::Outcome,
-    ledger::{Inputs, MAX_PURGING, Sealed, TeamId, View},
+    ledger::{Inputs, MAX_PURGING, Sealed, TeamId, View, epoch},
 };
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -38,16 +40,21 @@ struct Team {
     stuck: Stuck,
     /// When its lost and found may next be looked after.
     found_due: Instant,
+    /// For some counts of its deletions, a job's number from which on no job has written their traces.
+    clean_from: BTreeMap<u64, u64>,
+    /// A segment that fails, and that a deletion waits for.
+    obstacle: Option<u128>,
 }
 
 /// Each team takes its turns by itself, so that one whose reads hang delays no other.
-pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
+pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>, obstacles: Arc<Obstacles>) {
     // A team is `None` during its turn.
     let (mut teams, mut turns) = (BTreeMap::<TeamId, Option<Team>>::new(), FuturesUnordered::new());
     let turn = async |view: View, mut team: Team| {
         if let Err(fault) = upkeep.take_turn(&view, &mut team, &cleared).await {
             tracing::warn!(team = view.team, %fault, "purging or repairing failed, and will be tried again");
         }
+        obstacles.set(Duty::Purge, view.team, team.obstacle.filter(|_| !view.purging.is_empty()));
         (view.team, team)
     };
     let mut rounds = interval(ROUND);
@@ -70,7 +77,24 @@ pub async fn purge(upkeep: Arc<Upkeep>, group: u32, cleared: Arc<Cleared>) {
 impl Team {
     fn new(view: &View) -> Team {
         let now = Instant::now();
-        Team { burial: Default::default(), allowance: Allowance::new(now), stuck: Stuck::new(view), found_due: now }
+        Team {
+            burial: Default::default(),
+            allowance: Allowance::new(now),
+            stuck: Stuck::new(view),
+            found_due: now,
+            clean_from: BTreeMap::new(),
+            obstacle: None,
+        }
+    }
+
+    /// A job drops the traces that were deleted before it began. Only format 4's strays are moved as they are.
+    fn note_deletions(&mut self, view: &View) {
+        self.clean_from.retain(|_, job| epoch::of(*job) == view.epoch());
+        if view.settings.awaits_strays() {
+            self.clean_from.clear();
+        } else {
+            self.clean_from.entry(view.deletions).or_insert(view.next_id);
+        }
     }
 }
 
@@ -95,11 +119,12 @@ impl Upkeep {
             outcome = self.bury_deletions(&latest().await?.view, &mut team.burial, &team.stuck, &work).await;
             let view = latest().await?.view;
             team.burial.keep_to(&view);
+            team.note_deletions(&view);
             self.remove_deleted(&view, team).await;
             self.clear(&view, team, cleared, &work).await;
         }
         if led.marks.len() > 0 || led.segments.values().any(|sealed| can_forget(led, sealed)) {
-            self.bury_marks(&latest().await?.view, &mut team.burial, &work).await?;
+            self.bury_marks(&latest().await?.view, &mut team.burial, &team.stuck.reads, &work).await?;
         }
         outcome
     }
@@ -117,7 +142,7 @@ impl Upkeep {
         // Waiting must not have further deletions refused.
         let is_urgent = view.purging.len() > MAX_PURGING / 2;
         for sealed in holders.into_iter().take(REWRITES_PER_ROUND) {
-            if team.stuck.has(sealed.id()) {
+            if team.stuck.has_failed(sealed.id()) {
                 self.rewrite(view, sealed, team).await.ok();
             } else if (is_urgent || team.allowance.has_any()) && self.rewrite(view, sealed, team).await.is_ok() {
                 team.allowance.spend(sealed.segment.object.len);
@@ -143,9 +168,16 @@ impl Upkeep {
             .fold(view.strays_purged_through(), u64::min);
         let through = others.into_iter().map(|sealed| clean_through(sealed)).fold(sealed, u64::min);
         let mut except = BTreeSet::new();
+        team.obstacle = None;
         for sealed in stuck {
-            except.extend(team.stuck.held_by(view, sealed.id(), (clean_through(sealed), through), work).await);
+            let held = team.stuck.held_by(view, sealed.id(), (clean_through(sealed), through), work).await;
+            if !held.is_empty() && team.stuck.has_failed(sealed.id()) {
+                team.obstacle = Some(sealed.id());
+            }
+            except.extend(held);
         }
+        team.clean_from = team.clean_from.split_off(&through);
+        let clean_from = team.clean_from.values().next().copied().unwrap_or(u64::MAX);
         let last = cleared.last(view.team);
         let is_new = |(trace, &number): (_, &u64)| {
             let is_known = |last: &Clearance| number <= last.through && last.except.binary_search(trace).is_err();
@@ -154,7 +186,10 @@ impl Upkeep {
         if view.purging.iter().any(is_new)
             && let Some(ledger) = self.ledger.groups.leading(self.ledger.group_of(view.team))
         {
-            cleared.add(view.team, Clearance { through, except: except.into_iter().collect(), at: ledger.clock });
+            cleared.add(
+                view.team,
+                Clearance { through, except: except.into_iter().collect(), clean_from, at: ledger.clock },
+            );
         }
     }
 

@@ -1,4 +1,4 @@
-//! Segments whose rewrites don't succeed: when each is tried again, and which deletions have to wait for it.
+//! Segments whose reads or rewrites don't succeed: when each is tried again, and which deletions have to wait for it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,13 +10,8 @@ use tidewrack_engine::Work;
 use tidewrack_spans::TraceId;
 use tokio::time::Instant;
 
-use crate::{
-    base::{
-        fault::Outcome,
-        objects::{USUAL_MEMORY, metered},
-    },
-    ledger::{Listing, Sealed, View},
-};
+use super::reads::Reads;
+use crate::ledger::{Listing, Sealed, View};
 
 /// The pause after a segment's first failed rewrite, which doubles up to that for a damaged one. A try that fails may have
 /// read much of the object, and has the bucket swept.
@@ -40,17 +35,23 @@ struct Held {
 pub struct Stuck {
     tried: BTreeMap<u128, Tried>,
     held: BTreeMap<u128, Held>,
+    pub reads: Reads,
 }
 
 impl Stuck {
     /// A new leader does not know when damaged segments were last tried, so it tries them at once.
     pub fn new(view: &View) -> Self {
         let due = |sealed: &Arc<Sealed>| (sealed.id(), Tried { count: 0, next: Instant::now(), has_failed: true });
-        Self { tried: view.segments.values().filter(|it| it.damaged).map(due).collect(), held: BTreeMap::new() }
+        Self {
+            tried: view.segments.values().filter(|it| it.damaged).map(due).collect(),
+            held: BTreeMap::new(),
+            reads: Reads::default(),
+        }
     }
 
     /// A segment that was tried, and is there without a job, has failed.
     pub fn update(&mut self, view: &View) {
+        self.reads.update(view);
         self.tried.retain(|id, _| view.segments.contains_key(id));
         self.held.retain(|id, _| view.segments.contains_key(id));
         for sealed in view.segments.values().filter(|sealed| sealed.damaged) {
@@ -64,8 +65,13 @@ impl Stuck {
         self.tried.iter_mut().for_each(|(id, tried)| tried.has_failed |= !busy.contains(id));
     }
 
+    /// Whether other segments' deletions should not wait for it.
     pub fn has(&self, id: u128) -> bool {
-        self.tried.get(&id).is_some_and(|tried| tried.has_failed)
+        self.has_failed(id) || self.reads.is_stuck(id)
+    }
+
+    pub fn has_failed(&self, id: u128) -> bool {
+        self.tried.get(&id).is_some_and(|tried| tried.has_failed) || self.reads.has_failed(id)
     }
 
     pub fn is_resting(&self, id: u128) -> bool {
@@ -87,7 +93,7 @@ impl Stuck {
         let column =
             |listing: &Arc<Listing>| Some((listing.clone(), listing.segments.iter().position(|it| *it == id)?));
         if let Some((listing, column)) = view.directories.values().find_map(column)
-            && let Ok(traces) = look_up(listing, column, unasked, work).await
+            && let Some(traces) = look_up(listing, column, unasked, &self.reads, work).await
         {
             held.traces.extend(traces);
             held.through = held.through.max(through);
@@ -98,8 +104,15 @@ impl Stuck {
 }
 
 /// Those of the traces that a column may have. A directory answers for many at once, so they are halved until that says no.
-async fn look_up(listing: Arc<Listing>, column: usize, traces: Arc<[TraceId]>, work: &Work) -> Outcome<Vec<TraceId>> {
-    let find = |io: Arc<_>| {
+async fn look_up(
+    listing: Arc<Listing>,
+    column: usize,
+    traces: Arc<[TraceId]>,
+    reads: &Reads,
+    work: &Work,
+) -> Option<Vec<TraceId>> {
+    let id = listing.directory.object.id;
+    let find = move |io: Arc<_>| {
         let (listing, traces) = (listing.clone(), traces.clone());
         async move {
             let (mut found, mut open) = (Vec::new(), vec![&traces[..]]);
@@ -114,7 +127,7 @@ async fn look_up(listing: Arc<Listing>, column: usize, traces: Arc<[TraceId]>, w
             Ok(found)
         }
     };
-    metered(work, USUAL_MEMORY, find).await
+    reads.ask(id, work, find).await?.ok()
 }
 
 /// The traces of the deletions after `since` and up to `through`, sorted.

@@ -3,7 +3,7 @@
 use object_store::{ObjectStoreExt, path::Path};
 
 use super::*;
-use crate::bucket::Bucket;
+use crate::{bucket::Bucket, world::DAY};
 
 /// Longer than the sweeps that follow an election.
 const SETTLED_MS: u64 = 1_100_000;
@@ -42,6 +42,17 @@ impl World {
     async fn put_back(&self, from: &Bucket, path: &Path) {
         let bytes = from.objects().get(path).await.unwrap().bytes().await.unwrap();
         self.bucket.objects().put(path, bytes.into()).await.unwrap();
+    }
+
+    async fn obstacle(&self) -> Option<String> {
+        self.admin("the status is known", async |node| node.status().await).await.erasure_refused
+    }
+
+    async fn hang_reads_of(&self, object: &Path) {
+        self.any().caches.set(Some(false));
+        self.restart_all().await;
+        let name = object.to_string();
+        self.bucket.hold(move |verb, path| verb == Verb::Get && path == name);
     }
 
     /// Removes a segment that holds this trace, which is then deleted. Returns the bucket as it was.
@@ -168,5 +179,68 @@ fn restarts_do_not_put_off_the_retry_of_a_damaged_segment() {
             wait(60_000).await;
         }
         assert!(!world.has(&segment).await && world.pending().await == 0);
+    });
+}
+
+#[test]
+fn an_object_that_cannot_be_read_delays_no_deletion_of_other_objects() {
+    for is_directory in [false, true] {
+        play(1, calm(), async |world| {
+            let old = world.seal_pair(1).await;
+            let mut objects = world.bucket.data().await.into_iter().map(|object| object.location);
+            let unreadable = objects.find(|path| (*path != old) == is_directory).unwrap();
+            let sound = world.seal_pair(3).await;
+            world.hang_reads_of(&unreadable).await;
+            wait(30_000).await;
+            world.delete_trace(1).await;
+            wait(3_000).await;
+            world.delete_trace(3).await;
+            world.until_gone(&sound, 25).await;
+            world.until_pending(u64::from(!is_directory)).await;
+        });
+    }
+}
+
+#[test]
+fn a_merge_that_keeps_failing_keeps_no_expired_span_in_its_sound_inputs() {
+    play(1, calm(), async |world| {
+        let (failing, _) = (world.seal_pair(1).await, world.seal_pair(3).await);
+        let mut old = Version::new(9, 1, 9);
+        old.key.start -= (DAY * 10).as_nanos() as u64;
+        world.save(TEAM, &[old]).await;
+        let sound = world.seal_pair(5).await;
+        world.hang_reads_of(&failing).await;
+        world.save(TEAM, &[Version::new(7, 1, 7)]).await;
+        // It seals, though it can't vouch for every segment.
+        world.any().ask(async |node| node.flush().await).await;
+        world.until_held().await;
+        assert_eq!(world.set_retention(TEAM, &world.any(), Some(seconds(240))).await, Some(Ok(())));
+        world.until_gone(&sound, 123).await;
+    });
+}
+
+#[test]
+fn an_object_that_cannot_be_deleted_is_named_and_keeps_no_earlier_deletion_pending() {
+    play(1, calm(), async |world| {
+        let first = world.seal_pair(1).await;
+        world.bucket.lock(vec![first.clone()]);
+        world.delete_trace(1).await;
+        wait(60_000).await;
+        assert!(world.obstacle().await.is_some_and(|it| it.contains(first.filename().unwrap())));
+
+        // These were written after that deletion, so only the next one has to wait for them.
+        let mut locked = Vec::from_iter(world.bucket.data().await.into_iter().map(|object| object.location));
+        world.bucket.lock(locked.clone());
+        world.delete_trace(2).await;
+        wait(60_000).await;
+        assert_eq!(world.pending().await, 2);
+        locked.retain(|path| *path != first);
+        world.bucket.lock(locked);
+        wait(60_000).await;
+        assert_eq!((world.pending().await, world.has(&first).await), (1, false));
+
+        world.bucket.lock(Vec::new());
+        world.until_pending(0).await;
+        assert_eq!((world.obstacle().await, world.bucket.data().await), (None, Vec::new()));
     });
 }
