@@ -85,7 +85,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The bucket keeps old versions of deleted spans. `tidewrack status` names the permission that is lacking."
+          summary: "Deleted or expired spans may stay in the bucket. `tidewrack status` names the object, or the permission that is lacking."
       - alert: TidewrackSealingBehind
         expr: min_over_time(tidewrack_journal_bytes[15m]) > 2 * 1024^3 and deriv(tidewrack_journal_bytes[15m]) > 0
         for: 5m

@@ -1,0 +1,84 @@
+"""A deletion waits for all that may hold its trace, and for nothing that was written without it."""
+
+from contextlib import closing
+
+from rig import bug, expect, takes, wait
+from rig.files import holding
+from rig.otlp import span
+from rig.proxies import HOLD, StoreProxy
+
+SECRET = b"zqcanaryofthedeletedtrace"
+DENIED = (403, b"<Error><Code>AccessDenied</Code></Error>")
+
+
+def behind_proxy(rig, **faults):
+    site = rig.site(seeds=1, flags=["--ledger-groups", 1, "--seal-after", "3s"], fail=0)
+    site.set_faults(**faults)
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    site.serve(0, bucket=proxy.url("/live"))
+    return site, proxy, site.team("acme")
+
+
+@takes(75)
+def test_bug386_a_deletion_waits_for_a_listing_of_uploads_after_a_crash(rig):
+    site, proxy, key = behind_proxy(rig)
+    held = []
+    proxy.rule = lambda method, target: held.append(target) or HOLD if method == "PUT" and "/data/" in target else None
+    site.put(key, [span(1, 1, name=SECRET)])
+    assert wait(lambda: held, 30)
+    site.kill(0)
+    proxy.rule = lambda method, target: DENIED if method == "GET" and "?uploads" in target else None
+    site.serve(0, bucket=proxy.url("/live"))
+    site.flush()
+    site.delete(key, 1)
+    expect(not site.erased("acme", 50), "the deletion is done, though the killed seal may have left parts")
+    expect(b"s3:ListBucketMultipartUploads" in site.must("status", node=0), "the status does not say why")
+    proxy.rule = lambda *_: None
+    expect(site.erased("acme", 90), "the permission changed nothing")
+
+
+@takes(90)
+def test_bug411_locks_on_later_versions_keep_no_deletion_pending(rig):
+    """Locks run out in the order in which their versions were written, as under a default retention."""
+    site, proxy, key = behind_proxy(rig, versioning=True)
+    free = []
+
+    def lock(method, target):
+        if method == "DELETE" and "/data/" in target and "versionId" in target:
+            return None if any(name in target for name in free) else DENIED
+
+    proxy.rule = lock
+    site.put(key, [span(1, 1, name=SECRET)])
+    site.flush()
+    own = [str(name)[-32:] for name in site.objects(containing="data/")]
+    site.delete(key, 1)
+    assert wait(lambda: not site.objects(containing="data/"), 60)
+    site.put(key, [span(2, 1)])
+    site.flush()
+    site.delete(key, 2)
+    assert wait(lambda: not site.objects(containing="data/"), 60)
+    assert site.status("acme")["deletions_pending"] == 2
+    free += own
+    expect(wait(lambda: site.status("acme")["deletions_pending"] == 1, 90), "the first deletion stays pending")
+    assert not holding(site.store_folder(), SECRET)
+
+
+@bug(386)
+@takes(45)
+def test_bug386_no_upload_lands_after_its_deletion_is_done(rig):
+    site, proxy, key = behind_proxy(rig)
+    seen = set()
+
+    def hold_first_copies(method, target):
+        if method == "PUT" and "/data/" in target and target not in seen:
+            seen.add(target)
+            return HOLD
+
+    proxy.rule = hold_first_copies
+    site.put(key, [span(1, 1, name=SECRET)])
+    site.flush()
+    site.delete(key, 1)
+    is_done = site.erased("acme", 90)
+    assert proxy.release(), "no upload was held"
+    is_back = wait(lambda: holding(site.store_folder(), SECRET), 3)
+    expect(not (is_done and is_back), "no deletion is pending, and the text is in the bucket again")
