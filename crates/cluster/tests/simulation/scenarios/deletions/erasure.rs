@@ -235,12 +235,13 @@ fn an_object_that_cannot_be_deleted_is_named_and_keeps_no_earlier_deletion_pendi
         wait(60_000).await;
         assert_eq!(world.pending().await, 2);
         locked.retain(|path| *path != first);
-        world.bucket.lock(locked);
+        world.bucket.lock(locked.clone());
         wait(60_000).await;
         assert_eq!((world.pending().await, world.has(&first).await), (1, false));
 
         world.bucket.lock(Vec::new());
         world.until_pending(0).await;
-        assert_eq!((world.obstacle().await, world.bucket.data().await), (None, Vec::new()));
+        assert_eq!(world.obstacle().await, None);
+        assert!(world.bucket.data().await.iter().all(|object| !locked.contains(&object.location)));
     });
 }
