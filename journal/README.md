@@ -429,10 +429,15 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [331](bug-331-raw-records-erased-whole.md) | Deleting one trace erased other traces' spans that were kept raw |
 | [332](bug-332-loss-trusts-lengths.md) | `accept-loss` reported no loss, and left a team without searches |
 | [333](bug-333-lost-longer-retention.md) | If a longer retention was lost, the spans that were saved under it were destroyed |
+| [334](bug-334-missing-founding-records.md) | A bucket without its founding records was lost to its cluster |
 | [335](bug-335-import-of-refused-spans.md) | The plain `lost-and-found import` saved refused spans |
 | [336](bug-336-loss-revives-expired-spans.md) | `accept-loss` brought expired spans back |
 | [337](bug-337-search-without-awaited-spans.md) | A search gave a 200 without spans that waited for a damaged object |
+| [338](bug-338-old-folder-after-a-move.md) | After a clean stop and a move of the bucket, an old folder passes for current |
+| [339](bug-339-restore-passes-nodes-of-0-2.md) | `restore` took the bucket from running nodes of 0.2.0 |
+| [340](bug-340-decay-that-the-store-notices.md) | Decay that the store notices passed for an outage |
 | [341](bug-341-restore-trusts-a-marked-segment.md) | `restore` passed a segment that the cluster knew to be corrupt |
+| [342](bug-342-undo-locks-out-0-2.md) | `restore --undo` left a bucket closed to 0.2.0 |
 | [343](bug-343-imports-and-a-second-loss.md) | After a second loss, imported spans both stood and were listed |
 | [344](bug-344-show-an-annotation.md) | `lost-and-found show` denied that an annotation was listed |
 | [345](bug-345-snapshot-of-no-team.md) | A snapshot across teams could name no team |
@@ -450,7 +455,15 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [357](bug-357-wrappers-as-calls.md) | Wrappers and cached answers counted as calls |
 | [358](bug-358-calls-recorded-twice.md) | A call that two spans record counted twice |
 | [359](bug-359-tool-prefix.md) | `@call.tool` kept its prefix before a backslash |
+| [360](bug-360-table-cuts-lists-and-loses-types.md) | An exported table cut lists, and made numbers text |
+| [361](bug-361-export-to-a-terminal-breaks-characters.md) | `export` to a terminal changed characters |
+| [362](bug-362-annotations-change-type-or-value.md) | Annotations changed their type or value |
 | [363](bug-363-shadowed-attributes.md) | A computed field hid an attribute in silence |
+| [364](bug-364-date-read-as-nanoseconds.md) | A date without dashes was read as nanoseconds |
+| [365](bug-365-ingested-bytes-depend-on-the-route.md) | `ingested_bytes` depended on a request's compression |
+| [366](bug-366-mean-above-the-maximum.md) | A mean could be above the maximum |
+| [367](bug-367-follow-gives-no-place-to-go-on.md) | `--follow -n` gave no place to go on from |
+| [368](bug-368-retry-loses-the-hint.md) | After a retry, `search` left out its warning |
 | [369](bug-369-log-grows-without-bound.md) | The request log made a node grow without bound |
 | [370](bug-370-merge-holds-every-run.md) | One table by long values took a node of 1 GiB to 1.9 |
 | [371](bug-371-followers-across-teams.md) | Waiting searches across teams passed the memory limit |
@@ -467,6 +480,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [382](bug-382-plaintext-without-the-option.md) | A node served keys in clear without `--allow-plaintext` |
 | [383](bug-383-unsafe-defaults.md) | Three defaults gave more than was asked for |
 | [384](bug-384-another-teams-name.md) | A change with another team's `?team=` was made in the key's own |
+| [385](bug-385-one-object-stops-erasure.md) | One unreadable object or failing merge stopped other erasure |
+| [386](bug-386-text-while-none-is-pending.md) | Deleted text was in the bucket while none was pending |
 | [387](bug-387-revoked-key-uses-the-limit.md) | A revoked key used up its team's limit |
 | [388](bug-388-revoked-key-fills-the-log.md) | A revoked key filled the request log |
 | [389](bug-389-log-drops-reads-and-names.md) | The log dropped a cut-off node's reads, and a deleted team's name |
@@ -483,9 +498,17 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [404](bug-404-table-across-teams.md) | A table across teams failed as soon as one text was long |
 | [405](bug-405-next-key-cannot-go-on.md) | The next key for `"*"` could not go on from the last one's snapshot |
 | [409](bug-409-one-traces-annotations.md) | One heavily annotated trace got counts of other traces refused |
+| [411](bug-411-locked-versions-keep-deletions-pending.md) | Locked versions kept other deletions pending |
 | [413](bug-413-refused-after-the-work.md) | A burst of costly searches was refused after the work |
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
+| [422](bug-422-page-loses-annotations.md) | The page lost annotations |
+| [423](bug-423-live-mode-miscounts.md) | The live mode skipped, repeated and miscounted |
+| [424](bug-424-chart-loses-points.md) | A chart's lines lost their low points |
+| [425](bug-425-typed-text-dropped.md) | A table or the live mode used the old query |
+| [426](bug-426-team-outlasts-its-key.md) | A team's data outlasted its key on the page |
+| [427](bug-427-page-freezes-or-traps.md) | The page froze, or trapped its user |
+| [428](bug-428-large-integers-and-long-transcripts.md) | Large integers changed, and a transcript skipped or closed |
 | [429](bug-429-json-at-the-other-route.md) | OTLP JSON at the other signal's route was dropped uncounted |
 | [430](bug-430-denied-tools.md) | A denied tool counted as run |
 | [431](bug-431-waiting-calls-keep-their-requests.md) | Waiting MCP searches passed the memory limit |
@@ -493,6 +516,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [433](bug-433-unasked-tool.md) | A transcript dropped a tool's second run |
 | [434](bug-434-structured-arguments.md) | A path missed arguments in a key-value list |
 | [435](bug-435-gemini-and-bedrock.md) | Gemini's transcripts were out of order, and Bedrock's doubled a call |
+| [436](bug-436-equal-log-records-become-one.md) | Equal log records in two requests become one (open) |
 | [437](bug-437-log-at-a-stop-of-all.md) | A clean stop of all nodes dropped the request log's last seconds |
 | [438](bug-438-raw-annotations.md) | Annotations that `accept-loss` kept raw never expired |
 | [441](bug-441-restore-passes-a-corrupt-checkpoint.md) | `restore` went on from an older checkpoint without a word |
@@ -504,18 +528,22 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [447](bug-447-flush-passes-a-short-segment.md) | `flush` passed a segment that was cut short |
 | [448](bug-448-retention-without-asking.md) | `team retention` erased listed spans and annotations without asking |
 | [449](bug-449-backup-forgets-damage.md) | A backup forgot damage that it had seen |
+| [450](bug-450-undeletable-object.md) | One undeletable object kept other text in old versions |
+| [451](bug-451-segment-lost-with-its-directory.md) | A segment that is lost with its directory keeps all deletions pending |
+| [452](bug-452-foreign-key-stops-listings.md) | One foreign key stopped every listing |
 | [453](bug-453-deleted-teams-cost-for-good.md) | Deleted teams cost CPU and memory for good |
 | [454](bug-454-overlapping-runs-both-finish.md) | Two backups that overlapped both succeeded, and left no segment |
 | [455](bug-455-run-overlooks-an-earlier-release.md) | After a killed backup, the next overlooked a run of 0.3.0 |
 | [456](bug-456-failed-run-has-counted.md) | A backup failed at its last step, and had replaced the earlier one |
 | [457](bug-457-drained-pod-rejoins.md) | The chart's job passed a pod that had rejoined |
 | [458](bug-458-killed-run-after-the-raise.md) | A backup that is killed after the raise closes the earlier one to 0.3.0 |
+| [459](bug-459-rescue-of-a-large-backlog-crawls.md) | The rescue of a large backlog crawled |
 | [460](bug-460-lost-short-retention.md) | A lost short retention destroyed spans that were acknowledged after it |
 | [461](bug-461-second-rescue.md) | A second rescue dropped updates and removals |
 | [462](bug-462-import-keeps-its-first-copy.md) | `import --keep` saved the first of two copies |
 | [463](bug-463-retried-keep-write.md) | A loss listed a retried `--keep` write as refused |
 | [464](bug-464-mixed-loss-saves-rejected-spans.md) | In a mixed cluster, `accept-loss` saved rejected spans over acknowledged ones |
-| [465](bug-465-rescue-undoes-an-equal-write.md) | The rescue undoes a newer write that equals the restored copy (open) |
+| [465](bug-465-rescue-undoes-an-equal-write.md) | The rescue undoes a newer write that equals the restored copy |
 | [466](bug-466-retention-shortened-again.md) | `accept-loss` took on a retention that had been shortened again |
 | [467](bug-467-lost-retention-revives-flushed-spans.md) | Taking on a lost longer retention revived flushed spans |
 | [468](bug-468-401-of-a-deleted-team.md) | A loss saved requests that had got a 401 from a deleted team |
@@ -543,11 +571,46 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [490](bug-490-full-second-url.md) | A full second URL stopped checkpoints, erasure and `accept-loss` |
 | [491](bug-491-restore-needs-an-option-after-a-damaged-upload.md) | A restore needs `--without-damaged` though nothing is lost |
 | [492](bug-492-group-left-with-four-voters.md) | A group had no leader after a loss that it should have borne |
+| [493](bug-493-import-replaces-the-teams-copy.md) | `import --keep` replaced the team's own spans and annotations |
+| [494](bug-494-rehearsed-upgrade.md) | An upgrade on a copy raised the original's format |
+| [495](bug-495-full-second-url-with-two-survivors.md) | A full second URL stopped `accept-loss` on several nodes |
+| [496](bug-496-expiring-annotations-not-named.md) | `restore` named no team whose annotations would expire |
+| [497](bug-497-full-second-url-holds-checkpoints.md) | A full second URL held back checkpoints |
+| [498](bug-498-missing-checkpoint-of-a-backup.md) | `restore` took an earlier run's checkpoint for a missing one |
+| [499](bug-499-raise-hides-a-restore.md) | Raising a restored cluster hid the restore from the old nodes |
+| [500](bug-500-changes-on-nodes-without-their-bucket.md) | Nodes whose bucket was emptied acknowledged changes |
+| [501](bug-501-seal-into-a-replica-with-a-node-down.md) | With one of three nodes down, seals into a replica counted |
 | [508](bug-508-second-wrong-date.md) | A second wrong date erased all spans after the first was put right |
 | [509](bug-509-stop-after-a-wrong-date.md) | A stop after a wrong date expired spans by a lifted retention |
 | [510](bug-510-late-retry-during-a-correction.md) | A late retry replaced a finished span while a date was put right |
 | [511](bug-511-annotation-under-an-old-date.md) | An annotation that was saved under an old date was lost |
 | [512](bug-512-same-retention-during-a-jump.md) | Setting the same retention during a jump erased all spans |
 | [513](bug-513-old-date-after-a-longer-retention.md) | After a longer retention, an old date revived spans for good |
+| [514](bug-514-import-drops-misplaced-spans.md) | `import` dropped misplaced spans, and exited with 0 |
+| [515](bug-515-spans-inside-a-scope.md) | JSON spans inside a scope or resource were dropped uncounted |
+| [516](bug-516-import-keeps-an-earlier-copy.md) | `import --keep` saved an earlier copy over a running span |
 | [517](bug-517-compaction-after-a-correction.md) | `compactions_pending` stayed above 0 after a date was put right |
 | [518](bug-518-rejected-span-replaces-a-saved-one.md) | A span that was reported as rejected replaced the saved one |
+| [519](bug-519-parallel-calls.md) | Parallel calls counted as one |
+| [520](bug-520-what-another-also-said.md) | A transcript dropped what another speaker had also said |
+| [521](bug-521-forged-after-a-step.md) | Typed text became messages if a step came before the model |
+| [522](bug-522-counts-keep-repeats.md) | Counts kept repeats that pages dropped |
+| [523](bug-523-dropped-structures.md) | A transcript dropped structured answers and results |
+| [524](bug-524-follower-repeats-the-log.md) | In a rolling upgrade, a follower got the whole request log again and again |
+| [525](bug-525-streamed-call-twice.md) | A streamed call counted twice |
+| [526](bug-526-limit-on-pairs.md) | The limit on pairs was not the documented one |
+| [530](bug-530-unchecked-spans-left-the-bucket-unsealed.md) | Unchecked spans left the bucket before their replay was sealed |
+| [531](bug-531-snapshot-lacks-spans-that-waited.md) | A snapshot lacked the spans that had waited for a segment |
+| [532](bug-532-updates-behind-a-rotten-record.md) | Updates behind a rotten record were undone if the ledger kept its majority |
+| [533](bug-533-idle-teams-shrink-the-room.md) | In an outage, idle teams shrank a quiet team's room to one batch |
+| [534](bug-534-seal-trusts-a-rotten-winner.md) | A seal dropped the loser of a version whose record had rotted |
+| [535](bug-535-repeated-rotation-gets-a-404-that.md) | In an outage of the bucket, a repeated rotation gets a 404, and a restore brings the key back (open) |
+| [536](bug-536-log-redacts-the-names-of-teams.md) | The request log redacts teams' names that look like secrets (open) |
+| [537](bug-537-log-sums-up-answered-searches.md) | A stream of long queries makes the request log sum up answered searches (open) |
+| [538](bug-538-upgrade-of-a-restored-cluster-makes.md) | An `Idempotency-Key` that is repeated across a rollback, or the upgrade of a restored cluster, makes a second key or fails (open) |
+| [539](bug-539-lone-download-of-a-limited-team.md) | A limited team's only download can take a minute longer (open) |
+| [540](bug-540-log-keeps-a-key-in-two.md) | The request log keeps some keys that are split in two, and a node's log one that is sent as a team's name (open) |
+| [541](bug-541-steady-revocations-are-never-confirmed-by.md) | With a bucket that takes a second, no revocation is confirmed while others keep coming (open) |
+| [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans gets a slow update refused (open) |
+| [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock runs a few percent fast gets some updates refused on the others (open) |
+| [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waits behind a dead gateway's for up to 2 s can undo a later version of another of its spans (open) |

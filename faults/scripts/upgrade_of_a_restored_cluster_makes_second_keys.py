@@ -1,0 +1,48 @@
+"""Promised (docs/admin-api.md): a request that is repeated with its Idempotency-Key, "on any node, returns the same key
+and makes no other". A cluster of 0.3.0 (OLD names that binary) was once restored. Afterwards it makes a team and a
+key, and rotates one. Its nodes are upgraded in turn, and the requests are repeated.
+
+What goes wrong: the team gets a 409, the rotation a 404, and the other request makes a second key.
+
+CONTROL=1 was never restored.
+"""
+
+import shutil
+import sys
+import time
+
+from rigs.access import ADMIN, CONTROL, Teams
+from rigs.base import E, untested, verdict, wait
+
+c = Teams()
+c.bin = E("OLD") or untested("OLD names no binary of 0.3.0")
+with c:
+    c.make("acme")
+    old = c.key("acme", "read")["id"]
+    c.op("POST", "/flush", {})
+    if not CONTROL:
+        for i, node in enumerate(c.nodes):
+            node.kill()
+            node.wait()
+            shutil.rmtree(f"{c.dir}/n{i}")
+        bucket = f"http://127.0.0.1:{c.store}/b"
+        if not wait(lambda: c.cli("", "restore", "--store-url", bucket, "--yes").returncode == 0, 90):
+            untested("the restore failed")
+        c.nodes = [c.start(i) for i in range(3)]
+
+    def ask(path, body):
+        st, reply, _ = c.ask("POST", "/v1/admin/teams" + path, ADMIN, body, headers={"Idempotency-Key": "once" * 8})
+        return reply["api_key"][-6:] if st == 200 else st
+
+    calls = ("", {"name": "globex"}), ("/acme/keys", {"scope": "full"}), (f"/acme/keys/{old}/rotate", None)
+    first = [ask(*call) for call in calls]
+    c.bin = sys.argv[1]
+    for i in range(3):
+        c.nodes[i].terminate()
+        c.nodes[i].wait()
+        c.nodes[i] = c.start(i)
+        if not c.ready(60):
+            untested("an upgraded node did not start")
+    time.sleep(2)
+    second = [ask(*call) for call in calls]
+verdict(first != second, f"the requests got {first}, and after the upgrade {second}")
