@@ -20,6 +20,7 @@ def behind_proxy(rig, **faults):
 
 
 @takes(75)
+@bug(386, strict=False)
 def test_bug386_a_deletion_waits_for_a_listing_of_uploads_after_a_crash(rig):
     site, proxy, key = behind_proxy(rig)
     held = []

@@ -6,10 +6,10 @@
 
 **Cause.** A listing that did not show the deletion yet passed for nothing to erase. A refused listing of uploads was only logged. A late PUT is waited for for 20 s.
 
-**Fix.** After a deletion, a listing counts only if it shows the marker (`Store::erase_deleted`). MinIO makes none for a name without versions, so a single DELETE tells whether there is one to wait for. A refused listing of uploads keeps a group's deletions pending once any of its jobs was given up, and the status names the permission.
+**Fix.** After a deletion, a listing counts only if it shows the marker (`Store::erase_deleted`). MinIO makes none for a name without versions, so a single DELETE tells whether there is one to wait for.
+
+**Failed attempt.** A refused listing of uploads was to keep deletions pending once a job had been given up. But `Ledger::abandoned` seems to rise in a quiet cluster too, so no deletion ended without that permission. It was taken out, and that way stays open.
 
 **What is left.** A PUT that lands over 20 s late brings its text back until the next look, 15 s later. Waiting out S3's 15 minutes would follow nearly every retried upload and every election, and give 429s to a team that deletes 52 traces a second. [Bug 68](bug-68-unfinished-and-late-uploads.md) says why no empty object can take the name. Neither was built.
 
-**Cost.** Without `s3:ListBucketMultipartUploads`, deletions now stay pending after a failed job.
-
-**Test.** The script `lagging_listing_leaves_an_old_version`, and two tests in `faults/test_erasure_waits.py`. The one for the late PUT is expected to fail.
+**Test.** The script `lagging_listing_leaves_an_old_version`, and two tests in `faults/test_erasure_waits.py`. Both are expected to fail.

@@ -1,5 +1,5 @@
 """Promised (docs/admin-api.md): a request that is repeated with its Idempotency-Key, "on any node, returns the same key
-and makes no other". A cluster of 0.3.0 (OLD names that binary) was once restored. Afterwards it makes a team and a
+and makes no other". A cluster of 0.3.0 (LAST_RELEASE names that binary) was once restored. Afterwards it makes a team and a
 key, and rotates one. Its nodes are upgraded in turn, and the requests are repeated.
 
 What goes wrong: the team gets a 409, the rotation a 404, and the other request makes a second key.
@@ -15,7 +15,7 @@ from rigs.access import ADMIN, CONTROL, Teams
 from rigs.base import E, untested, verdict, wait
 
 c = Teams()
-c.bin = E("OLD") or untested("OLD names no binary of 0.3.0")
+c.bin = E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
 with c:
     c.make("acme")
     old = c.key("acme", "read")["id"]

@@ -28,7 +28,7 @@ const EVERY: Duration = Duration::from_secs(3_600);
 /// soon takes effect, and its lack costs few requests however much has piled up.
 const REST: u32 = 30;
 
-/// What a sweep found, and whether it saw all. If so, it may have been refused a listing that could have shown more.
+/// What a sweep found, and whether it saw all. If so, it may have been refused the listing of old versions.
 type Found = (Vec<Garbage>, Result<Option<String>, StoreError>);
 
 #[derive(Default)]
@@ -41,7 +41,7 @@ pub struct Sweeps {
     running: JoinSet<(Range<Instant>, Found)>,
     /// When the last one has had its [`REST`].
     rested: Option<Instant>,
-    /// Why it could not list old versions, or the uploads of jobs that were given up.
+    /// Why it could not list old versions.
     pub refusal: Option<String>,
 }
 
@@ -118,13 +118,11 @@ async fn sweep(cx: &Context, ledger: &Ledger, spared: &BTreeSet<u128>) -> Found 
     // Uploads come first, since one that is completed meanwhile turns into an object.
     let uploads = store.unfinished().await.map(|listing| {
         cx.metrics.uploads_unlisted.set(listing.refusal.is_some().into());
-        if let Some(refusal) = &listing.refusal {
+        if let Some(refusal) = listing.refusal {
             let advice = "Allow s3:ListBucketMultipartUploads, or deleted spans may stay in them";
             tracing::warn!(refusal, "the store does not list unfinished uploads. {advice}");
         }
         garbage.extend(listing.uploads.into_iter().filter(|it| ledger.is_garbage(it.object)).map(Garbage::Upload));
-        let refusal = listing.refusal.filter(|_| ledger.abandoned > 0);
-        refusal.map(|code| format!("listing unfinished uploads got {code}; allow s3:ListBucketMultipartUploads"))
     });
     let note = |id| {
         garbage.extend((ledger.is_garbage(id) && !spared.contains(&id)).then_some(Garbage::Object(id, 0)));
@@ -137,5 +135,5 @@ async fn sweep(cx: &Context, ledger: &Ledger, spared: &BTreeSet<u128>) -> Found 
         garbage.extend(ids.filter(|&id| ledger.is_garbage(id)).map(Garbage::OldVersions));
         listed.err()
     });
-    (garbage, objects.and(uploads).and_then(|unlisted| Ok(versions?.or(unlisted))))
+    (garbage, uploads.and(objects).and(versions))
 }
