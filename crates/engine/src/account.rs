@@ -319,7 +319,7 @@ impl Account {
     pub fn limit_age(&self, age: Duration) {
         let (deadline, now) = (&mut self.tally.lock().deadline, Instant::now());
         let earned = std::mem::take(&mut deadline.earned);
-        deadline.arrived = now - (now - deadline.arrived).min(age);
+        deadline.arrived = now - (now - deadline.arrived).min(age.max(deadline.inherited));
         deadline.earn(earned, now);
     }
 
@@ -331,6 +331,7 @@ impl Account {
     pub fn inherit(&self, past: Past) {
         let mut tally = self.tally.lock();
         tally.deadline.arrived = tally.deadline.arrived.checked_sub(past.age).unwrap_or(tally.deadline.arrived);
+        tally.deadline.inherited += past.age;
         tally.deadline.earned += past.earned;
         tally.local.queued += past.waited;
         tally.outside += past.waited;

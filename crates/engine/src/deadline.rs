@@ -67,6 +67,8 @@ pub(crate) struct Deadline {
     pub arrived: Instant,
     /// The age that its work has earned it so far.
     pub earned: Duration,
+    /// The age that it had before the door, as from looking up its key. That is never its client's doing.
+    pub inherited: Duration,
     limit: Duration,
     /// When a round trip last ended. Those that overlap earn their time once.
     answered: Instant,
@@ -77,7 +79,7 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
-        Self { arrived, earned: Duration::ZERO, limit, answered: arrived, heard: arrived }
+        Self { arrived, earned: Duration::ZERO, inherited: Duration::ZERO, limit, answered: arrived, heard: arrived }
     }
 
     /// A request that has earned more than the usual time can no longer be refused in time. So it goes on while its data arrives.
