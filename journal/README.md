@@ -490,7 +490,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [394](bug-394-one-link-fails-revocations.md) | One broken link failed revocations and flushes |
 | [397](bug-397-slow-bucket-fails-revocations.md) | With a slow bucket every try of a revocation failed, after 10 s |
 | [398](bug-398-waiting-search-is-blind.md) | A waiting search on a node without a majority got neither its match nor a 503 |
-| [399](bug-399-list-of-annotations-refused-late.md) | A list of annotations was refused after 6 s |
+| [399](bug-399-late-refusals.md) | Lists of annotations and small writes were refused after more than 5 s |
 | [400](bug-400-other-deletion-breaks-an-export.md) | The deletion of any other trace broke an export |
 | [401](bug-401-final-400-that-a-retry-would-mend.md) | A long search got a final 400 where another try would be answered |
 | [402](bug-402-missing-segment-past-the-page.md) | One missing old segment refused searches for the newest spans |
@@ -599,6 +599,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [524](bug-524-follower-repeats-the-log.md) | In a rolling upgrade, a follower got the whole request log again and again |
 | [525](bug-525-streamed-call-twice.md) | A streamed call counted twice |
 | [526](bug-526-limit-on-pairs.md) | The limit on pairs was not the documented one |
+| [527](bug-527-work-outlives-its-caller.md) | A search went on after its caller had left, if the pool's threads were starved |
 | [530](bug-530-unchecked-spans-left-the-bucket-unsealed.md) | Unchecked spans left the bucket before their replay was sealed |
 | [531](bug-531-snapshot-lacks-spans-that-waited.md) | A snapshot lacked the spans that had waited for a segment |
 | [532](bug-532-updates-behind-a-rotten-record.md) | Updates behind a rotten record were undone if the ledger kept its majority |

@@ -316,11 +316,10 @@ impl Account {
         self.tally.lock().deadline.extend_to(time, Instant::now());
     }
 
-    pub fn limit_age(&self, age: Duration) {
-        let (deadline, now) = (&mut self.tally.lock().deadline, Instant::now());
-        let earned = std::mem::take(&mut deadline.earned);
-        deadline.arrived = now - (now - deadline.arrived).min(age.max(deadline.inherited));
-        deadline.earn(earned, now);
+    pub fn received(&self, allowed: Duration) {
+        let mut tally = self.tally.lock();
+        let queued = tally.queued();
+        tally.deadline.received(allowed, queued, Instant::now());
     }
 
     pub fn past(&self) -> Past {
@@ -331,7 +330,7 @@ impl Account {
     pub fn inherit(&self, past: Past) {
         let mut tally = self.tally.lock();
         tally.deadline.arrived = tally.deadline.arrived.checked_sub(past.age).unwrap_or(tally.deadline.arrived);
-        tally.deadline.inherited += past.age;
+        tally.deadline.at_door = tally.deadline.arrived.elapsed();
         tally.deadline.earned += past.earned;
         tally.local.queued += past.waited;
         tally.outside += past.waited;

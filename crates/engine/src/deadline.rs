@@ -67,8 +67,10 @@ pub(crate) struct Deadline {
     pub arrived: Instant,
     /// The age that its work has earned it so far.
     pub earned: Duration,
-    /// The age that it had before the door, as from looking up its key. That is never its client's doing.
-    pub inherited: Duration,
+    /// The age that it had when it passed the door, as from looking up its key. That is never its client's doing.
+    pub at_door: Duration,
+    /// Whether its client has sent all of it.
+    is_received: bool,
     limit: Duration,
     /// When a round trip last ended. Those that overlap earn their time once.
     answered: Instant,
@@ -79,7 +81,18 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
-        Self { arrived, earned: Duration::ZERO, inherited: Duration::ZERO, limit, answered: arrived, heard: arrived }
+        let (earned, at_door) = Default::default();
+        Self { arrived, earned, at_door, is_received: false, limit, answered: arrived, heard: arrived }
+    }
+
+    /// Forgives the time that the client took to send the request: its age beyond the door, `allowed` and what it has `queued`.
+    /// Only the first call counts, since all time after it is the node's.
+    pub fn received(&mut self, allowed: Duration, queued: Duration, now: Instant) {
+        if !std::mem::replace(&mut self.is_received, true) {
+            let earned = std::mem::take(&mut self.earned);
+            self.arrived = now - (now - self.arrived).min(allowed.max(self.at_door) + queued);
+            self.earn(earned, now);
+        }
     }
 
     /// A request that has earned more than the usual time can no longer be refused in time. So it goes on while its data arrives.
@@ -180,6 +193,20 @@ mod tests {
         }
         deadline.earn(earned_by(millis(1), 0, 0), arrived + millis(10_000));
         assert_eq!(deadline.at(), arrived + millis(8_600) + STALL);
+    }
+
+    #[test]
+    fn only_the_time_that_a_client_takes_to_send_is_forgiven() {
+        let seconds = Duration::from_secs;
+        let end = |at_door, received: &[u64]| {
+            let mut deadline = Deadline { at_door: seconds(at_door), ..Deadline::new(Class::Ingest, Instant::now()) };
+            let began = deadline.arrived;
+            received.iter().for_each(|&age| deadline.received(seconds(2), Duration::ZERO, began + seconds(age)));
+            deadline.at() - began
+        };
+        assert_eq!(end(0, &[30]), seconds(28) + USUAL);
+        assert_eq!(end(4, &[4]), USUAL, "a slow look-up of the key was forgiven");
+        assert_eq!(end(0, &[0, 4]), USUAL, "a slow first try was forgiven");
     }
 
     #[test]

@@ -9,6 +9,7 @@
 mod account;
 mod budget;
 mod cache;
+mod cancel;
 mod deadline;
 mod demand;
 mod departures;

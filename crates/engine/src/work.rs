@@ -16,6 +16,7 @@ use crate::{
     Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError,
     Trail, Upload,
     account::{Account, Phase},
+    cancel,
     deadline::{LONGEST_READ, TO_FINISH, WAIT_LIMIT},
     door::Place,
     pool::{Length, Pool},
@@ -103,6 +104,7 @@ impl Work {
     ) -> T {
         let future = self.counted(future);
         if let Some(pool) = &self.engine.0.pool {
+            let (future, _caller) = cancel::with_guard(future);
             return pool.spawn(self.account.clone(), length, future).await;
         }
         let mut future = Box::pin(future);
@@ -334,9 +336,15 @@ impl Work {
         self.account.progress(0, bytes as u64);
     }
 
-    /// Takes the request to be no older than this, because the rest of its age was its client's doing.
-    pub fn limit_age(&self, age: Duration) {
-        self.account.limit_age(age);
+    /// Notes that all of the request has arrived. What its client took beyond `allowed` is no part of its age. Later calls do nothing.
+    pub fn received(&self, allowed: Duration) {
+        self.account.received(allowed);
+    }
+
+    /// The work of reads that this write needs first. It has the same deadline, and needs none of the memory that the write holds.
+    pub fn reads_beside(&self) -> Work {
+        let Past { age, earned, .. } = self.past();
+        self.engine.work(self.team, Class::Search).inherit(Past { earned, ..Past::aged(age) })
     }
 
     /// To be sent with any part of the request that goes to another node.

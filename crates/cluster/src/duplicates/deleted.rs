@@ -5,9 +5,8 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidewrack_engine::Work;
 use tidewrack_spans::{SpanKey, TraceId};
-use tokio::time::Instant;
 
-use super::{LEAST_PATIENCE, READS_AT_ONCE};
+use super::READS_AT_ONCE;
 use crate::{
     base::{
         fault::{Fault, Outcome},
@@ -47,7 +46,6 @@ pub async fn archived(leaves: &[Leaf], keys: &[SpanKey], work: &Work) -> Outcome
         })
     };
     let mut looks = stream::iter(Vec::from_iter(runs.map(look))).buffered(READS_AT_ONCE).boxed();
-    work.extend_to(Instant::now() + LEAST_PATIENCE);
     let mut found = Vec::new();
     while let Some(more) = work.within(looks.try_next()).await?? {
         found.extend(more);

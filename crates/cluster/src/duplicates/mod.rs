@@ -196,6 +196,7 @@ impl Checkers {
         part: &Work,
         work: &Work,
     ) -> Outcome<Checked> {
+        work.extend_to(Instant::now() + LEAST_PATIENCE);
         let deleted = deleted::archived(&checker.leaves, keys, work).await?;
         Ok((checker.through, epoch::of(checker.layout), self.copies(checker, keys, part, work).await?, deleted))
     }

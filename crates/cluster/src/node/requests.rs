@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use tidewrack_engine::{Class, Overloaded, Past, Work};
+use tidewrack_engine::{Overloaded, Work};
 use tidewrack_index::{Filter, pause};
 use tidewrack_spans::{
     SpanId, TraceId,
@@ -214,12 +214,12 @@ impl Node {
         });
         let mut notes = work.within(notes).await??;
         let keys = Vec::from_iter(notes.iter().map(|note| note.key));
-        // The request holds ingest memory meanwhile, so these reads must not need any.
-        let reads = self.engine().work(caller.team, Class::Search).inherit(Past::aged(work.arrived().elapsed()));
+        let reads = work.reads_beside();
         let deleted = match duplicates::among(&self.0.ledger, &keys, &reads).await {
             Err(Fault::Ledger(Refusal::NoTeam)) => Err(self.0.views.keys.revoked(caller)),
             deleted => deleted,
         }?;
+        work.extend_to(reads.deadline());
         notes.retain(|note| deleted.binary_search(&note.key.trace).is_err());
         let dropped = (keys.len() - notes.len()) as u64;
         self.ingest(caller, work, notes).await.map(|overtaken| dropped + overtaken)

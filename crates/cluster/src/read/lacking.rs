@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::FutureExt;
-use tidewrack_engine::{Class, Past, Work};
+use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Order};
 use tidewrack_spans::{
     SpanKey,
@@ -36,8 +36,7 @@ impl Reading {
         let shared = spans.clone();
         let sort = async move { Vec::from_iter(BTreeSet::from_iter(shared.iter().map(|it| (it.is_note(), it.key)))) };
         let keys = &write.run(sort).await;
-        // The request holds ingest memory meanwhile, so these reads must not need any.
-        let work = &self.cx.engine.work(caller.team, Class::Search).inherit(Past::aged(write.arrived().elapsed()));
+        let work = &write.reads_beside();
         let find = |snapshot: Arc<Snapshot>| async move {
             let mut ends = Ends::new();
             for keys in Vec::from_iter(keys.chunk_by(|a, b| a.0 == b.0).flat_map(|kind| kind.chunks(AT_ONCE.0))) {

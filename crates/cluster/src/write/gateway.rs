@@ -208,7 +208,7 @@ impl Writing {
     /// Renews the deadline of a request whose body has arrived. Its waits so far count toward the five seconds. The time
     /// that a slow client took to send it does not.
     pub fn received(work: &Work) {
-        work.limit_age(OLDEST_RECEIVED + work.stats().queued);
+        work.received(OLDEST_RECEIVED);
     }
 
     async fn ask_advice(&self, team: TeamId) -> Outcome<Advice> {

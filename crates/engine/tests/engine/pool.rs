@@ -147,6 +147,29 @@ async fn work_is_dropped_when_its_caller_leaves() {
 }
 
 #[tokio::test]
+async fn work_that_waits_is_dropped_at_once_though_the_threads_are_stalled() {
+    let (work, (go_on, stall)) = (threaded().work(1, Class::Search), std::sync::mpsc::channel::<()>());
+    let ((start, started), (stalled, has_stalled)) = (oneshot::channel(), oneshot::channel());
+    let call = Arc::new(());
+    let held = call.clone();
+    let mut waiting = Box::pin(work.run(async move {
+        let _held = held;
+        _ = start.send(());
+        pending::<()>().await
+    }));
+    tokio::select! { () = &mut waiting => unreachable!(), _ = started => {} }
+    let mut blocked = Box::pin(work.run(async move {
+        _ = stalled.send(());
+        _ = stall.recv();
+    }));
+    tokio::select! { () = &mut blocked => unreachable!(), _ = has_stalled => {} }
+    drop(waiting);
+    let holders = Arc::strong_count(&call);
+    drop(go_on);
+    assert_eq!(holders, 1);
+}
+
+#[tokio::test]
 async fn a_team_with_one_task_gets_as_much_as_one_with_two_hundred() {
     let (engine, flood_steps) = (threaded(), Arc::new(AtomicU64::new(0)));
     let mut flood = JoinSet::new();

@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Past, Work};
+use tidewrack_engine::Work;
 use tidewrack_index::{Filter, Hit, pause};
 use tidewrack_spans::{
     SpanId, SpanKey,
@@ -34,8 +34,7 @@ impl Reading {
         if write.within(self.views.last_inherited(caller.team)).await?? < first {
             return Ok(spans);
         }
-        // The request holds ingest memory meanwhile, so these reads must not need any.
-        let work = self.cx.engine.work(caller.team, Class::Search).inherit(Past::aged(write.arrived().elapsed()));
+        let work = write.reads_beside();
         let (snapshot, starts) = work.within(self.earlier_starts(caller, &work)).await??;
         let sort = async move {
             let is_early = |start| {
