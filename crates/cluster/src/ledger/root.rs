@@ -79,7 +79,8 @@ pub struct Roster {
     /// Members that had left and were down by this version are no longer listed.
     #[serde(with = "tidewrack_index::stored::since_5")]
     pub forgotten: u64,
-    /// The members that were told that they may stop, each with the boot of the run that this was for.
+    /// The members that were told that they may stop, each with the boot of the run that this was for. Who was told is under
+    /// [a key of its own](owner_key), which release 0.3.0 passes over.
     #[serde(with = "tidewrack_index::stored::since_5")]
     pub stops: Arc<BTreeMap<Addr, u64>>,
     /// The format that the bucket's charter was last raised to, if it ever was.
@@ -148,6 +149,11 @@ pub enum RootCommand {
     Raise(u8),
 }
 
+/// No address has a space.
+fn owner_key(node: &Addr) -> Addr {
+    format!("{node} for").into()
+}
+
 impl Roster {
     pub fn founding(founders: &[Addr], groups: u32) -> Self {
         let voters = vec![founders.to_vec(); groups as usize + 1];
@@ -158,6 +164,21 @@ impl Roster {
     /// Whether the member's present run has reserved a stop. Only the root group's own roster knows.
     pub fn may_stop(&self, node: &Addr) -> bool {
         self.members.get(node).is_some_and(|member| self.stops.get(node) == Some(&member.profile.boot))
+    }
+
+    /// The request that has reserved the member's stop, if it had an id.
+    pub fn stop_owner(&self, node: &Addr) -> Option<u64> {
+        self.stops.get(&owner_key(node)).copied().filter(|_| self.may_stop(node))
+    }
+
+    /// The command that leaves exactly these members' stops reserved, each for its owner, unless the roster has changed.
+    pub fn reserving<'a>(&self, stops: impl Iterator<Item = (&'a Addr, Option<u64>)>) -> RootCommand {
+        let mut runs = BTreeMap::new();
+        for (node, owner) in stops {
+            runs.insert(node.clone(), self.members[node].profile.boot);
+            runs.extend(owner.map(|owner| (owner_key(node), owner)));
+        }
+        RootCommand::ReserveStops { seen_at: self.version, runs }
     }
 
     /// The version at which a member last changed.

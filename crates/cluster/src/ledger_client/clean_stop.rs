@@ -8,12 +8,18 @@
 //!
 //! Both records are written only where there is none, and never deleted. See `journal/clean-stops.md`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::StoreError;
 use tidewrack_mesh::raft::Partings;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use super::LedgerClient;
 use crate::{
@@ -39,17 +45,47 @@ impl Record for Token {
     type Former = Self;
 }
 
+/// How far this process has got with the token that it found.
+#[derive(Default)]
+pub(super) struct Spending {
+    /// The same in each of its tries.
+    mark: OnceLock<u64>,
+    done: OnceCell<()>,
+}
+
 impl LedgerClient {
     /// Stops this node's groups, and leaves a token if the disk and the bucket take one.
     pub async fn close(&self) {
+        // A spend that was broken off may have used the last token up, and groups that still recover have nothing else to leave.
+        timeout(PATIENCE, self.take_up_token()).await.ok();
+        let hosted = (self.root.hosted(), self.groups.hosted());
         let (root, groups) = futures::join!(self.root.shutdown(), self.groups.shutdown());
-        if root.is_empty() && groups.is_empty() {
-            return;
-        }
-        let left = timeout(PATIENCE, self.leave(Token { id: self.cx.random.number(), root, groups })).await;
+        let is_whole = root.cover(&hosted.0) && groups.cover(&hosted.1);
+        let left = async {
+            if !root.is_empty() || !groups.is_empty() {
+                self.leave(Token { id: self.cx.random.number(), root, groups }).await?;
+            }
+            is_whole.then_some(()).ok_or_else(|| Fault::elsewhere("some of its ledger groups have not recovered yet"))
+        };
+        let left = timeout(PATIENCE, left).await;
         if let Err(cause) = left.unwrap_or_else(|_| Err(Fault::elsewhere("the bucket or the disk is too slow"))) {
             tracing::warn!(%cause, "the stop is not recorded, so this node will start as after a crash");
         }
+    }
+
+    /// Spends the disk's token, if it has one, and hands it to the groups. It can be broken off and called again.
+    async fn take_up_token(&self) -> Outcome<()> {
+        let once = async {
+            let file = small_files::read(&*self.disk, FILE).await.ok().flatten();
+            if let Some(token) = file.and_then(|file| bucket::decode::<Token>(FILE, &file).ok())
+                && self.spend(&token).await?
+            {
+                self.root.resume(token.root);
+                self.groups.resume(token.groups);
+            }
+            Outcome::Ok(())
+        };
+        self.spending.done.get_or_try_init(|| once).await.copied()
     }
 
     async fn leave(&self, token: Token) -> Outcome<()> {
@@ -63,9 +99,9 @@ impl LedgerClient {
         futures::try_join!(in_bucket, on_disk).map(drop)
     }
 
-    /// Whether this process is the only one to have the token. `mark` is the same in each of its tries.
-    async fn spend(&self, token: &Token, mark: u64) -> Outcome<bool> {
-        let store = self.cx.engine.store();
+    /// Whether this process is the only one to have the token.
+    async fn spend(&self, token: &Token) -> Outcome<bool> {
+        let (store, mark) = (self.cx.engine.store(), *self.spending.mark.get_or_init(|| self.cx.random.number()));
         self.bucket.check_alone().await?;
         let Some(epoch) = bucket::sound(bucket::get::<u64>(store, &self.record("stops", token)).await)? else {
             return Ok(false);
@@ -86,18 +122,9 @@ impl LedgerClient {
     }
 }
 
-/// Spends the disk's token, if it has one. The groups recover meanwhile, and need it only if too few voters answer.
+/// The groups recover meanwhile, and need the token only if too few voters answer.
 pub async fn resume(ledger: Arc<LedgerClient>) {
-    let file = small_files::read(&*ledger.disk, FILE).await.ok().flatten();
-    let Some(token) = file.and_then(|file| bucket::decode::<Token>(FILE, &file).ok()) else { return };
-    let mark = ledger.cx.random.number();
-    loop {
-        match ledger.spend(&token, mark).await {
-            Ok(true) => break,
-            Ok(false) => return,
-            Err(_) => sleep(PATIENCE).await,
-        }
+    while ledger.take_up_token().await.is_err() {
+        sleep(PATIENCE).await;
     }
-    ledger.root.resume(token.root);
-    ledger.groups.resume(token.groups);
 }

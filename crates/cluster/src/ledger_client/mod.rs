@@ -38,6 +38,7 @@ pub struct LedgerClient {
     pub group_count: u32,
     pub root_voters: Arc<Voters>,
     pub group_voters: Arc<Voters>,
+    spending: clean_stop::Spending,
 }
 
 impl LedgerClient {
@@ -59,7 +60,17 @@ impl LedgerClient {
             ),
         )?;
         let (disk, bucket, group_count) = (disk.clone(), bucket.clone(), bucket.charter.groups);
-        Ok(Self { cx, disk, bucket, root, groups, group_count, root_voters, group_voters })
+        Ok(Self {
+            cx,
+            disk,
+            bucket,
+            root,
+            groups,
+            group_count,
+            root_voters,
+            group_voters,
+            spending: Default::default(),
+        })
     }
 
     pub fn start(self: &Arc<Self>) {

@@ -17,10 +17,7 @@ use super::{Members, Placement, heartbeat::HEARTBEAT, seats::same, voters};
 use crate::{
     Error, Nodes, Seen,
     base::fault::{Fault, Outcome},
-    ledger::{
-        root::{Profile, RootCommand, Roster, Standing},
-        rule::Rule,
-    },
+    ledger::root::{Profile, RootCommand, Roster, Standing},
 };
 
 const POLL: Duration = Duration::from_millis(200);
@@ -74,9 +71,12 @@ impl Members {
         loop {
             let (mut serving, mut draining) = (Vec::new(), Vec::new());
             for (node, &boot) in &runs {
-                let member = roster.members.get(node).filter(|member| member.profile.boot == boot);
-                let restarted = || Error::Conflict(format!("{node} has started again, which ends its drain"));
-                match member.ok_or_else(restarted)?.standing {
+                // The roster forgets only members that have left.
+                let Some(member) = roster.members.get(node) else { continue };
+                if member.profile.boot != boot {
+                    return Err(Error::Conflict(format!("{node} has started again, which ends its drain")).into());
+                }
+                match member.standing {
                     Standing::Serving => serving.push(node.clone()),
                     Standing::Draining => draining.push(node.clone()),
                     Standing::Left => {}
@@ -132,13 +132,7 @@ impl Members {
         }
         let (step, mut after) = (step(roster, nodes, Standing::Draining), roster.clone());
         after.apply(step.clone());
-        if let Some((node, _)) = others().find(|(node, _)| roster.may_stop(node))
-            && Rule::of(roster, self.charter.replicas).exceeds(&Rule::of(&after, self.charter.replicas))
-        {
-            let cause =
-                format!("{node} has reserved a stop, which the smaller cluster may not bear; cancel that first");
-            return Err(Error::Conflict(cause).into());
-        }
+        self.check_stops(after).await?;
         let heir = async {
             while !self.has_heir(roster, nodes).await {
                 sleep(POLL).await;

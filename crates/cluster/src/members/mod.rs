@@ -18,6 +18,7 @@ mod same_bucket;
 mod seats;
 mod second_look;
 mod stops;
+mod touch;
 mod twins;
 mod voters;
 mod weights;
@@ -94,6 +95,8 @@ pub struct Members {
     discovered: Mutex<Vec<Addr>>,
     /// When the root leader, or a deputy in touch with it, last answered.
     answered: Mutex<Instant>,
+    /// When a ledger group last answered a query that stood in for a heartbeat.
+    reached: Mutex<Instant>,
     pub health: health::Health,
     /// This node's last reported [delay](tidewrack_engine::Pace::delay), and the median node's.
     delays: Mutex<(Duration, Duration)>,
@@ -135,6 +138,7 @@ impl Members {
             moving: Mutex::default(),
             discovered: Mutex::default(),
             answered: Mutex::new(Instant::now()),
+            reached: Mutex::new(Instant::now()),
             demands: Mutex::default(),
             heard: Mutex::default(),
             to_relay: Mutex::default(),
@@ -176,9 +180,11 @@ impl Members {
         self.cx.tasks.keep_running(founding::keep_formed(self.clone()));
         self.cx.tasks.keep_running(discovery::tend(self.clone()));
         self.cx.tasks.keep_running(heartbeat::send(self.clone()));
+        self.cx.tasks.keep_running(touch::keep(self.clone()));
         self.cx.tasks.keep_running(space::tend(self.cx.clone(), self.disk.clone(), self.journal.clone()));
         health::start(self);
         self.cx.tasks.keep_running(same_bucket::compare_buckets(self.clone()));
+        self.cx.tasks.keep_running(same_bucket::admit_once_called(self.clone()));
         self.cx.tasks.keep_running(dozing::tend(self.clone()));
         let (cx, members) = (self.cx.clone(), self.clone());
         let (dozes, alarm) = (move || cx.tasks.dozes(), move || members.must_report.notify_one());

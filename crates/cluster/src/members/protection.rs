@@ -133,14 +133,21 @@ impl Members {
 
     /// Once a group's voters are enough, moves for balance keep them so.
     ///
-    /// A node that is up may never catch up, as behind a bad link. So only those wait that raised the rule or can mend the group.
+    /// A node that is up may never catch up, as behind a bad link. So only those wait that raised the rule, can mend the group, or
+    /// have crowded it by taking their vote to another zone.
     async fn wait_for_voters(&self) {
         let mut groups = Vec::from_iter(0..=self.ledger.group_count);
         loop {
             let placement = self.placement();
             let seated = self.seated(&placement).await;
-            let has_raised = self.rule_found.lock().as_ref().is_none_or(|found| placement.rule.exceeds(found));
-            let fall_short = |voters: &[Addr]| match has_raised {
+            let found = self.rule_found.lock().clone();
+            let is_cause = |voters: &[Addr]| {
+                found.as_ref().is_none_or(|found| {
+                    let is_newly_crowded = placement.rule.is_crowded(voters) && !found.is_crowded(voters);
+                    placement.rule.exceeds(found) || (is_newly_crowded && voters.contains(&self.cx.me))
+                })
+            };
+            let fall_short = |voters: &[Addr]| match is_cause(voters) {
                 true => voters::can_be_mended(&placement, voters),
                 false => voters::can_mend(&placement, &self.cx.me, voters),
             };

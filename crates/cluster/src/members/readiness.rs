@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
-use super::{Members, Placement, founding::other_setting, health::Echo};
+use super::{Members, Placement, founding::other_setting, health::Echo, voters::can_be_mended};
 use crate::{
     base::{
         fault::Outcome,
@@ -43,6 +43,7 @@ impl Call for Leaping {
     type Reply = ();
 
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<((), Vec<u8>)> {
+        members.open_to_ledger();
         let mut leaping = members.leaping.lock();
         *leaping = leaping.max(Some((self.0, Instant::now())));
         Ok(((), Vec::new()))
@@ -74,7 +75,8 @@ impl Members {
     /// What an operator can do while a ledger group lacks its majority. The roster can't say who is down then, so this asks.
     pub async fn advice(&self) -> Option<String> {
         let is_joining = *self.formed.borrow() && !self.is_listed();
-        if self.ledger_waits_for(&[]).is_none() && !is_joining {
+        let waits = self.ledger_waits_for(&[]).is_some() || is_joining;
+        if !waits && !self.is_cut_off() {
             return None;
         }
         let placement = self.placement();
@@ -95,10 +97,10 @@ impl Members {
         };
         let way_on =
             if placement.roster.voters.iter().all(is_spared) { REPLACE } else { "docs/recovery.md says how to go on" };
-        Some(match silent.join(", ") {
-            none if none.is_empty() => LOST.into(),
-            silent => format!("start or reconnect {silent}. If that can't be done, {way_on}"),
-        })
+        match silent.join(", ") {
+            none if none.is_empty() => waits.then(|| LOST.into()),
+            silent => Some(format!("start or reconnect {silent}. If that can't be done, {way_on}")),
+        }
     }
 
     pub fn readiness(&self) -> Result<(), String> {
@@ -110,7 +112,7 @@ impl Members {
     pub async fn serves_around_links(&self) -> bool {
         let (ledger, root) = (&self.ledger, self.ledger.group_count);
         let mut unheard = Vec::from_iter(self.seats_taken.lock().iter().flatten().copied());
-        unheard.retain(|&group| matches!(self.seat_in(group), (false, true)));
+        unheard.retain(|&group| matches!(self.seat_in(group), (false, voters) if voters.contains(&self.cx.me)));
         let answers = |group| async move {
             match group == root {
                 true => ledger.root.query(0, ()).await.is_ok(),
@@ -121,14 +123,14 @@ impl Members {
         self.readiness_with(&unheard).is_ok() && timeout(PATIENCE, asked).await.is_ok_and(|all| !all.contains(&false))
     }
 
-    /// Whether this node has caught up with a group, and whether it has a vote there. A newcomer has the state before the vote.
-    fn seat_in(&self, group: u32) -> (bool, bool) {
+    /// Whether this node has caught up with a group, and the voters that it knows of. A newcomer has the state before the vote.
+    fn seat_in(&self, group: u32) -> (bool, Vec<Addr>) {
         let (caught_up, voters) = if group == self.ledger.group_count {
             (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
         } else {
             (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
         };
-        (caught_up, voters.is_some_and(|voters| voters.contains(&self.cx.me)))
+        (caught_up, voters.unwrap_or_default())
     }
 
     /// The node need not hear from the leaders of the groups that it has `reached`.
@@ -142,6 +144,9 @@ impl Members {
         if let Some(step) = self.starting.lock().clone() {
             return Err(step);
         }
+        if self.is_cut_off() {
+            return Err("this node reaches no leader of a ledger group".into());
+        }
         let placement = self.placement();
         if self.is_leaping() {
             return Err("a loss is being accepted".into());
@@ -153,7 +158,8 @@ impl Members {
         self.check_seats(&placement, reached)
     }
 
-    /// A node that arrives waits for all its seats. One that is ready stays so while it is given more, which takes the bucket.
+    /// Getting a seat takes the bucket. So a node that arrives waits only for those that it may have already, or that their groups
+    /// need filled. One that is ready stays so while it is given more.
     fn check_seats(&self, placement: &Placement, reached: &[u32]) -> Result<(), String> {
         let (taken_before, mut taken) = (self.seats_taken.lock().clone(), BTreeSet::new());
         let serving = placement.roster.members.get(&self.cx.me).is_some_and(|member| member.takes_work());
@@ -164,9 +170,11 @@ impl Members {
                 }
                 continue;
             }
-            if reached.contains(&group) || self.seat_in(group) == (true, true) {
+            let (caught_up, seated) = self.seat_in(group);
+            let is_spared = || caught_up && seated.len() >= placement.replicas && !can_be_mended(placement, &seated);
+            if reached.contains(&group) || (caught_up && seated.contains(&self.cx.me)) {
                 taken.insert(group);
-            } else if taken_before.as_ref().is_none_or(|taken| taken.contains(&group)) {
+            } else if taken_before.as_ref().is_none_or(|taken| taken.contains(&group)) && !is_spared() {
                 return Err(format!("catching up with group {group}"));
             }
         }

@@ -56,14 +56,23 @@ fn verdict(answers: &BTreeMap<Addr, Sighting>, voters: &[Addr], has_passed: bool
     }
 }
 
+/// A group may need this node's vote before there can be a roster. It calls only those that it takes for its members.
+pub async fn admit_once_called(members: Arc<Members>) {
+    let ledger = &members.ledger;
+    while members.to_compare_with().roster.version == 0 {
+        if !ledger.root.hosted().is_empty() || !ledger.groups.hosted().is_empty() {
+            return members.open_to_ledger();
+        }
+        sleep(POLL).await;
+    }
+}
+
 pub async fn compare_buckets(members: Arc<Members>) {
     members.formed.subscribe().wait_for(|&formed| formed).await.ok();
     let (bucket, began) = (&members.bucket, Instant::now());
     while members.to_compare_with().roster.version == 0 && began.elapsed() < ROSTER_PATIENCE {
         sleep(POLL).await;
     }
-    // A cluster that has lost its majority sends no roster, and `accept-loss` must work from an empty data folder.
-    members.note_application();
     let mut is_outweighed = false;
     loop {
         let unheard = members.compare_once(&mut is_outweighed).await;
@@ -88,7 +97,9 @@ impl Members {
         self.bucket.note_stranger(!self.cx.config.seeds.contains(&self.cx.me) && !self.may_enter(&Roster::default()));
     }
 
-    fn note_application(&self) {
+    /// Lets a node that has seen no roster call the ledger. A cluster that has lost its majority sends none, and `accept-loss` must
+    /// work from an empty data folder.
+    pub fn open_to_ledger(&self) {
         // No roster may come in between.
         let _placement = self.placement.lock();
         self.bucket.note_stranger(self.applied_to.lock().is_some());

@@ -42,7 +42,7 @@ pub struct Standpoint {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Seated {
     pub voters: Vec<Addr>,
-    /// Whether the leader says so, and has begun no change.
+    /// Whether the leader says so, and no change is begun or left over.
     pub at_rest: bool,
 }
 
@@ -54,13 +54,13 @@ impl Call for Seats {
     async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (ledger, moving) = (&members.ledger, members.moving.lock().clone());
         let seated = |group| {
-            let (voters, leads) = if group == ledger.group_count {
-                (ledger.root.settled_voters(0), ledger.root.leads(0))
+            let (voters, at_rest) = if group == ledger.group_count {
+                (ledger.root.settled_voters(0), ledger.root.leads(0) && !ledger.root.has_newcomers(0))
             } else {
-                (ledger.groups.settled_voters(group), ledger.groups.leads(group))
+                (ledger.groups.settled_voters(group), ledger.groups.leads(group) && !ledger.groups.has_newcomers(group))
             };
             let voters = voters.filter(|voters| voters.contains(&members.cx.me))?;
-            Some((group, Seated { voters, at_rest: leads && !moving.contains(&group) }))
+            Some((group, Seated { voters, at_rest: at_rest && !moving.contains(&group) }))
         };
         let groups = (0..=ledger.group_count).filter_map(seated).collect();
         let shares_bucket = members.bucket.is_shared();
@@ -127,25 +127,14 @@ impl Members {
                 }
             }
         };
-        futures::join!(join_all((0..=self.ledger.group_count).map(follow_group)), self.make_up_for_heartbeats());
-    }
-
-    /// Heartbeats go straight to the root leader, while a query may go through other nodes. Only a node that an old roster
-    /// may hold up makes one, or a large cluster would swamp a root group that is in trouble.
-    async fn make_up_for_heartbeats(&self) {
-        loop {
-            self.cx.tasks.pause_until_awake(HEARTBEAT).await;
-            let leads = (0..self.ledger.group_count).any(|group| self.ledger.groups.leads(group));
-            let is_held_up = || self.starting.lock().is_none() && self.readiness().is_err();
-            if self.answered.lock().elapsed() > 2 * HEARTBEAT && (leads || is_held_up()) {
-                self.refresh_roster().await.ok();
-            }
-        }
+        join_all((0..=self.ledger.group_count).map(follow_group)).await;
     }
 
     async fn follow<M: Machine>(&self, groups: &Groups<M>, group: u32, listed_at: u32) {
         // An earlier leader may have left a change halfway, where the old voters and the new must both agree.
-        let has = |wanted: &[Addr]| groups.settled_voters(group).is_some_and(|voters| same(&voters, wanted));
+        let has = |wanted: &[Addr]| {
+            groups.settled_voters(group).is_some_and(|voters| same(&voters, wanted)) && !groups.has_newcomers(group)
+        };
         let wanted = || self.placement().roster.voters[listed_at as usize].clone();
         if !groups.leads(group) || has(&wanted()) {
             return;

@@ -1,6 +1,6 @@
 //! Says whether some members may stop now, and reserves that in the roster, so that two who ask at once are not both told so.
 //!
-//! A reservation is for one run of a node, and has no term. Once the node has started again, its readiness speaks for it.
+//! A reservation is for one run of a node and one request, and has no term. Once the node has started again, its readiness speaks for it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +12,7 @@ use crate::{
     Error, Nodes, Seen,
     base::fault::Outcome,
     ledger::{
-        root::{RootCommand, Roster, Standing},
+        root::{Roster, Standing},
         rule::Spread,
     },
 };
@@ -23,12 +23,25 @@ const ASKED_AT_ONCE: usize = 128;
 const NAMED: usize = 5;
 
 /// Whether the groups and extents that have these `copies`, and any that are placed later, keep a majority without the nodes
-/// that are `out`.
+/// that are `out`. Later ones get no copy on a node that is down or draining.
 fn can_spare(placement: &Placement, copies: &BTreeSet<Vec<Addr>>, out: &BTreeSet<&Addr>) -> bool {
     let minority = |count: usize| count.saturating_sub(1) / 2;
+    let (replicas, is_spread) = (placement.replicas, placement.rule.spread == Spread::Required);
     let zones = BTreeSet::from_iter(out.iter().map(|node| placement.zone(node)));
-    (out.len() <= minority(placement.replicas) || (placement.rule.spread == Spread::Required && zones.len() == 1))
+    let mut left = BTreeMap::<usize, usize>::new();
+    for node in placement.serving.iter().filter(|node| node.up && !out.contains(&node.addr)) {
+        *left.entry(node.zone).or_default() += 1;
+    }
+    let places: usize = left.into_values().map(|nodes| if is_spread { nodes.min(replicas / 2) } else { nodes }).sum();
+    (out.len() <= minority(replicas) || (is_spread && zones.len() == 1))
+        && 2 * places > replicas
         && copies.iter().all(|nodes| nodes.iter().filter(|node| out.contains(node)).count() <= minority(nodes.len()))
+}
+
+/// The members that have reserved a stop, apart from these, each with its owner.
+fn other_stops<'a>(roster: &'a Roster, nodes: &'a [Addr]) -> impl Iterator<Item = (&'a Addr, Option<u64>)> {
+    let others = roster.members.keys().filter(|node| roster.may_stop(node) && !nodes.contains(node));
+    others.map(|node| (node, roster.stop_owner(node)))
 }
 
 fn refusal(asked: &Nodes, failed: &BTreeMap<&Addr, &str>) -> Error {
@@ -42,7 +55,7 @@ fn refusal(asked: &Nodes, failed: &BTreeMap<&Addr, &str>) -> Error {
 
 impl Members {
     /// See [`Node::reserve_stop`](crate::Node::reserve_stop).
-    pub async fn reserve_stop(&self, asked: &Nodes) -> Outcome<Vec<Addr>> {
+    pub async fn reserve_stop(&self, asked: &Nodes, owner: Option<u64>, seen: Seen) -> Outcome<Vec<Addr>> {
         loop {
             let (roster, runs) = self.find_runs(asked).await?;
             let (placement, nodes) = (Placement::new(roster, self.charter.replicas), Vec::from_iter(runs.into_keys()));
@@ -50,40 +63,67 @@ impl Members {
             if nodes.iter().all(|node| roster.members[node].standing == Standing::Left) {
                 return Ok(nodes);
             }
+            seen.check(&roster.version)?;
+            // The first restart would end the reservation for both.
+            let is_taken =
+                |node: &&Addr| roster.may_stop(node) && (owner.is_none() || roster.stop_owner(node) != owner);
+            if let Some(node) = nodes.iter().find(is_taken) {
+                let cause = format!(
+                    "{asked} may not stop: another request has reserved a stop of {node}. Wait until that has started \
+                     again, or cancel the reservation if nobody will use it"
+                );
+                return Err(Error::Conflict(cause).into());
+            }
             let copies = self.copies(&placement).await?;
             let mut failed = self.failed(roster, &copies).await;
             failed.retain(|node, _| !nodes.contains(node));
             if !can_spare(&placement, &copies, &failed.keys().copied().chain(&nodes).collect()) {
                 return Err(refusal(asked, &failed).into());
             }
-            if self.reserve(roster, |node| roster.may_stop(node) || nodes.contains(node)).await? {
+            let command = roster.reserving(other_stops(roster, &nodes).chain(nodes.iter().map(|node| (node, owner))));
+            if self.ledger.root.propose(0, command).await? {
                 return Ok(nodes);
             }
         }
     }
 
+    /// It changes the roster even if nothing is reserved, which overrules a reservation that is still on its way.
     pub async fn cancel_stop(&self, asked: &Nodes, seen: Seen) -> Outcome<()> {
         loop {
             let roster = self.ledger.root.query(0, ()).await?;
-            let runs = find(&roster, asked)?;
-            if !runs.keys().any(|node| roster.may_stop(node)) {
-                return Ok(());
-            }
+            let nodes = Vec::from_iter(find(&roster, asked)?.into_keys());
             seen.check(&roster.version)?;
-            if self.reserve(&roster, |node| roster.may_stop(node) && !runs.contains_key(node)).await? {
+            let command = roster.reserving(other_stops(&roster, &nodes));
+            if self.ledger.root.propose(0, command).await? {
                 return Ok(());
             }
         }
     }
 
-    /// Says whether the roster was unchanged, so that exactly these members may now stop.
-    async fn reserve(&self, roster: &Roster, may_stop: impl Fn(&Addr) -> bool) -> Outcome<bool> {
-        let members = roster.members.iter().filter(|(node, _)| may_stop(node));
-        let runs = members.map(|(node, member)| (node.clone(), member.profile.boot)).collect();
-        Ok(self.ledger.root.propose(0, RootCommand::ReserveStops { seen_at: roster.version, runs }).await?)
+    /// Fails unless the stops that are reserved could still be granted with this roster, which a drain would bring.
+    pub(super) async fn check_stops(&self, roster: Roster) -> Outcome<()> {
+        let placement = Placement::new(roster, self.charter.replicas);
+        let stays = |node: &Addr| placement.index(node).is_some();
+        let Some(node) = placement.roster.members.keys().find(|node| placement.roster.may_stop(node) && stays(node))
+        else {
+            return Ok(());
+        };
+        let failed = self.failed(&placement.roster, &self.listed_copies(&placement.roster).await?).await;
+        // Today's copies are no worse off for the drain.
+        if can_spare(&placement, &BTreeSet::new(), &failed.into_keys().filter(|node| stays(node)).collect()) {
+            return Ok(());
+        }
+        let cause = format!("{node} has reserved a stop, which the smaller cluster may not bear; cancel that first");
+        Err(Error::Conflict(cause).into())
     }
 
-    /// The voters that each group has or is to get, and the holders of each extent. Later extents follow the placement's rule.
+    /// The voters that each group is to get, and the holders of each extent.
+    async fn listed_copies(&self, roster: &Roster) -> Outcome<BTreeSet<Vec<Addr>>> {
+        let holders = self.ledger.extents(None).await?.into_iter().map(|extent| extent.replicas);
+        Ok(holders.chain(roster.voters.iter().cloned()).collect())
+    }
+
+    /// Those, and the voters that each group has now. Later extents follow the placement's rule.
     async fn copies(&self, placement: &Placement) -> Outcome<BTreeSet<Vec<Addr>>> {
         try_join_all((0..self.ledger.group_count).map(|group| self.enforce(placement, group))).await?;
         let seated = self.seated(placement).await;
@@ -92,9 +132,9 @@ impl Members {
             let cause = format!("no node may stop while ledger group {group} changes its leader or its voters");
             return Err(Error::Conflict(cause).into());
         }
-        let holders = self.ledger.extents(None).await?.into_iter().map(|extent| extent.replicas);
-        let voters = seated.into_values().map(|seated| seated.voters).chain(placement.roster.voters.iter().cloned());
-        Ok(holders.chain(voters).collect())
+        let mut copies = self.listed_copies(&placement.roster).await?;
+        copies.extend(seated.into_values().map(|seated| seated.voters));
+        Ok(copies)
     }
 
     /// The members that can't be counted on, each with its state. One that is down and has no copy left is not missed.

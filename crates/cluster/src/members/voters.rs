@@ -46,7 +46,7 @@ struct Cost {
 /// still find the old leader. One that has too many loses two at once where a zone would have half of those in between.
 ///
 /// `seated` has the voters that groups' leaders report. One that has not reached its list changes only to shed a voter
-/// that is `dead`, leaving or stuck. Voters move for balance alone only if the roster is `calm`.
+/// that is `dead`, leaving or stuck, or to go back to its voters if they have become the better ones. Voters move for balance alone only if the roster is `calm`.
 pub fn next(
     placement: &Placement,
     seated: &[(u32, Vec<Addr>)],
@@ -60,6 +60,18 @@ pub fn next(
     for (group, voters) in all.iter_mut().enumerate() {
         let leaving = |node: &Addr| members.get(node).is_none_or(|member| member.standing != Standing::Serving);
         let reports = || seated.iter().filter(|(of, _)| *of as usize == group).map(|(_, voters)| voters);
+        let settled = reports().any(|report| same(report, voters));
+        // A move takes the bucket, so the voters that it was to replace may return first.
+        let works = |node: &Addr| members.get(node).is_some_and(|member| member.takes_work());
+        let is_sound = |own: &&Vec<Addr>| {
+            own.len() == placement.replicas && own.iter().all(works) && !placement.rule.is_crowded(own)
+        };
+        if let Some(own) = reports().find(is_sound).filter(|_| !settled && can_be_mended(placement, voters)) {
+            voters.iter().for_each(|voter| *load.entry(voter.clone()).or_insert(1) -= 1);
+            own.iter().for_each(|voter| *load.entry(voter.clone()).or_default() += 1);
+            voters.clone_from(own);
+            continue;
+        }
         let listed = voters.clone();
         let has_vote = |node: &Addr| listed.contains(node) && reports().all(|voters| voters.contains(node));
         // A node's own seat in this group is not counted as load.
@@ -83,7 +95,6 @@ pub fn next(
         };
         let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
         worst_first.sort_by(|a, b| b.cmp(a));
-        let settled = reports().any(|report| same(report, voters));
         let may_move = settled && (calm || can_be_mended(placement, voters));
         let movable = worst_first.into_iter().filter(|(cost, _)| cost.leaving || cost.stuck || cost.dead || may_move);
         let mut swaps = movable.clone().filter_map(|(own, voter)| {

@@ -4,6 +4,7 @@ use std::{sync::atomic::Ordering, time::Duration};
 
 use futures::FutureExt;
 use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Node;
 use crate::{Nodes, Result};
@@ -46,10 +47,17 @@ impl Node {
     }
 
     /// Reserves a stop of these nodes, if the cluster serves without them, and gives their peer addresses. Each counts as
-    /// failed for later answers until it has started again and is ready.
+    /// failed for later answers until it has started again and is ready. Only a repeat of the same `request` gets a second yes for it.
     #[crate::boxed]
-    pub async fn reserve_stop(&self, nodes: &Nodes) -> Result<Vec<String>> {
-        Ok(self.0.members.reserve_stop(nodes).await?.iter().map(ToString::to_string).collect())
+    pub async fn reserve_stop(&self, nodes: &Nodes, request: Option<&[u8]>) -> Result<Vec<String>> {
+        Ok(self
+            .0
+            .members
+            .reserve_stop(nodes, request.map(xxh3_64), self.1)
+            .await?
+            .iter()
+            .map(ToString::to_string)
+            .collect())
     }
 
     /// Takes that back.

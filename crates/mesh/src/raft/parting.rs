@@ -33,6 +33,11 @@ impl Partings {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+
+    /// Whether the members of these groups were all such.
+    pub fn cover(&self, groups: &[u32]) -> bool {
+        groups.iter().all(|group| self.0.contains_key(group))
+    }
 }
 
 impl Parting {
@@ -48,14 +53,29 @@ impl Parting {
         let is_unchanged = |held: &Held| !held.lost && held.log.vote == self.vote && held.last() == self.last;
         (store.read(is_unchanged) && link.tenures.resume(link.group, self.tenure)).then_some(self.tenure)
     }
+
+    /// The same for a member that stops before it has looked at its files. The next process compares those.
+    fn pass_on(self, link: &Link) -> Option<Parting> {
+        link.tenures.learn(link.group, &self.holders);
+        let holders = link.tenures.holders(link.group);
+        link.tenures.resume(link.group, self.tenure).then_some(Parting { holders, ..self })
+    }
 }
 
 impl<M: Machine> Groups<M> {
+    /// The groups that have a member here, whether it runs or not.
+    pub fn hosted(&self) -> Vec<u32> {
+        self.node().members().iter().map(|member| member.link.group).collect()
+    }
+
     /// Stops every member here, and waits until their files no longer change.
     pub async fn shutdown(&self) -> Partings {
-        self.node().stop();
-        self.node().stopped().await;
-        std::mem::take(&mut self.node().parted.lock())
+        let node = self.node();
+        node.stop();
+        node.stopped().await;
+        let unused = std::mem::take(&mut node.resumable.lock().0).into_iter();
+        let unused = unused.filter_map(|(group, parting)| Some((group, parting.pass_on(&node.route(group).link)?)));
+        Partings(unused.chain(std::mem::take(&mut node.parted.lock().0)).collect())
     }
 
     /// Has the members that are still recovering count as current, where their files are those that [`Groups::shutdown`] left.

@@ -40,6 +40,16 @@ impl<M: Machine> Groups<M> {
             _ => None,
         })
     }
+
+    /// Whether the group has a newcomer without a vote, or is still removing one. The witness may hear of it as a voter at any time,
+    /// and a start then waits for it. [`Groups::reconfigure`] removes it, which puts a later membership in the log.
+    pub fn has_newcomers(&self, group: u32) -> bool {
+        let has_any = |metrics: &Metrics| {
+            let memberships = [&metrics.membership_config, &metrics.committed_membership_config];
+            memberships.iter().any(|it| it.membership().non_write_voter_ids().next().is_some())
+        };
+        self.running(group).is_ok_and(|running| running.metrics(has_any))
+    }
 }
 
 impl<M: Machine> Running<M> {
@@ -62,10 +72,19 @@ impl<M: Machine> Running<M> {
                 self.change(ChangeMembers::AddNodes(voters.iter().map(|node| (node.clone(), ())).collect())).await?;
             }
             let old = current.voter_ids().collect();
-            self.await_catch_up(&voters, &old, is_wanted).await?;
+            self.await_catch_up(&voters, &old, &is_wanted).await?;
             // The old voters may all be rolled back to before this, and must then learn whom to ask.
             if !voters.is_subset(&old) {
-                self.note(voters.iter().cloned().collect()).await?;
+                let given_up = async {
+                    while is_wanted() {
+                        sleep(POLL).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = given_up => return refuse("the change is no longer wanted"),
+                    noted = self.note(voters.iter().cloned().collect()) => noted?,
+                }
             }
             self.change(ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
         }

@@ -29,6 +29,10 @@ pub fn handler<M: Machine>(node: &Arc<Node<M>>) -> Handler {
         let node = node.upgrade();
         Box::pin(async move {
             match (node, wire::decode::<Envelope>(&body)) {
+                // A caller of release 0.3.0 does not check whom it has reached.
+                (Some(node), Ok(sent)) if node.tenures.is_anothers(sent.group, sent.tenures.1) => {
+                    reply::<()>(refuse(format!("{} has answered at the address of another node", node.net.local())))
+                }
                 (Some(node), Ok(Envelope { group, from, tenures: (tenure, addressee), request })) => {
                     node.tenures.learn(group, [(&from, &tenure), (node.net.local(), &addressee)]);
                     Call { node, group, from, tenure }.answer(request).await

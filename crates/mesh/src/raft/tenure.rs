@@ -71,6 +71,15 @@ impl Tenures {
         self.known.lock().holders.get(&group).and_then(|holders| holders.get(node)).copied().unwrap_or_default()
     }
 
+    /// Whether this is known to be the tenure of another address than this node's.
+    pub fn is_anothers(&self, group: u32, tenure: Tenure) -> bool {
+        let known = self.known.lock();
+        known.holders.get(&group).is_some_and(|holders| {
+            holders.get(&self.me) != Some(&tenure) && holders.values().any(|held| *held == tenure)
+        }) && tenure != Tenure::default()
+            && tenure.process != self.process
+    }
+
     pub fn holders(&self, group: u32) -> Holders {
         self.known.lock().holders.get(&group).cloned().unwrap_or_default()
     }

@@ -1,6 +1,6 @@
 //! `/v1/admin`: taking nodes out of the cluster, for a while or for good.
 
-use axum::Json;
+use axum::{Json, http::HeaderMap};
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster as cluster;
 use utoipa::ToSchema;
@@ -8,6 +8,7 @@ use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Api,
+    admin::request_id,
     audit::logged,
     error::{Error, Result},
     extract::{Admin, JsonBody},
@@ -56,10 +57,17 @@ async fn drain(Admin(node): Admin, JsonBody(nodes): JsonBody<Nodes>) -> Result<J
 }
 
 /// Reserves a stop of a node or a zone if the cluster serves without it, and otherwise answers 409 with the cause.
+///
+/// A stop that is reserved already gets a 409 too, unless both requests have the same `Idempotency-Key`.
 #[utoipa::path(post, path = "/v1/admin/may-stop", request_body = Nodes, responses((status = OK, body = ReservedStop)))]
-async fn reserve_stop(Admin(node): Admin, JsonBody(nodes): JsonBody<Nodes>) -> Result<Json<ReservedStop>> {
+async fn reserve_stop(
+    Admin(node): Admin,
+    headers: HeaderMap,
+    JsonBody(nodes): JsonBody<Nodes>,
+) -> Result<Json<ReservedStop>> {
     let nodes = nodes.meant()?;
-    Ok(Json(ReservedStop { nodes: logged(format!("reserve a stop of {nodes}"), node.reserve_stop(&nodes)).await? }))
+    let reserved = node.reserve_stop(&nodes, request_id(&headers));
+    Ok(Json(ReservedStop { nodes: logged(format!("reserve a stop of {nodes}"), reserved).await? }))
 }
 
 /// Takes back a reserved stop that will not be made.

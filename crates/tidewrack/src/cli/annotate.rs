@@ -41,7 +41,7 @@ pub async fn run(Args { trace_id, name, value, kind, span_id, comment, remove, t
     let value = RawValue::from_string(value.map_or(Ok("null".into()), |text| typed::json(&text, kind))?)?;
     let done = if remove { format!("Removed any @note.{name}.") } else { format!("Saved @note.{name} = {value}.") };
     let annotations = vec![Annotation { trace_id, span_id, name, value, comment, key_id: None, time_unix_nano: None }];
-    let client = team.connect(false).await?.guarded();
+    let client = team.connect(false).await?;
     let Annotated { dropped, .. } = client.post(&["annotations"], &AnnotationList { annotations }).await?;
     ensure!(dropped == 0, "that trace has been deleted");
     terminal::print_text(&done)

@@ -172,6 +172,10 @@ pub fn request_id() -> Result<String> {
     Ok(format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?))
 }
 
+fn revision_in(response: &Response) -> Option<u64> {
+    response.headers().get(REVISION_HEADER)?.to_str().ok()?.parse().ok()
+}
+
 fn base_url(text: &str) -> Result<Url> {
     let url = Url::parse(text.trim()).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
     url.with_context(|| format!("{text:?} is not a URL such as {DEFAULT_URL}"))
@@ -311,7 +315,7 @@ pub struct Client {
     team: Option<String>,
     retry_for: Duration,
     silence: Duration,
-    /// The revision that its requests name, if they do.
+    /// The revision that its requests name, if they share one.
     seen: Option<Arc<AtomicU64>>,
     /// How many refusals for its revision end a request, however much time for retries is left.
     most_revisions: Option<usize>,
@@ -320,8 +324,7 @@ pub struct Client {
 }
 
 impl Client {
-    /// For requests that change one thing. Each try names the revision of it that was seen last, so that one which is given up
-    /// can't undo a later change, however late it arrives.
+    /// For a series of requests that change the same thing. Each starts from the revision that the last was told, and not from 0.
     pub fn guarded(&self) -> Client {
         Client { seen: Some(Arc::default()), ..self.clone() }
     }
@@ -351,12 +354,6 @@ impl Client {
         }
     }
 
-    /// Notes the revision in a reply, and returns whether there was one.
-    fn learn_from(&self, response: &Response) -> bool {
-        let revision = response.headers().get(REVISION_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        self.seen.as_ref().zip(revision).map(|(seen, revision)| seen.store(revision, Relaxed)).is_some()
-    }
-
     /// For requests that answer only when long work is done.
     pub fn patient(self) -> Client {
         Client { silence: Duration::MAX, ..self }
@@ -367,6 +364,9 @@ impl Client {
     }
 
     /// Sends a request to `/v1/` and `path` and reads the reply, until that succeeds, fails for good, or the time for retries is over.
+    ///
+    /// Each try that may change something names the revision of it that was seen last, so that one which is given up can't undo a
+    /// later change, however late it arrives.
     pub async fn ask<T, F: Future<Output = Result<T>>>(
         &self,
         method: Method,
@@ -379,7 +379,7 @@ impl Client {
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
         let Shared { nodes, reached, rescuing, link } = &*self.shared;
         let (mut next_node, mut tries, mut unanswered, mut breaks) = (nodes.in_turn(), Tries::default(), 0, 0);
-        let (mut revisions, mut same_node) = (0, None);
+        let (mut revisions, mut same_node, seen) = (0, None, self.seen.clone().unwrap_or_default());
         loop {
             let mut turn = tries.turn(link).await;
             let node = same_node.take().unwrap_or_else(&mut next_node);
@@ -391,11 +391,11 @@ impl Client {
             if rescuing.as_ref().is_some_and(|rescuing| rescuing.load(Relaxed)) {
                 request.headers_mut().insert(RESCUE_HEADER, 1.into());
             }
-            let seen = self.seen.as_ref().map(|seen| seen.load(Relaxed));
             if let Some(keep) = self.keeps {
+                let seen = self.seen.as_ref().map(|seen| seen.load(Relaxed));
                 request.headers_mut().insert(REVISION_HEADER, crate::api::keep::value_of(keep, seen).parse()?);
-            } else if let Some(seen) = seen {
-                request.headers_mut().insert(REVISION_HEADER, seen.into());
+            } else if !method.is_safe() {
+                request.headers_mut().insert(REVISION_HEADER, seen.load(Relaxed).into());
             }
             let bytes = request.body().and_then(Body::as_bytes).map_or(0, <[u8]>::len);
             let upload = Duration::from_secs(bytes as u64 / SLOW_UPLOAD.0).min(SLOW_UPLOAD.1);
@@ -403,7 +403,7 @@ impl Client {
                 match node.wait_for(self.silence.saturating_add(upload), self.http.execute(request)).await {
                     Ok(response) => {
                         reached.store(true, Relaxed);
-                        let has_learnt = self.learn_from(&response);
+                        let has_learnt = revision_in(&response).map(|told| seen.store(told, Relaxed)).is_some();
                         let reply = Reply { response, node: node.clone(), silence: self.silence };
                         if reply.response.status().is_success() {
                             match read(reply).await {
@@ -481,17 +481,15 @@ impl Client {
     /// Deletes something. If that takes several tries, a 404 may be the work of an earlier one, and counts as success if the
     /// thing `existed`. A mistyped name must not.
     pub async fn remove(&self, path: &[&str], existed: bool) -> Result<()> {
-        match self.guarded().send(Method::DELETE, path, |request| request).await {
+        match self.send(Method::DELETE, path, |request| request).await {
             Err(error) if existed && status_of(&error) == Some(StatusCode::NOT_FOUND) => Ok(()),
             outcome => outcome.map(drop),
         }
     }
 
-    /// Posts a request that makes a key. However often it is sent under one id, it makes the same.
+    /// Posts a request that makes a key or a reservation. However often it is sent under one id, it makes the same.
     pub async fn post_once<T: DeserializeOwned>(&self, path: &[&str], body: &impl Serialize, id: &str) -> Result<T> {
-        self.guarded()
-            .ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json)
-            .await
+        self.ask(Method::POST, path, |request| request.header("idempotency-key", id).json(body), Reply::json).await
     }
 
     pub async fn get<T: DeserializeOwned>(&self, path: &[&str]) -> Result<T> {
@@ -507,7 +505,13 @@ impl Client {
 mod tests {
     use std::sync::atomic::AtomicUsize;
 
-    use axum::{Router, extract::State, routing::post};
+    use axum::{
+        Router,
+        extract::State,
+        http::header,
+        response::IntoResponse,
+        routing::{any, post},
+    };
     use futures::future::try_join_all;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
@@ -527,6 +531,22 @@ mod tests {
     fn client_at(listener: &TcpListener) -> Client {
         let url = vec![format!("http://{}", listener.local_addr().unwrap())];
         Target { url, dir: None, ..Target::local(Path::new("")) }.client(None).unwrap()
+    }
+
+    #[tokio::test]
+    async fn every_request_that_may_change_something_starts_at_revision_0_and_repeats_what_it_is_told() {
+        async fn check(State(named): State<Arc<AtomicUsize>>, headers: header::HeaderMap) -> impl IntoResponse {
+            named.fetch_add(usize::from(headers[REVISION_HEADER] == "0"), Relaxed);
+            let status = if headers[REVISION_HEADER] == "7" { StatusCode::OK } else { StatusCode::PRECONDITION_FAILED };
+            (status, [(REVISION_HEADER, "7")])
+        }
+        let named = Arc::<AtomicUsize>::default();
+        let client = client_of(Router::new().route("/v1/change", any(check)).with_state(named.clone())).await;
+        let client = Client { retry_for: Duration::ZERO, ..client };
+        for method in [Method::POST, Method::PUT, Method::DELETE] {
+            client.send(method, &["change"], |request| request).await.unwrap();
+        }
+        assert_eq!(named.load(Relaxed), 3);
     }
 
     #[tokio::test]

@@ -23,6 +23,7 @@ mod grpc;
 mod hints;
 mod ingest;
 mod instants;
+mod late_tries;
 mod logs;
 mod matches;
 mod matching;

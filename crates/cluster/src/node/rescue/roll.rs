@@ -93,6 +93,7 @@ pub struct Roll<'a> {
 impl<'a> Roll<'a> {
     /// Asks the `known` nodes, and all that this node, the bucket's records of voters or the root group name.
     pub async fn of_known(parts: &'a Parts, known: &BTreeSet<Addr>) -> Outcome<Self> {
+        parts.members.open_to_ledger();
         let (ledger, roster) = (&parts.ledger, parts.members.placement().roster.clone());
         let noted = (0..ledger.group_count).map(|group| ledger.group_voters.last_noted(group));
         let noted = try_join_all(Vec::from_iter(noted.chain([ledger.root_voters.last_noted(0)]))).await?;

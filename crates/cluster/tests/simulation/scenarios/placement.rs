@@ -1,5 +1,6 @@
 //! Clusters whose nodes have zones and roles.
 
+mod readiness;
 mod stops;
 
 use std::{collections::BTreeSet, sync::Arc};

@@ -11,7 +11,7 @@ use crate::api::{
     types::Done,
 };
 use crate::cli::{
-    client::{AsAdmin, status_of},
+    client::{AsAdmin, request_id, status_of},
     terminal::{line, print},
 };
 
@@ -47,16 +47,16 @@ fn named(Nodes { node, zone }: &Nodes) -> String {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Drain { nodes, admin } => {
-            admin.connect()?.patient().guarded().post::<Done>(&["admin", "drain"], &nodes).await?;
+            admin.connect()?.patient().post::<Done>(&["admin", "drain"], &nodes).await?;
             print(&format!("{} is drained, and can be switched off.", named(&nodes)))
         }
         Command::MayStop { nodes, cancel: true, admin, .. } => {
-            admin.connect()?.guarded().post::<Done>(&["admin", "may-stop", "cancel"], &nodes).await?;
+            admin.connect()?.post::<Done>(&["admin", "may-stop", "cancel"], &nodes).await?;
             print(&format!("{} has no stop reserved.", named(&nodes)))
         }
         Command::MayStop { nodes, wait, admin, .. } => {
-            let (client, began) = (admin.connect()?.patient(), Instant::now());
-            while let Err(error) = client.post::<ReservedStop>(&["admin", "may-stop"], &nodes).await {
+            let (client, id, began) = (admin.connect()?.patient(), request_id()?, Instant::now());
+            while let Err(error) = client.post_once::<ReservedStop>(&["admin", "may-stop"], &nodes, &id).await {
                 let may_pass = status_of(&error).is_none_or(|it| it == StatusCode::CONFLICT || it.is_server_error());
                 if !may_pass || began.elapsed() >= wait.unwrap_or_default() {
                     return Err(error);

@@ -54,6 +54,24 @@ fn a_majority_starts_alone_after_a_clean_stop_also_if_it_was_stopped_again_while
 }
 
 #[test]
+fn a_stop_is_clean_however_soon_after_the_start_it_comes() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        world.shut_down(&machines[2..]).await;
+        for millis in (0..2_000).step_by(100) {
+            world.shut_down(&machines[..2]).await;
+            world.boot(&machines[0]);
+            world.until("it has started", async || machines[0].ask(async |_| ()).await).await;
+            wait(millis).await;
+            world.shut_down(&machines[..1]).await;
+            world.boot_each(&machines[..2]);
+            let are_ready = async || machines[..2].iter().all(|it| it.ready().is_ok()).then_some(());
+            world.until_within(seconds(20), &format!("two are ready after a run of {millis} ms"), are_ready).await;
+        }
+    });
+}
+
+#[test]
 fn neither_a_restored_disk_nor_late_puts_revive_a_spent_token() {
     play_on_five(async |world, machines| {
         world.bucket.double_requests(1.0);
