@@ -85,6 +85,8 @@ pub struct Members {
     rule_found: Mutex<Option<Arc<Rule>>>,
     /// Once it has been ready, the groups in which it has been seen to vote since it was given their seats.
     seats_taken: Mutex<Option<BTreeSet<u32>>>,
+    /// The groups that had voters enough without this node when it last arrived.
+    spared_by: Mutex<BTreeSet<u32>>,
     /// The epoch that the cluster is being forced into, and when this node was told.
     leaping: Mutex<Option<(Epoch, Instant)>>,
     /// The roster of the cluster that this node asks to join, until it has shown that it has the same bucket.
@@ -133,6 +135,7 @@ impl Members {
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
             rule_found: Mutex::default(),
             seats_taken: Mutex::default(),
+            spared_by: Mutex::default(),
             leaping: Mutex::default(),
             applied_to: Mutex::default(),
             moving: Mutex::default(),

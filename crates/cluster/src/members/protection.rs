@@ -137,6 +137,7 @@ impl Members {
     /// have crowded it by taking their vote to another zone.
     async fn wait_for_voters(&self) {
         let mut groups = Vec::from_iter(0..=self.ledger.group_count);
+        self.spared_by.lock().clear();
         loop {
             let placement = self.placement();
             let seated = self.seated(&placement).await;
@@ -151,6 +152,12 @@ impl Members {
                 true => voters::can_be_mended(&placement, voters),
                 false => voters::can_mend(&placement, &self.cx.me, voters),
             };
+            let spares = |voters: &[Addr]| {
+                !voters.contains(&self.cx.me)
+                    && voters.len() >= placement.replicas
+                    && !voters::can_be_mended(&placement, voters)
+            };
+            self.spared_by.lock().extend(seated.iter().filter(|(_, it)| spares(&it.voters)).map(|(group, _)| group));
             groups.retain(|group| {
                 fall_short(&placement.roster.voters[*group as usize])
                     || seated.get(group).is_none_or(|seated| fall_short(&seated.voters))

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
-use super::{Members, Placement, founding::other_setting, health::Echo, voters::can_be_mended};
+use super::{Members, Placement, founding::other_setting, health::Echo};
 use crate::{
     base::{
         fault::Outcome,
@@ -112,7 +112,7 @@ impl Members {
     pub async fn serves_around_links(&self) -> bool {
         let (ledger, root) = (&self.ledger, self.ledger.group_count);
         let mut unheard = Vec::from_iter(self.seats_taken.lock().iter().flatten().copied());
-        unheard.retain(|&group| matches!(self.seat_in(group), (false, voters) if voters.contains(&self.cx.me)));
+        unheard.retain(|&group| matches!(self.seat_in(group), (false, true)));
         let answers = |group| async move {
             match group == root {
                 true => ledger.root.query(0, ()).await.is_ok(),
@@ -123,14 +123,14 @@ impl Members {
         self.readiness_with(&unheard).is_ok() && timeout(PATIENCE, asked).await.is_ok_and(|all| !all.contains(&false))
     }
 
-    /// Whether this node has caught up with a group, and the voters that it knows of. A newcomer has the state before the vote.
-    fn seat_in(&self, group: u32) -> (bool, Vec<Addr>) {
+    /// Whether this node has caught up with a group, and whether it has a vote there. A newcomer has the state before the vote.
+    fn seat_in(&self, group: u32) -> (bool, bool) {
         let (caught_up, voters) = if group == self.ledger.group_count {
             (self.ledger.root.caught_up(0), self.ledger.root.voters(0))
         } else {
             (self.ledger.groups.caught_up(group), self.ledger.groups.voters(group))
         };
-        (caught_up, voters.unwrap_or_default())
+        (caught_up, voters.is_some_and(|voters| voters.contains(&self.cx.me)))
     }
 
     /// The node need not hear from the leaders of the groups that it has `reached`.
@@ -158,7 +158,7 @@ impl Members {
         self.check_seats(&placement, reached)
     }
 
-    /// Getting a seat takes the bucket. So a node that arrives waits only for those that it may have already, or that their groups
+    /// Getting a seat takes the bucket. So a node that arrives waits only for those that it has already, or that their groups
     /// need filled. One that is ready stays so while it is given more.
     fn check_seats(&self, placement: &Placement, reached: &[u32]) -> Result<(), String> {
         let (taken_before, mut taken) = (self.seats_taken.lock().clone(), BTreeSet::new());
@@ -170,11 +170,13 @@ impl Members {
                 }
                 continue;
             }
-            let (caught_up, seated) = self.seat_in(group);
-            let is_spared = || caught_up && seated.len() >= placement.replicas && !can_be_mended(placement, &seated);
-            if reached.contains(&group) || (caught_up && seated.contains(&self.cx.me)) {
+            let is_awaited = || match &taken_before {
+                Some(taken) => taken.contains(&group),
+                None => !self.spared_by.lock().contains(&group),
+            };
+            if reached.contains(&group) || self.seat_in(group) == (true, true) {
                 taken.insert(group);
-            } else if taken_before.as_ref().is_none_or(|taken| taken.contains(&group)) && !is_spared() {
+            } else if is_awaited() {
                 return Err(format!("catching up with group {group}"));
             }
         }

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -176,13 +176,14 @@ impl<M: Machine> Groups<M> {
     pub async fn note_voters(&self, group: u32) -> Result<Vec<Addr>, super::Unavailable> {
         let note = async {
             let running = self.running(group)?;
+            // Before the turn is taken, or an outage would hold up the changes that need no witness.
+            let asked = running.witness.as_ref().map(|witness| witness.testify(group));
+            let testimony = OptionFuture::from(asked).await.transpose().map_err(Refusal)?;
             let _turn = running.reconfiguring.lock().await;
             let Some(voters) = self.settled_voters(group).filter(|_| running.is_leading()) else {
                 return refuse("this node doesn't lead it, or its voters are changing");
             };
-            if let Some(witness) = &running.witness
-                && witness.testify(group).await.map_err(Refusal)?.seating.is_none_or(|noted| noted.voters != voters)
-            {
+            if testimony.is_some_and(|testimony| testimony.seating.is_none_or(|noted| noted.voters != voters)) {
                 running.note(voters.clone()).await?;
             }
             Ok(voters)
