@@ -63,7 +63,7 @@ fn every_described_route_that_could_undo_a_change_refuses_revision_0() {
             let (path, is_admin) = (path.replace("{team}", &name), path.starts_with("/v1/admin"));
             let body = |word| body(&route, (&name, &cluster.node(0)["url"]), word);
             if !is_admin {
-                team.post(&path, body("later")).ok();
+                team.call(Method::POST, &path, |request| request.json(&body("later"))).ok();
             }
             let client = if is_admin { &admin } else { &team };
             let reply =
