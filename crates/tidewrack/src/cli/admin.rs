@@ -209,7 +209,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Log { team, off, common } => {
             let (client, path, setting) = (common.admin.connect()?, ["admin", "log"], LogSetting { team });
             if off || setting.team.is_some() {
-                client.guarded().send(Method::PUT, &path, |request| request.json(&setting)).await?;
+                client.send(Method::PUT, &path, |request| request.json(&setting)).await?;
             }
             common.show(&client.get(&path).await?, |LogSetting { team }| match team {
                 Some(team) => print(&format!("Requests are logged in team {}.", line(team))),
@@ -227,7 +227,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Nodes(command) => stops::run(command).await,
         Command::Upgrade { yes, admin } => upgrade(&admin.connect()?, yes).await,
         Command::AcceptLoss { yes, give_up_groups, admin } => {
-            let client = admin.connect()?.patient().guarded();
+            let client = admin.connect()?.patient();
             let reply: LossReport =
                 client.post(&["admin", "accept-loss"], &AcceptLoss { confirm: yes, give_up_groups }).await?;
             terminal::report(&reply.report)?;
@@ -291,7 +291,7 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
                 Limits { ingest_bytes_per_s, search_cpu_ms_per_s }
             } else {
                 let path = ["admin", "teams", &name, "limits"];
-                client.guarded().ask(Method::PUT, &path, |request| request.json(&new), |reply| reply.json()).await?
+                client.ask(Method::PUT, &path, |request| request.json(&new), |reply| reply.json()).await?
             };
             common.show(&limits, |it| print_limits(&name, it.ingest_bytes_per_s, it.search_cpu_ms_per_s))
         }
@@ -300,7 +300,7 @@ async fn team(command: TeamCommand, client: &Client, common: &Common) -> Result<
                 confirm_retention(client, &name, &keep).await?;
             }
             let path = ["admin", "teams", &name, "retention"];
-            client.guarded().send(Method::PUT, &path, |request| request.json(&keep)).await?;
+            client.send(Method::PUT, &path, |request| request.json(&keep)).await?;
             common.show(&keep, |keep| print(&format!("Retention of {}: {}.", line(&name), kept_for(keep.seconds))))
         }
     }
