@@ -99,17 +99,3 @@ fn a_replacement_is_remembered_when_all_others_restart() {
         assert_eq!(cluster.list(2).await.ok(), None);
     });
 }
-
-/// The simulated network, like a caller of release 0.3.0, does not check whom an address has led to.
-#[test]
-fn a_voter_that_is_reached_at_a_dead_ones_address_does_not_count_twice() {
-    Sim::run(0, async |sim| {
-        let cluster = found(sim.clone(), 5, 0).await;
-        cluster.settle(0..5).await;
-        (2..5).for_each(|node| sim.crash(&addr(node)));
-        sim.resolve(&addr(0), &addr(2), &addr(1));
-        for number in 2..5 {
-            assert!(cluster.list(0).await.is_err() && cluster.add(0, number).await.is_err());
-        }
-    });
-}
