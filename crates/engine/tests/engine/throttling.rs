@@ -262,6 +262,34 @@ async fn a_store_that_stood_still_for_a_moment_is_not_limited_afterwards() {
     }
 }
 
+/// A read that is given up hides how long it would have taken, so such a hang can't be told from a queue while it lasts.
+#[tokio::test(start_paused = true)]
+async fn bursts_are_let_in_again_within_five_seconds_of_a_hang() {
+    for millis in [2_500, 3_000, 5_000, 8_000] {
+        let cluster = Cluster::new(3, 4, 1e9, Keeping::Pausing(millis)).await;
+        let search = async |(number, due): (u64, u64)| {
+            sleep(Duration::from_millis(due)).await;
+            let outcome = cluster.search(10 * number + 1, number as u32 % 4, 0).await;
+            assert!(outcome.is_ok() || due < 1_000 + millis + 5_000, "at {due} ms, after a hang of {millis} ms");
+        };
+        let bursts = (0..8).flat_map(|burst| [4_000 + millis + 2_100 * burst; 60]);
+        join_all((0..).zip((0..450).map(|number| 66 * number).chain(bursts)).map(search)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_are_let_in_again_within_five_seconds_of_the_end_of_a_limit() {
+    for (first, width) in [(&Keeping::Slowly(0.1), 1), (&Keeping::Quickly(1.0), 1), (&Keeping::BySecond, 4)] {
+        let cluster = Cluster::new(3, width, 60.0, Keeping::Recovering(first, 8.0, 20)).await;
+        let search = async |number: u64| {
+            sleep(Duration::from_millis(5 * number)).await;
+            cluster.search(10 * number + 1, number as u32 % 8, 0).await
+        };
+        let last = join_all((0..200 * 20).map(search)).await.iter().rposition(Result::is_err).unwrap();
+        assert!(last < 200 * 13, "after {first:?}, searches were still refused at {} s", last / 200);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_limit_ends_though_the_store_stays_slower() {
     for (first, millis, within) in [(&Keeping::Slowly(0.1), 150, 30), (&Keeping::Queuing, 200, 80)] {

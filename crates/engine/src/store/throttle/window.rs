@@ -33,6 +33,11 @@ const MEMORY: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_millis(1_500);
 /// The window ends when it has held no read back for this long.
 const IDLE: Duration = Duration::from_secs(5);
+/// It also ends when the store has taken all its reads for this long. It would take far longer to grow to what a burst needs.
+const CALM: Duration = Duration::from_secs(3);
+/// The store takes them all until refusals and delays are the first ahead of what answers make up for, at the second for each.
+/// Chance failures stay under that, and a window that has settled loses three times as much.
+const STRAIN: (f64, f64) = (3.0, GAIN / 3.0);
 /// It also ends this long after the last proof, since the store may have turned slower meanwhile. A queue that is still there is found again.
 const PROOF_LASTS: Duration = Duration::from_secs(60);
 /// The usual time before any is known.
@@ -51,6 +56,9 @@ pub(super) struct Window {
     suspected: Option<Instant>,
     /// Refusals, less what answers have made up for.
     debt: f64,
+    /// What refusals and delays have lately taken off the window, and when that was last more than chance.
+    strain: f64,
+    last_strained: Instant,
     /// The mean number of reads in flight that were answered.
     useful: f64,
     /// How long an answer takes: lately, and without a queue.
@@ -74,6 +82,8 @@ impl Window {
             reads: Reads::new(now),
             suspected: None,
             debt: 0.0,
+            strain: 0.0,
+            last_strained: now,
             useful: 0.0,
             latency: FIRST_USUAL / 2,
             usual: FIRST_USUAL,
@@ -86,7 +96,9 @@ impl Window {
     }
 
     pub fn size(&mut self, now: Instant) -> Option<f64> {
-        let is_over = now - self.last_full > IDLE || now - self.last_proof > PROOF_LASTS;
+        // A store that answers nothing has not shown that it takes all.
+        let is_calm = self.last_answer.saturating_duration_since(self.last_strained) > CALM;
+        let is_over = is_calm || now - self.last_full > IDLE || now - self.last_proof > PROOF_LASTS;
         if self.size.is_some() && self.probe.is_none() && is_over {
             self.lift();
         }
@@ -113,6 +125,13 @@ impl Window {
 
     fn lift(&mut self) {
         (self.size, self.debt, self.is_refused) = (None, 0.0, false);
+    }
+
+    fn add_strain(&mut self, cut: f64, now: Instant) {
+        self.strain = (self.strain + cut).min(2.0 * STRAIN.0);
+        if self.strain >= STRAIN.0 && cut > 0.0 {
+            self.last_strained = now;
+        }
     }
 
     /// The longest that a read takes without a queue.
@@ -169,6 +188,7 @@ impl Window {
             }
         }
         (self.probe, self.probed, self.latency) = (None, now, self.usual);
+        self.last_strained = now;
     }
 
     /// Notes an answer, whose request's round trip `queued` for so long. Windows grow by how many rounds of reads wait for
@@ -185,7 +205,7 @@ impl Window {
         }
         if is_queued && self.debt >= ONSET && (self.size.is_none() || self.probe.is_some()) {
             (self.size, self.probe) = (Some(self.reads.flying().len() as f64), None);
-            (self.last_full, self.probed) = (now, now);
+            (self.last_full, self.probed, self.last_strained) = (now, now, now);
         }
         if let Some(probe) = &mut self.probe {
             return probe.answered(read, took, overdue, now);
@@ -196,6 +216,8 @@ impl Window {
         // A store that refuses says itself what is too much.
         let late = if self.is_refused { 0.0 } else { 1.0 - self.in_time().div_duration_f64(took) };
         let cut = late.max(if is_queued { 0.5 } else { 0.0 });
+        self.strain = (self.strain - STRAIN.1).max(0.0);
+        self.add_strain(cut, now);
         if let Some(size) = &mut self.size {
             let most = if self.is_refused { MOST_ROUNDS } else { MOST_ROUNDS_QUEUING };
             *size = LEAST.max(*size + GAIN * (waiting as f64 / *size).min(most) - cut);
@@ -205,6 +227,7 @@ impl Window {
     /// Returns how long the read should keep its place, if the window can't shrink.
     pub fn refused(&mut self, now: Instant) -> Duration {
         self.age(now);
+        self.add_strain(1.0, now);
         self.debt = (self.debt + 1.0).min(ONSET);
         if self.debt >= ONSET {
             self.probe = None;
