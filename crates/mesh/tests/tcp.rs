@@ -375,6 +375,34 @@ async fn a_silent_peer_is_quiet_before_its_calls_fail_and_a_slow_handler_is_not(
     until(|| !a.quiet(&proxy.addr)).await;
 }
 
+/// The connections of the other lanes work, as when a firewall has forgotten one.
+#[tokio::test]
+async fn a_dead_connection_is_replaced_soon_though_its_callers_give_up_early() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (target, front) = (address_of(&listener), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (a, b) = (node().await, node_named(address_of(&front), listener, "the secret", false));
+    let (first, others) = (watch::Sender::new(Flow::Free), watch::Sender::new(Flow::Free));
+    let flows = std::iter::once(first.subscribe()).chain(std::iter::repeat(others.subscribe()));
+    tokio::spawn(async move {
+        for flow in flows {
+            let (near, far) = (front.accept().await.unwrap().0, TcpStream::connect(target.as_str()).await.unwrap());
+            let ((near_in, near_out), (far_in, far_out)) = (near.into_split(), far.into_split());
+            tokio::spawn(forward(near_in, far_out, flow.clone(), Arc::default()));
+            tokio::spawn(forward(far_in, near_out, flow, Arc::default()));
+        }
+    });
+    a.call(b.local(), ECHO, Lane::Bulk, Bytes::new()).await.unwrap();
+    first.send_replace(Flow::Stuck);
+    for _ in 0..16 {
+        let call = a.call(b.local(), ECHO, Lane::Bulk, Bytes::new());
+        if let Ok(Ok(_)) = tokio::time::timeout(Duration::from_millis(400), call).await {
+            return;
+        }
+        sleep(Duration::from_millis(150)).await;
+    }
+    panic!("the connection was kept");
+}
+
 #[tokio::test]
 async fn silence_is_noticed_even_if_every_caller_gives_up_early() {
     let (a, (proxy, _b)) = (node().await, Proxy::with_node("the secret", false).await);

@@ -241,6 +241,10 @@ impl Network for Border {
         self.0.network.quiet(peer)
     }
 
+    fn allowance(&self, is_overdue: bool) -> std::time::Duration {
+        self.0.network.allowance(is_overdue)
+    }
+
     fn needs_handshake(&self, peer: &Addr, lane: Lane) -> bool {
         self.0.network.needs_handshake(peer, lane)
     }

@@ -4,6 +4,7 @@ mod earlier;
 mod frame;
 mod handshake;
 mod link;
+mod names;
 mod peer;
 mod server;
 mod starvation;
@@ -13,6 +14,7 @@ mod turns;
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -22,6 +24,9 @@ use tokio::sync::Notify;
 
 pub use frame::MAX_BODY;
 pub use tcp::{NetConfig, TcpNetwork};
+
+/// The greatest [`Network::allowance`]. It leaves time to ask another peer within a request's deadline.
+pub(crate) const MOST_ALLOWANCE: Duration = Duration::from_millis(2_050);
 
 /// A node's peer address, `host:port`, which is also its identity.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -199,6 +204,10 @@ pub trait Network: Send + Sync {
     /// Whether `peer` is suspect, or owes a reply and has left a ping unanswered for about 100 ms. A slow handler does
     /// not make it so. It is known in under half the time that failing a call takes, and is more often wrong.
     fn quiet(&self, peer: &Addr) -> bool;
+
+    /// How much longer than usual a peer may be silent, because this node is short of CPU, as its peers then mostly are too.
+    /// If one `is_overdue`, the node finds that out anew, which takes 150 ms.
+    fn allowance(&self, is_overdue: bool) -> Duration;
 
     /// Whether a call to `peer` on this lane would have to wait for a handshake.
     fn needs_handshake(&self, peer: &Addr, lane: Lane) -> bool;

@@ -9,7 +9,6 @@
 //! connection of their calls is pinged itself, since it may be stuck while others work, as when large packets are dropped.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -26,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::frame::{Kind, ReadHalf, WriteHalf, exchange};
 use super::handshake::Credentials;
 use super::link::{Link, Ticket};
+use super::names::resolve;
 use super::starvation::TRIAL;
 use super::turns::Turns;
 use super::{Addr, Lane, NetError};
@@ -41,16 +41,14 @@ const QUIET_TICKS: u32 = 2;
 const SLOWNESS_KEPT: Duration = Duration::from_secs(10);
 /// With the tick in which it was last heard or first called, 425 to 500 ms.
 const SILENT_TICKS: u32 = 9;
-/// A node whose ticks are usually later than the first allows a tick more of silence for each so much more, up to a limit
-/// that leaves time to ask another peer within a request's deadline.
-const PUNCTUAL: Duration = Duration::from_millis(6);
-const LATENESS_PER_TICK: Duration = Duration::from_micros(500);
-const LONGEST_SILENCE_TICKS: u32 = 50;
 /// After so long a silence a node tries whether it is starved. It then allows the longest.
 const TRIAL_TICKS: u32 = 4;
 const _: () = assert!(TRIAL.as_millis() < TICK.as_millis() * (SILENT_TICKS - TRIAL_TICKS - 1) as u128);
-/// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it.
-const DEAD_LINK_TICKS: u32 = 200;
+/// For one connection that is dead while the peer answers on others, as when a firewall has forgotten it. That is time
+/// for a ping that is lost three times, and leaves a request time to go elsewhere.
+const DEAD_LINK_TICKS: u32 = 40;
+/// After so long a silence each lane's connection is pinged itself, and is then watched until it answers.
+const LINK_PING_TICKS: [u32; 3] = [2 * TICKS_PER_PING, TICKS_PER_PING, 2 * TICKS_PER_PING];
 /// The pause between probes of a suspect is about this part of the time since it was last called, up to so many ticks. Each is a
 /// handshake, and those of a thousand callers would keep a busy node silent. In the end it is forgotten.
 const PROBE_BACKOFF: (u32, u32) = (16, 32);
@@ -127,7 +125,7 @@ impl State {
 
 async fn connect(addr: &Addr) -> io::Result<TcpStream> {
     crate::traffic::DIALS.fetch_add(1, Ordering::Relaxed);
-    let targets: Vec<SocketAddr> = tokio::net::lookup_host(addr.as_str()).await?.collect();
+    let targets = resolve(addr).await?;
     let mut attempts = FuturesUnordered::new();
     for _ in 0..SILENT_TICKS {
         attempts.push(TcpStream::connect(&targets[..]));
@@ -296,18 +294,18 @@ impl Peer {
         loop {
             let due = self.turns.next_tick(TICK);
             sleep_until(due).await;
-            if !self.tick(self.turns.ticked(due, TICK)) && timeout(IDLE, self.called.notified()).await.is_err() {
+            self.turns.ticked(due, TICK);
+            if !self.tick() && timeout(IDLE, self.called.notified()).await.is_err() {
                 return;
             }
         }
     }
 
     /// Returns whether there is still something to watch.
-    fn tick(self: &Arc<Self>, usual_lateness: Duration) -> bool {
+    fn tick(self: &Arc<Self>) -> bool {
         let state = &mut *self.state.lock();
-        let more = usual_lateness.saturating_sub(PUNCTUAL).div_duration_f64(LATENESS_PER_TICK) as u32;
-        let is_starved = !state.suspect && state.silence >= TRIAL_TICKS && self.turns.starvation.check();
-        state.allowance = if is_starved { u32::MAX } else { more }.min(LONGEST_SILENCE_TICKS - SILENT_TICKS);
+        let allowance = self.turns.allowance(!state.suspect && state.silence >= TRIAL_TICKS);
+        state.allowance = allowance.div_duration_f64(TICK).round() as u32;
         let (pause, was_quiet, was_suspect) = (state.pause(), state.is_quiet(), state.suspect);
         let is_watched = self.count_silence(state);
         if !was_suspect && state.pause() == 0 && (state.usual_pause()..SILENT_TICKS - 1).contains(&pause) {
@@ -371,13 +369,13 @@ impl Peer {
             let Some(link) = link else { continue };
             let heard = link.heard.swap(false, Ordering::Relaxed);
             // A stuck connection stays quiet after its callers have been answered elsewhere.
-            let owes_pong = lane == Lane::Call && *silence >= TICKS_PER_PING && !heard && !link.is_closed();
+            let owes_pong = *silence >= LINK_PING_TICKS[lane as usize] && !heard && !link.is_closed();
             let busy = owes_pong || link.is_busy();
             *silence = if heard || !busy { 0 } else { *silence + 1 };
-            if *silence >= DEAD_LINK_TICKS {
+            if *silence >= DEAD_LINK_TICKS + state.allowance {
                 link.close(NetError::unreachable(&self.addr, "the connection has gone silent"));
             } else if (busy && state.ticks.is_multiple_of(TICKS_PER_REMINDER))
-                || (lane == Lane::Call && *silence == TICKS_PER_PING)
+                || *silence == LINK_PING_TICKS[lane as usize]
             {
                 link.outbox.signal(Kind::Ping);
             }

@@ -17,6 +17,8 @@ const LONGEST_STEP: Duration = Duration::from_micros(100);
 /// The pause between trials doubles with each that fails in a row, up to so many times. Trials take the CPU that is short, and those
 /// of a thousand processes would take 15 cores.
 const BETWEEN_TRIALS: (Duration, u32) = (Duration::from_secs(1), 3);
+/// What a trial has shown is taken to hold for this long, if nobody asks for another.
+const VALID: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Starvation(Mutex<State>);
@@ -30,6 +32,12 @@ struct State {
 }
 
 impl State {
+    fn take_verdict(&mut self) {
+        if let Some((began, passed)) = &self.trial {
+            self.is_starved = !passed.load(Relaxed) && (self.is_starved || began.elapsed() > TRIAL);
+        }
+    }
+
     /// Whether to begin another trial, so long after the last began.
     fn take_turn(&mut self, since: Duration) -> bool {
         let pause = BETWEEN_TRIALS.0 * (1 << self.doublings);
@@ -42,12 +50,17 @@ impl State {
 }
 
 impl Starvation {
+    /// Whether the last trial has failed, and not long ago.
+    pub fn is_recent(&self) -> bool {
+        let state = &mut *self.0.lock();
+        state.take_verdict();
+        state.is_starved && state.trial.as_ref().is_some_and(|(began, _)| began.elapsed() < VALID)
+    }
+
     /// What the last trial that has ended showed. Another begins if that is old, so the answer is current after [`TRIAL`].
     pub fn check(&self) -> bool {
         let state = &mut *self.0.lock();
-        if let Some((began, passed)) = &state.trial {
-            state.is_starved = !passed.load(Relaxed) && (state.is_starved || began.elapsed() > TRIAL);
-        }
+        state.take_verdict();
         if state.take_turn(state.trial.as_ref().map_or(Duration::MAX, |(began, _)| began.elapsed())) {
             let (began, passed) = (Instant::now(), Arc::<AtomicBool>::default());
             let verdict = passed.clone();

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -215,6 +216,10 @@ impl Network for TcpNetwork {
 
     fn quiet(&self, peer: &Addr) -> bool {
         self.shared.peers.read().get(peer).is_some_and(|(peer, _)| peer.is_quiet())
+    }
+
+    fn allowance(&self, is_overdue: bool) -> Duration {
+        self.shared.turns.allowance(is_overdue)
     }
 
     fn needs_handshake(&self, peer: &Addr, lane: Lane) -> bool {

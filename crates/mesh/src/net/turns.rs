@@ -9,6 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::MOST_ALLOWANCE;
 use super::starvation::Starvation;
 
 const SPACING: Duration = Duration::from_millis(20);
@@ -20,8 +21,11 @@ const SLOW_TO_FORGET: f64 = 8.0;
 /// One tick counts as no later than this, so that a single stall says little.
 const LATEST: Duration = Duration::from_millis(50);
 
+/// A node whose ticks are usually later than the first allows its peers so many times the excess in further silence.
+const PUNCTUAL: (Duration, u32) = (Duration::from_millis(6), 100);
+
 pub(super) struct Turns {
-    pub starvation: Starvation,
+    starvation: Starvation,
     started: Instant,
     last: Mutex<Option<Instant>>,
     /// How late ticks usually come, and when the last that counted was due.
@@ -55,6 +59,13 @@ impl Turns {
             (*usual, *last) = (usual.mul_f64(1.0 - weight) + late.mul_f64(weight), due);
         }
         *usual
+    }
+
+    /// See [`Network::allowance`](super::Network::allowance).
+    pub fn allowance(&self, is_overdue: bool) -> Duration {
+        let is_starved = if is_overdue { self.starvation.check() } else { self.starvation.is_recent() };
+        let for_lateness = self.lateness.lock().0.saturating_sub(PUNCTUAL.0) * PUNCTUAL.1;
+        if is_starved { MOST_ALLOWANCE } else { for_lateness.min(MOST_ALLOWANCE) }
     }
 
     /// The earliest time that nobody else has been given.

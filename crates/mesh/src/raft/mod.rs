@@ -11,6 +11,7 @@
 //! | `tenure` | which process holds an address, of several that go by it |
 //! | `witness`, `replay` | the check against a record that outlives the disks |
 //! | `succession` | the quick election when a leader's process has ended |
+//! | `patience` | longer timeouts while the node is short of CPU |
 //! | `force` | the override for a lost majority |
 //! | `running`, `departures`, `reconfigure` | commands, queries, compaction and changes of voters |
 //! | `log`, `format`, `store`, `state` | storage |
@@ -24,6 +25,7 @@ mod log;
 mod member;
 mod node;
 mod parting;
+mod patience;
 mod peer;
 mod quorum;
 mod reconfigure;

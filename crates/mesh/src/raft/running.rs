@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{Config, Instant as _, LogIdOptionExt, LogIndexOptionExt, Raft, ReadPolicy, SnapshotPolicy};
+use openraft::{Config, Instant as _, LinearizerOption, LogIdOptionExt, LogIndexOptionExt, Raft, SnapshotPolicy};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -28,8 +29,8 @@ use crate::Addr;
 const HEARTBEAT_MS: u64 = 100;
 /// A follower stands by its leader for the longest timeout, and campaigns a random timeout after that. So a leader is
 /// replaced 450 to 600 ms after its last message, and never unless a majority has missed it for 300 ms.
-const ELECTION_MS: (u64, u64) = (150, 300);
-/// A leader that has been out of touch for this long no longer counts as one.
+pub(super) const ELECTION_MS: (u64, u64) = (150, 300);
+/// A leader that has been out of touch for this long no longer counts as one, [unless](super::patience) this node is starved.
 const IN_TOUCH: Duration = Duration::from_secs(1);
 /// The commands that one leader may have uncommitted, in bytes, and the least that one of them is charged.
 const PROPOSAL_BYTES: usize = 16 << 20;
@@ -56,6 +57,8 @@ pub struct Running<M: Machine> {
     pub complaints: Complaints,
     pub quorum: Arc<Quorum>,
     pub witness: Option<Arc<dyn Witness>>,
+    /// How much longer than usual its timeouts are.
+    pub allowance: Arc<Mutex<Duration>>,
     store: Store,
     log_bytes: usize,
     /// The end of the log that recovery left.
@@ -102,7 +105,8 @@ impl<M: Machine> Running<M> {
         };
         let raft = raft.map_err(io::Error::other)?;
         let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
-        tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), waiting));
+        let allowance = Arc::<Mutex<Duration>>::default();
+        tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), allowance.clone(), waiting));
         let (departures, waiting) = mpsc::unbounded_channel();
         tokio::spawn(departures::run(raft.clone(), quorum.clone(), node.opened, waiting));
         Ok(Arc::new(Running {
@@ -113,6 +117,7 @@ impl<M: Machine> Running<M> {
             complaints,
             quorum,
             witness: node.witness.clone(),
+            allowance,
             store: store.clone(),
             log_bytes: node.log_bytes,
             recovered: store.read(|held| held.last().index()),
@@ -148,12 +153,16 @@ impl<M: Machine> Running<M> {
             let alone = metrics.membership_config.voter_ids().eq([metrics.id.clone()]);
             metrics.state.is_leader()
                 && metrics.last_applied.as_ref().is_some_and(|id| id.leader_id == metrics.vote.leader_id)
-                && (alone || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < IN_TOUCH))
+                && (alone || metrics.last_quorum_acked.is_some_and(|at| self.is_in_touch(at.elapsed())))
         })
     }
 
     pub fn has_leader(&self) -> bool {
-        self.is_leading() || self.metrics(|m| m.last_leader_contact.is_some_and(|at| at.elapsed() < IN_TOUCH))
+        self.is_leading() || self.metrics(|m| m.last_leader_contact.is_some_and(|at| self.is_in_touch(at.elapsed())))
+    }
+
+    fn is_in_touch(&self, silence: Duration) -> bool {
+        silence < IN_TOUCH + *self.allowance.lock()
     }
 
     /// Whether it has a leader, and has applied what was committed when it started.
@@ -204,9 +213,10 @@ impl<M: Machine> Running<M> {
             }
         };
         let beat = async {
-            let mut purged = Instant::now();
+            let (mut purged, mut patience) = (Instant::now(), self.new_patience());
             loop {
                 sleep_until(next_tick(epoch, HEARTBEAT_MS)).await;
+                self.stretch_timeouts(&mut patience).await?;
                 if self.raft.is_leader() {
                     self.quorum.call_roll();
                     self.raft.trigger().heartbeat().await?;
@@ -259,11 +269,15 @@ impl<M: Machine> Running<M> {
 async fn pass_barriers<M: Machine>(
     raft: Raft<Types, State<M>>,
     quorum: Arc<Quorum>,
+    allowance: Arc<Mutex<Duration>>,
     mut waiting: mpsc::Receiver<Barrier>,
 ) {
     let mut round = Vec::new();
     while waiting.recv_many(&mut round, WAITING_QUERIES).await > 0 {
-        let mut passing = pin!(raft.ensure_linearizable(ReadPolicy::ReadIndex));
+        let patience = Duration::from_millis(ELECTION_MS.1) + *allowance.lock();
+        // No earlier confirmation will do.
+        let read_index = LinearizerOption::new(Some(Duration::ZERO), true).with_wait_timeout(patience);
+        let mut passing = pin!(raft.ensure_linearizable(read_index));
         let passed = match timeout(OVERDUE, &mut passing).await {
             Ok(passed) => passed,
             Err(_) => {

@@ -238,13 +238,20 @@ impl Sim {
         if let Some(process) = self.process(addr) {
             process.starve(ticks);
         }
+        self.wires.lock().endpoints.entry(addr.clone()).and_modify(|endpoint| endpoint.one_tick_in = ticks);
     }
 
-    /// Ends every cut, narrowing, block and partition.
+    /// Has every message to or from a machine take so many milliseconds longer.
+    pub fn delay_links(&self, addr: &Addr, millis: u64) {
+        self.wires.lock().delays.insert(addr.clone(), millis);
+    }
+
+    /// Ends every cut, narrowing, delay, block and partition.
     pub fn heal(&self) {
         let mut wires = self.wires.lock();
         wires.cuts.clear();
         wires.blocks.clear();
+        wires.delays.clear();
         wires.narrow.clear();
         wires.narrow_ways.clear();
     }

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,7 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::task::AbortHandle;
 
 use super::{Life, Rng};
-use crate::net::wait_until;
+use crate::net::{MOST_ALLOWANCE, wait_until};
 use crate::{Addr, Handler, Lane, NetError, Network};
 
 const CHECK_MS: u64 = 100;
@@ -95,6 +96,8 @@ pub(super) struct Endpoint {
     pub runtime: Handle,
     /// Paused or without power: it neither answers nor refuses.
     pub silent: bool,
+    /// How rarely its process runs.
+    pub one_tick_in: u32,
     withdrawn: bool,
     handlers: BTreeMap<u32, Handler>,
     suspects: BTreeSet<Addr>,
@@ -109,6 +112,7 @@ impl Endpoint {
             life,
             runtime,
             silent: false,
+            one_tick_in: 1,
             withdrawn: false,
             handlers: BTreeMap::new(),
             suspects: BTreeSet::new(),
@@ -167,6 +171,8 @@ pub(super) struct Wires {
     pub narrow: BTreeMap<Addr, usize>,
     /// The same for single directions, (from, to).
     pub narrow_ways: BTreeMap<(Addr, Addr), usize>,
+    /// The machines whose links are slow, with the milliseconds that each message takes longer.
+    pub delays: BTreeMap<Addr, u64>,
     pub interceptor: Option<Interceptor>,
     /// A digest of every message so far, with its time.
     pub history: crc32fast::Hasher,
@@ -187,6 +193,7 @@ impl Wires {
             names: BTreeMap::new(),
             narrow: BTreeMap::new(),
             narrow_ways: BTreeMap::new(),
+            delays: BTreeMap::new(),
             interceptor: None,
             history: crc32fast::Hasher::new(),
             rng,
@@ -213,7 +220,13 @@ impl Wires {
             let after = self.rng.range(1..500);
             self.schedule(after, Event::Fail(id, "a message was lost"));
         } else {
-            let after = self.delay();
+            let more = match &event {
+                Event::Request(_, sent) | Event::Reply(_, sent, _) => {
+                    self.delays.get(&sent.from).max(self.delays.get(&sent.to)).copied()
+                }
+                _ => None,
+            };
+            let after = self.delay() + more.unwrap_or(0);
             self.schedule(after, event);
         }
     }
@@ -496,6 +509,12 @@ impl Network for SimNetwork {
         let wires = self.wires.lock();
         let peer = &wires.resolve(&self.machine, peer);
         wires.endpoints.get(&self.machine).is_some_and(|me| me.suspects.contains(peer) || me.quiet.contains_key(peer))
+    }
+
+    /// A process with under a tenth of its ticks would fail the trial of starvation.
+    fn allowance(&self, _: bool) -> Duration {
+        let is_starved = self.wires.lock().endpoints.get(&self.machine).is_some_and(|me| me.one_tick_in > 10);
+        if is_starved { MOST_ALLOWANCE } else { Duration::ZERO }
     }
 
     /// The simulation has no connections.

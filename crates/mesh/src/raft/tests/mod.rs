@@ -8,6 +8,7 @@ mod partial;
 mod random;
 mod recovery;
 mod service;
+mod starved;
 mod storage;
 mod traffic;
 mod twins;
