@@ -19,10 +19,10 @@ impl Members {
     pub(super) fn may_doze(&self) -> bool {
         let (placement, ledger, me) = (self.placement(), &self.ledger, &self.cx.me);
         let hosts = |group| ledger.groups.voters(group).is_some();
-        self.lease.is_relieved()
-            && self.cx.engine.recent_slices() < FEW_SLICES
+        // Trouble that all nodes share must not wake them all, since that would add to it.
+        self.cx.engine.recent_slices() < FEW_SLICES
             // A dozing node has too few samples of its delay to be judged by.
-            && !self.is_late()
+            && !self.is_late_alone()
             && placement.weight(me) == FULL_WEIGHT
             && !placement.roster.voters.iter().flatten().any(|voter| voter == me)
             && !(0..ledger.group_count).any(hosts)

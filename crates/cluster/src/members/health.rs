@@ -4,37 +4,36 @@
 //! passes and it then goes on failing. So a fault that all share makes none of them sick. A node that
 //! is only slow gets less [weight](super::weights) instead.
 //!
+//! A test that fails must not add to the trouble. So the bucket is tried no more often than usual, except for the moment in which a
+//! node confirms that it fails alone.
+//!
 //! | It can't | It | The others |
 //! |---|---|---|
 //! | reach or write to the others' bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
 //! | find room for its journal, or go on running | hands over what it leads | pass it over |
 //! | pass large messages to half of its peers | withdraws from the network, since any call or connection may get stuck | take it for down |
 
+mod links;
 mod probe;
+mod witness;
 
 use std::{collections::BTreeMap, convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use futures::{
-    StreamExt,
-    future::{join_all, try_join_all},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, stream::FuturesUnordered};
+pub use links::Echo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, Unanswered};
-use tidewrack_mesh::{Addr, JournalError, Lane};
+use tidewrack_mesh::{Addr, JournalError};
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    sync::{Notify, watch},
+    time::{Instant, sleep, sleep_until, timeout},
 };
+pub use witness::Witness;
 
 use super::Members;
 use crate::{
-    base::{
-        fault::{Fault, Outcome},
-        peer::{Call, Service, frame},
-    },
+    base::fault::{Fault, Outcome},
     bucket,
 };
 
@@ -44,16 +43,14 @@ const QUIET: Duration = Duration::from_secs(1);
 const RARELY: Duration = Duration::from_secs(20);
 /// The other tests are run this often.
 const EVERY: Duration = Duration::from_millis(500);
-/// More than a jumbo frame.
-const ECHO_BYTES: usize = 16 << 10;
 /// A disk is suspected once a write has taken this long. A witness's may take a third of it.
 const HUNG: Duration = Duration::from_millis(1_500);
-/// The requests that must all pass for a witness. One would pass by chance while the bucket fails most for everyone.
-const WITNESS_TRIES: usize = 8;
 /// How long a node's own try may take, and a witness's. The gap keeps nodes that are alike from accusing each other.
 const TRY: (Duration, Duration) = (Duration::from_millis(1_500), Duration::from_millis(700));
-/// A test that has not passed is started again at this interval.
+/// A test that has not passed is started again at this interval. One of the bucket is only while it is being confirmed.
 const ROUND: Duration = Duration::from_millis(250);
+/// A node that is sick for want of the bucket pauses so long between questions, each of which costs its witnesses a request.
+const SETTLED: Duration = Duration::from_secs(4);
 /// How long witnesses have to answer.
 const PATIENCE: Duration = Duration::from_millis(1_500);
 /// The rounds for which a node must go on failing after a peer has passed. They are counted and not timed, so that a
@@ -94,6 +91,16 @@ pub struct Health {
     failing: watch::Sender<BTreeMap<Test, String>>,
     stood_down: std::sync::OnceLock<Instant>,
     probe: probe::Probe,
+    echoes: Arc<links::Echoes>,
+    vouching: witness::Vouching,
+}
+
+/// One run of a test, until it passes.
+struct Trial {
+    /// The time between its tries, and the news that that has become shorter.
+    pause: Mutex<Duration>,
+    hastened: Notify,
+    failure: Mutex<Option<Fault>>,
 }
 
 impl Health {
@@ -151,45 +158,6 @@ impl Health {
     }
 }
 
-/// Asks for its payload back.
-#[derive(Serialize, Deserialize)]
-pub struct Echo;
-
-impl Call for Echo {
-    const SERVICE: Service = Service::Echo;
-    const LANE: Lane = Lane::Probe;
-    type Server = Members;
-    type Reply = ();
-
-    async fn serve(self, _: Arc<Members>, payload: Bytes) -> Outcome<((), Vec<u8>)> {
-        Ok(((), payload.into()))
-    }
-}
-
-/// Asks a peer whether it passes a test now. With the bucket, it tries the very read that the caller gets no answer to.
-#[derive(Serialize, Deserialize)]
-pub struct Witness(Test, Option<Unanswered>);
-
-impl Call for Witness {
-    const SERVICE: Service = Service::Test;
-    const LANE: Lane = Lane::Probe;
-    type Server = Members;
-    type Reply = bool;
-
-    async fn serve(self, members: Arc<Members>, _: Bytes) -> Outcome<(bool, Vec<u8>)> {
-        let Self(test, read) = self;
-        let has_margin = match test {
-            Test::Disk => members.disk_delay() <= HUNG / 3,
-            Test::Room => members.cx.space.has_room_for_journal(ROOM.1),
-            Test::Links => !members.is_overloaded(),
-            _ => true,
-        };
-        let once = || members.try_once(test, members.witnesses(), read.clone(), TRY.1);
-        let tries = 0..if matches!(test, Test::Bucket(_) | Test::Permission(_)) { WITNESS_TRIES } else { 1 };
-        Ok((has_margin && try_join_all(tries.map(|_| once())).await.is_ok(), Vec::new()))
-    }
-}
-
 pub fn start(members: &Arc<Members>) {
     let (tasks, endpoints) = (&members.cx.tasks, 0..members.cx.engine.store().each_endpoint().len());
     let tests = endpoints.flat_map(|at| [Test::Bucket(at), Test::Permission(at)]);
@@ -202,6 +170,7 @@ pub fn start(members: &Arc<Members>) {
 
 /// Tests the node for as long as it runs.
 async fn watch(members: Arc<Members>, test: Test) {
+    let mut usual = ROUND;
     loop {
         match test {
             Test::Bucket(_) => members.cx.tasks.tick(QUIET).await,
@@ -220,11 +189,18 @@ async fn watch(members: Arc<Members>, test: Test) {
         if test == Test::Links && !members.may_drop_large_packets().await {
             continue;
         }
-        let failure = Mutex::new(None);
+        let (began, pause) = (Instant::now(), if test.is_of_bucket() { QUIET } else { ROUND });
+        let trial = Trial { pause: pause.into(), hastened: Notify::new(), failure: Mutex::default() };
         tokio::select! {
             biased;
-            () = members.try_until_it_passes(test, &failure) => members.conclude(test, None),
-            never = members.compare_with_peers(test, &failure) => match never {},
+            () = members.try_until_it_passes(test, &trial) => {
+                members.conclude(test, None);
+                // A bucket that has just been as slow is no reason to ask.
+                if test.is_of_bucket() && began.elapsed() < QUIET {
+                    usual = (began.elapsed() * 3 / 2).clamp(ROUND, QUIET);
+                }
+            }
+            never = members.compare_with_peers(test, &trial, usual) => match never {},
             () = members.until_inconclusive(), if test == Test::Links => sleep(RARELY / 4).await,
         }
     }
@@ -272,61 +248,6 @@ impl Members {
         self.endpoint(at).ok()?.unanswered()
     }
 
-    /// Whether large messages fail both before and after a small one passes. Where all are late, the handshakes of a full test
-    /// would only make them later.
-    async fn may_drop_large_packets(&self) -> bool {
-        if self.bulk_lanes_pass().await || self.is_overloaded() {
-            return false;
-        }
-        for peer in self.witnesses() {
-            if let Ok(Ok(_)) = timeout(TRY.1, self.cx.call(&peer, &Echo)).await {
-                return !self.bulk_lanes_pass().await;
-            }
-        }
-        false
-    }
-
-    /// The routine test of the links, which needs no new connection. Nearly always one peer is enough: any one, so that a link
-    /// that works can't hide the others.
-    async fn bulk_lanes_pass(&self) -> bool {
-        let (service, peers) = (Echo::SERVICE.number(self.cx.cluster), self.witnesses());
-        let passes = async |peer| {
-            let echo = self.cx.network.call(peer, service, Lane::Bulk, frame(&Echo, vec![0; ECHO_BYTES]));
-            matches!(timeout(ROUND, echo).await, Ok(Ok(_)))
-        };
-        let Some(any) = peers.get(self.cx.random.number() as usize % peers.len().max(1)) else { return true };
-        passes(any).await
-            || 2 * join_all(Vec::from_iter(peers.iter().map(passes))).await.iter().filter(|it| **it).count()
-                >= peers.len()
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.cx.engine.pace().delay > ROUND / 4
-    }
-
-    /// Ends a test of the links that has not shown this node to be the odd one out. It makes dozens of handshakes a second, and
-    /// those of all nodes would keep an overloaded cluster so.
-    async fn until_inconclusive(&self) {
-        sleep(2 * PATIENCE).await;
-        self.health.failing.subscribe().wait_for(|failing| !failing.contains_key(&Test::Links)).await.ok();
-    }
-
-    /// If large messages pass only within groups of nodes, the smaller group fails this.
-    async fn echo_from_half(&self, peers: &[Addr]) -> Outcome<()> {
-        let echo = |peer, len| self.cx.send::<Echo>(peer, frame(&Echo, vec![0; len]));
-        let mut needed = 1;
-        if peers.len() > 2 {
-            let small = join_all(peers.iter().map(|peer| timeout(ROUND, echo(peer, 0)))).await;
-            needed = small.iter().filter(|echoed| matches!(echoed, Ok(Ok(_)))).count().div_ceil(2).max(1);
-        }
-        let mut large = FuturesUnordered::from_iter(peers.iter().map(|peer| echo(peer, ECHO_BYTES)));
-        while needed > 0 {
-            let echoed = large.next().await.ok_or_else(|| Fault::elsewhere("too few peers answer"))?;
-            needed -= usize::from(echoed.is_ok());
-        }
-        Ok(())
-    }
-
     async fn try_once(
         &self,
         test: Test,
@@ -351,16 +272,28 @@ impl Members {
         timeout(patience, once).await.unwrap_or_else(|_| Err(Fault::elsewhere("there is no answer")))
     }
 
-    async fn try_until_it_passes(&self, test: Test, failure: &Mutex<Option<Fault>>) {
+    async fn try_until_it_passes(&self, test: Test, trial: &Trial) {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
+        let mut tried = None;
         while self.last_pass(test).is_none_or(|at| at < began) {
-            tries.push(self.try_once(test, self.witnesses(), self.unanswered(test), TRY.0));
-            let next = Instant::now() + ROUND;
-            while let Ok(Some(outcome)) = timeout_at(next, tries.next()).await {
-                let Err(fault) = outcome else { return };
-                *failure.lock() = Some(fault);
+            if tried.is_none_or(|at: Instant| at.elapsed() >= *trial.pause.lock()) {
+                tried = Some(Instant::now());
+                tries.push(self.try_once(test, self.witnesses(), self.unanswered(test), TRY.0));
             }
-            sleep_until(next).await;
+            let next = Instant::now() + ROUND;
+            let round = async {
+                while let Some(outcome) = tries.next().await {
+                    let Err(fault) = outcome else { return };
+                    *trial.failure.lock() = Some(fault);
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = round => return,
+                () = trial.hastened.notified() => {}
+                () = sleep_until(next) => {}
+            }
         }
     }
 
@@ -371,7 +304,7 @@ impl Members {
         let holders = self.placement().witnesses(&self.cx.me, |roles| roles.ingest);
         let witnesses = if test == Test::Room && !holders.is_empty() { holders } else { self.witnesses() };
         let call = Witness(test, self.unanswered(test));
-        let answers = FuturesUnordered::from_iter(witnesses.iter().map(|peer| self.cx.call(peer, &call)));
+        let answers = FuturesUnordered::from_iter(witnesses.iter().map(|peer| self.ask_witness(peer, &call)));
         let (mut answers, mut passes, mut failures) = (pin!(answers.take_until(sleep(PATIENCE))), 0, 0);
         let enough = if test == Test::Room { witnesses.len().div_ceil(2) } else { 1 };
         while passes < enough {
@@ -385,20 +318,35 @@ impl Members {
         passes > 0
     }
 
-    async fn compare_with_peers(&self, test: Test, failure: &Mutex<Option<Fault>>) -> Infallible {
-        sleep(ROUND).await;
+    /// It begins once the test has taken longer than is `usual`.
+    async fn compare_with_peers(&self, test: Test, trial: &Trial, usual: Duration) -> Infallible {
+        sleep(usual).await;
+        let _doubted = self.health.vouching.doubt(test);
         let mut doubts = 0;
         loop {
-            let is_odd = self.is_odd_one_out(test).await;
+            let (is_odd, was_sick) =
+                (self.is_odd_one_out(test).await, self.health.failing.borrow().contains_key(&test));
+            if is_odd && !was_sick {
+                *trial.pause.lock() = ROUND;
+                trial.hastened.notify_one();
+            }
             for _ in 0..CONFIRMING_ROUNDS {
                 sleep(ROUND).await;
             }
             doubts = if is_odd { 0 } else { doubts + 1 };
             if doubts == 0 {
-                let how = failure.lock().as_ref().map_or("there is no answer".into(), Fault::to_string);
+                let how = trial.failure.lock().as_ref().map_or("there is no answer".into(), Fault::to_string);
                 self.conclude(test, Some(test.describe(&self.cx.me, &how)));
             } else if doubts >= MOST_DOUBTS {
                 self.conclude(test, None);
+            }
+            if test.is_of_bucket() {
+                *trial.pause.lock() = QUIET;
+                match doubts {
+                    0 => sleep(SETTLED).await,
+                    1..MOST_DOUBTS => {}
+                    _ => sleep(QUIET).await,
+                }
             }
         }
     }
@@ -436,6 +384,10 @@ impl Members {
 }
 
 impl Test {
+    fn is_of_bucket(self) -> bool {
+        matches!(self, Self::Bucket(_) | Self::Permission(_))
+    }
+
     pub(super) fn describe(self, node: &Addr, how: &str) -> String {
         match self {
             Self::Bucket(_) => format!("{node} can't reach the bucket, though other nodes can: {how}"),

@@ -150,7 +150,7 @@ impl Members {
                 listed_at,
                 led,
                 demands: self.demands.lock().values().flatten().cloned().collect(),
-                pace,
+                pace: self.through_links(pace),
             },
             relayed: std::mem::take(&mut *self.to_relay.lock()).into_values().collect(),
             for_deputy,

@@ -1,7 +1,8 @@
 //! One weight for each node, which says how much of its share of work it gets.
 //!
 //! The root leader cuts it when the node's work is both late and slower than the median node's, and raises it a step at a
-//! time. A node that is only busy is not slower, so a load or a fault that all share moves nothing.
+//! time. A node that is only busy is not slower, so a load or a fault that all share moves nothing. Slow or full links
+//! to all its peers count as a slow CPU does.
 //!
 //! That takes two heartbeats, and a third for the news. A node that suddenly starves can't wait for those, so it reports out
 //! of turn, and the leader tells the others at once. They then take back what they have with it. See `journal/node-score.md`.
@@ -31,6 +32,8 @@ use crate::{
 pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
 /// A node is late if its delay is over this, and over twice the median.
 pub const LATE: Duration = Duration::from_millis(10);
+/// With links that have this delay, a leader is not confirmed often enough to take every command.
+const TOO_FAR: Duration = Duration::from_millis(100);
 /// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are well.
 const STARVING: (f64, Duration) = (0.25, Duration::from_millis(100));
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
@@ -193,6 +196,18 @@ impl Members {
         own > limit(median)
     }
 
+    /// The same, while most nodes are known to be prompt.
+    pub(super) fn is_late_alone(&self) -> bool {
+        let are_most_prompt = self.delays.lock().1 <= LATE && self.answered.lock().elapsed() < 2 * HEARTBEAT;
+        are_most_prompt && self.is_late()
+    }
+
+    /// Whether its links are too slow for leading, and most nodes' are not. It can't wait for a cut: the root group may be its own.
+    fn is_too_far(&self) -> bool {
+        let delay = self.link_delay();
+        delay > TOO_FAR.max(limit(self.delays.lock().1))
+    }
+
     /// Why clients should go to other nodes, if this one is still late with no other work than theirs, and most are not.
     /// In some seconds it is prompt or the others are late, so that lasts for a while, or until it has weight again.
     pub(super) fn starvation(&self) -> Option<String> {
@@ -222,7 +237,7 @@ pub async fn follow(members: Arc<Members>) {
         if members.cx.metrics.weight.set(weight.into()) > weight.into() {
             tracing::warn!(weight, of = FULL_WEIGHT, "this node is slower than the others, and gets less work");
         }
-        if weight < LEADING_WEIGHT {
+        if weight < LEADING_WEIGHT || members.is_too_far() {
             members.hand_over_to(LEADING_WEIGHT).await;
         }
         tokio::select! {

@@ -134,8 +134,11 @@ impl Lease {
             }
             return;
         };
-        // A node whose own look hangs must come to test its way to the bucket.
-        if !bucket.is_unanswered.load(Ordering::Relaxed) {
+        // A node whose own look hangs must come to test its way to the bucket. One that has passed that test is only kept waiting,
+        // as all are while their looks keep the store throttling.
+        let has_passed = || bucket.store.last_answer().is_some_and(|at| at.elapsed() < RELIEF);
+        if !bucket.is_unanswered.load(Ordering::Relaxed) || (has_passed() && bucket.doubts.load(Ordering::Relaxed) == 0)
+        {
             bucket.relieved.send_replace(Some(began + RELIEF));
             bucket.note_round(began, false);
             [&bucket.owner, &bucket.endpoints].into_iter().for_each(|watch| watch.0.lock().1 = Instant::now());

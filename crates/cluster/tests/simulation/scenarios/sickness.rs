@@ -356,3 +356,124 @@ fn a_slow_disk_slows_nobody_else() {
         assert!(took <= usual + SLACK, "{took:?}, and {usual:?} before the fault");
     });
 }
+
+impl World {
+    /// The requests that all nodes make of the bucket in 20 s.
+    async fn requests_of_bucket(&self) -> usize {
+        self.bucket.take_requests();
+        wait(20_000).await;
+        self.bucket.take_requests().values().sum()
+    }
+}
+
+/// All five have a vote, so none is relieved of looking at the bucket.
+#[test]
+fn a_bucket_in_trouble_gets_no_more_requests_from_tests_than_a_sound_one() {
+    for fault in ["refusing", "hanging", "slow"] {
+        play(5, Config { ledger_groups: 1, ..calm() }, async |world| {
+            wait(10_000).await;
+            let usual = world.requests_of_bucket().await;
+            let set_access = |access| world.machines().iter().for_each(|it| world.bucket.set_access(&it.addr, access));
+            match fault {
+                "refusing" => set_access(Access::Expired),
+                "hanging" => set_access(Access::Unreachable),
+                _ => world.bucket.set_weather(300..400, 0.0),
+            }
+            wait(5_000).await;
+            let troubled = world.requests_of_bucket().await;
+            assert!(troubled <= usual * 3 / 2, "{fault}: {troubled} requests, and {usual} before");
+            set_access(Access::Full);
+            world.bucket.set_weather(30..100, 0.0);
+            wait(30_000).await;
+        });
+    }
+}
+
+#[test]
+fn a_node_that_stays_without_the_bucket_costs_its_witnesses_few_requests() {
+    play(5, Config { ledger_groups: 1, ..calm() }, async |world| {
+        wait(10_000).await;
+        let (usual, victim) = (world.requests_of_bucket().await, world.machines()[0].clone());
+        world.bucket.set_access(&victim.addr, Access::Expired);
+        wait(5_000).await;
+        let troubled = world.requests_of_bucket().await;
+        assert!(troubled <= usual * 3 / 2, "{troubled} requests, and {usual} before");
+        assert!(victim.ready().is_err());
+        world.bucket.set_access(&victim.addr, Access::Full);
+        world.recovers(&victim).await;
+    });
+}
+
+/// The store takes twice what the nodes need while the leader relieves them, and half of what they ask while it does not.
+#[test]
+fn the_nodes_own_looks_do_not_keep_a_small_store_throttling_after_an_outage() {
+    play(3, Config { replicas: Some(3), ledger_groups: 1, ..calm() }, async |world| {
+        let roles = tidewrack_cluster::Roles { ledger: false, ..world.config.roles };
+        (0..17).for_each(|_| world.add_machine().roles.set(roles));
+        world.start_all().await;
+        wait(15_000).await;
+        let rate = Some(world.requests_of_bucket().await as u32 / 10);
+        world.bucket.throttle(rate);
+        world.bucket.outage(seconds(8)).await;
+        wait(20_000).await;
+        world.bucket.throttle(rate);
+        wait(10_000).await;
+        let [taken, refused] = world.bucket.throttle(None);
+        assert!(refused < taken, "{refused} reads were refused and {taken} taken, at {rate:?}");
+    });
+}
+
+/// A node that is awake tests its links twice a second, and a dozing one every four seconds.
+#[test]
+fn a_node_without_a_vote_or_work_dozes_on_while_the_bucket_or_the_voters_are_away() {
+    play(3, Config { replicas: Some(3), ..calm() }, async |world| {
+        let (voters, idle) = (world.machines(), [(); 3].map(|()| world.add_machine()));
+        idle.iter().for_each(|it| it.roles.set(tidewrack_cluster::Roles { ledger: false, ..world.config.roles }));
+        world.start_all().await;
+        wait(25_000).await;
+        let (echoes, from) = (Arc::new(AtomicU64::new(0)), idle[0].addr.clone());
+        let counter = echoes.clone();
+        world.sim.intercept(move |message| {
+            counter
+                .fetch_add((is(message, Service::Echo) && message.from == from && !message.is_reply).into(), Relaxed);
+            Verdict::Pass
+        });
+        world.bucket.outage(seconds(20)).await;
+        assert!(echoes.load(Relaxed) <= 6, "{echoes:?} in an outage");
+        wait(15_000).await;
+        voters[1..].iter().for_each(|voter| world.sim.pause(&voter.addr));
+        echoes.store(0, Relaxed);
+        wait(20_000).await;
+        assert!(echoes.load(Relaxed) <= 6 * 5, "{echoes:?} without a leader");
+        voters[1..].iter().for_each(|voter| world.sim.resume(&voter.addr));
+        wait(15_000).await;
+    });
+}
+
+/// Its round trips are too long for it to lead, and too short for its peers to take it for dead.
+#[test]
+fn a_node_behind_slow_links_gives_up_its_groups_and_its_work() {
+    play_with_cold_segments(3, async |world, victim| {
+        let usual = world.load_beside(&victim, seconds(3)).await;
+        world.sim.delay_links(&victim.addr, 160);
+        wait(5_000).await;
+        let appends = world.count_raft_appends_from(&victim);
+        let took = world.load_beside(&victim, seconds(8)).await;
+        assert!(took <= usual + SLACK, "{took:?}, and {usual:?} before the fault");
+        assert_eq!((appends.load(Relaxed), victim.metric("weight")), (0, 0));
+        assert!(world.machines().iter().all(|it| it.addr == victim.addr || it.metric("weight") == 16));
+        world.sim.heal();
+        wait(45_000).await;
+        assert_eq!(victim.metric("weight"), 16);
+    });
+}
+
+#[test]
+fn slow_links_between_all_nodes_move_no_work() {
+    play(3, calm(), async |world| {
+        world.machines().iter().for_each(|machine| world.sim.delay_links(&machine.addr, 65));
+        wait(20_000).await;
+        assert!(world.machines().iter().all(|machine| machine.ready().is_ok() && machine.metric("weight") == 16));
+        world.sim.heal();
+    });
+}
