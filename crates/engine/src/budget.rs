@@ -239,9 +239,10 @@ impl Budget {
         Usage { limit, used: state.used.total(), waiting: state.queue.len(), waited: state.waited }
     }
 
-    /// What the account's team holds, in its class.
-    pub fn held_by(&self, account: &Account) -> usize {
-        self.state.lock().held_by(account)
+    /// What a team holds, and one for each of its waiters.
+    pub fn asked_by(&self, class: Class, team: u32) -> usize {
+        let state = self.state.lock();
+        state.held.get(&(class, team)).copied().unwrap_or(0) + state.queue.len_of(class, team)
     }
 
     /// How many of a team's requests wait, and how many grants would come up to and including its next one.

@@ -5,21 +5,18 @@
 //! It narrows when some wait too long, but never to fewer places than the rate of answers needs. See `journal/large-burst.md`.
 //! The rest wait outside in fair order, holding nothing. One whose wait would be too long is refused at once.
 
+mod doors;
+
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
+pub(crate) use self::doors::{Doors, Kind};
 use crate::{
     Map,
     account::Account,
@@ -27,7 +24,6 @@ use crate::{
     deadline::WAIT_LIMIT,
     departures::{Departure, Departures},
     fair::Class,
-    flood::{FloodLimit, Load},
 };
 
 pub(crate) const SEARCH_PATIENCE: Patience = Patience {
@@ -69,7 +65,7 @@ const MOST_LINGERING: usize = 2048;
 const HELD_BACK_SPARING: u32 = 3;
 /// What a refusal costs a node, sockets included: by the usual way, and by the shortest.
 const USUAL_REFUSAL: Duration = Duration::from_micros(50);
-pub(crate) const CHEAP_REFUSAL: Duration = Duration::from_micros(18);
+const CHEAP_REFUSAL: Duration = Duration::from_micros(18);
 /// So long a stretch of refusals may come together without being held back.
 const REFUSAL_BURST: Duration = Duration::from_millis(250);
 
@@ -131,9 +127,10 @@ struct Control {
     /// When the door was last empty, and who has left since. Those before say nothing of what these cost.
     busy_since: Instant,
     departures: Departures,
-    /// The mean time spent waiting for a place, and queued inside.
-    waited: Duration,
-    flood: FloodLimit,
+    /// The last two teams whose requests queued too long inside, and when.
+    queued: [Option<(u32, Instant)>; 2],
+    /// The most that one team may have inside.
+    heavy: usize,
     /// What the places were last set to.
     size: Size,
     last_crowded: Instant,
@@ -168,14 +165,25 @@ impl Control {
         }
     }
 
+    /// Whether what happened then still says something of the load.
+    fn remembers(&self, then: Instant, now: Instant) -> bool {
+        now - then <= FORGET_AFTER + self.stay()
+    }
+
+    /// Up to two teams whose requests have lately queued too long inside.
+    fn queuing(&self, now: Instant) -> impl Iterator<Item = u32> {
+        self.queued.iter().flatten().filter(move |(_, at)| self.remembers(*at, now)).map(|&(team, _)| team)
+    }
+
     /// Learns from a request that has left.
-    fn left(&mut self, departure @ Departure { inside, queued, is_refused, .. }: Departure, now: Instant) {
+    fn left(&mut self, team: u32, departure @ Departure { inside, queued, is_refused, .. }: Departure, now: Instant) {
         self.departures.add(departure, now);
         if queued > self.shape.target {
             // If queueing is proportional to the number inside, this many would have met the target.
             let fitting = inside as f64 * self.shape.target.div_duration_f64(queued);
             self.places -= (self.places - fitting).max(0.0) / 6.0;
             self.last_crowded = now;
+            self.queued = [Some((team, now)), self.queued.into_iter().flatten().find(|(other, _)| *other != team)];
         } else if !is_refused && inside as f64 >= self.places * 0.75 && self.departures.queued() < MEAN_WAIT / 2 {
             // A miss shows only after several targets. However quickly others come and go, the places may not double before that.
             let pace = self.stay().div_duration_f64(2 * self.shape.target).min(1.0);
@@ -221,17 +229,13 @@ impl Control {
     }
 }
 
-pub(crate) struct Door {
-    pub places: Arc<Budget>,
-    pub refused: AtomicU64,
+struct Door {
+    places: Arc<Budget>,
     control: Mutex<Control>,
-    lingering: Semaphore,
-    /// The door for writes, if that is to learn how this one's requests fare.
-    writes: Option<Arc<Door>>,
 }
 
 impl Door {
-    pub fn new(shape: Shape, seed: u64, writes: Option<Arc<Door>>) -> Arc<Self> {
+    fn new(shape: Shape, seed: u64) -> Arc<Self> {
         let places = shape.usual as f64;
         let (now, due_back) = (Instant::now(), Map::default());
         let control = Control {
@@ -239,8 +243,8 @@ impl Door {
             places,
             busy_since: now,
             departures: Departures::since(now),
-            waited: Duration::ZERO,
-            flood: FloodLimit::default(),
+            queued: [None; 2],
+            heavy: usize::MAX,
             size: shape.size(places, usize::MAX),
             last_crowded: now,
             refusing: None,
@@ -251,36 +255,60 @@ impl Door {
             seed,
         };
         let places = Budget::with_urgency(control.size, shape.patience.passed);
-        Arc::new(Self {
-            places,
-            refused: AtomicU64::new(0),
-            control: Mutex::new(control),
-            lingering: Semaphore::new(MOST_LINGERING),
-            writes,
-        })
+        Arc::new(Self { places, control: Mutex::new(control) })
     }
 
-    pub async fn admit(self: &Arc<Self>, account: &Arc<Account>) -> Result<Place, Overloaded> {
+    /// A door of the same shape that has learned nothing yet.
+    fn another(&self) -> Arc<Self> {
+        let control = self.control.lock();
+        Self::new(control.shape, !control.seed)
+    }
+
+    /// The team that fills this door, or stays long or queues inside, if it has most of the requests here and no other team's have queued.
+    fn crowded_by(&self, class: Class) -> Option<u32> {
+        let (usage, now, control) = (self.places.usage(), Instant::now(), self.control.lock());
+        let mut queued = control.queuing(now).peekable();
+        let is_full = usage.waiting > 0 || usage.used >= control.size.main;
+        let stay = control.departures.stay().unwrap_or(now - control.busy_since);
+        if !is_full && stay <= control.shape.target && queued.peek().is_none() {
+            return None;
+        }
+        let (team, _) = self.places.heaviest()?;
+        let own = self.places.asked_by(class, team);
+        (own > 1 && 2 * own > usage.used + usage.waiting && queued.all(|other| other == team)).then_some(team)
+    }
+
+    /// Whether it is empty, and what an overload taught it no longer applies.
+    fn is_deserted(&self) -> bool {
+        let (usage, control) = (self.places.usage(), self.control.lock());
+        usage.used + usage.waiting == 0 && !control.remembers(control.last_crowded, Instant::now())
+    }
+
+    async fn admit(self: Arc<Self>, doors: &Arc<Doors>, account: &Arc<Account>) -> Result<Place, Overloaded> {
         let (arrived, is_empty, mut longest) = (Instant::now(), self.places.usage().used == 0, Duration::ZERO);
+        let heavy = doors.flood_limit();
         self.adjust(|control, now| {
             if is_empty {
                 (control.busy_since, control.departures) = (now, Departures::since(now));
             }
-            if now - control.last_crowded > FORGET_AFTER + control.stay() {
+            if !control.remembers(control.last_crowded, now) {
                 control.places = control.places.max(control.shape.usual as f64);
             }
-            longest = control.shape.patience.longest;
+            (longest, control.heavy) = (control.shape.patience.longest, heavy);
         });
-        let permit = match self.places.try_acquire(account, 1) {
+        let at_once = self.places.try_acquire(account, 1);
+        let has_waited = at_once.is_none();
+        let permit = match at_once {
             Some(permit) => Some(permit),
             None if self.has_room_to_wait(account) => timeout(longest, self.places.acquire(account, 1)).await.ok(),
             None => None,
         };
         let permit = permit.filter(|_| self.has_time_to_finish(account));
-        let Some(permit) = permit else { return Err(self.turn_away(account).await) };
+        let Some(permit) = permit else { return Err(self.turn_away(doors, account).await) };
         account.admitted();
-        let (door, account, inside) = (self.clone(), account.clone(), self.places.usage().used);
-        Ok(Place { door, account, inside, arrived, since: Instant::now(), _permit: permit })
+        let (doors, account, inside) = (doors.clone(), account.clone(), self.places.usage().used);
+        let (own, since) = (self.places.asked_by(account.class, account.team), Instant::now());
+        Ok(Place { doors, door: self, account, inside, own, has_waited, arrived, since, _permit: permit })
     }
 
     /// Whether the wait for its place has left a request enough for the queues inside. A refusal here loses no work. Only a door
@@ -293,32 +321,27 @@ impl Door {
     }
 
     /// A refusal, which is held back if its team gets very many.
-    pub async fn turn_away(&self, account: &Account) -> Overloaded {
-        let (refusal, linger) = self.refuse(account, USUAL_REFUSAL);
+    async fn turn_away(&self, doors: &Doors, account: &Account) -> Overloaded {
+        let (refusal, linger) = self.refuse(doors, account, USUAL_REFUSAL);
         if !linger.is_zero()
-            && let Ok(_room) = self.lingering.try_acquire()
+            && let Ok(_room) = doors.lingering.try_acquire()
         {
             sleep(linger).await;
         }
         refusal
     }
 
-    pub fn is_refusing(&self) -> bool {
+    fn is_refusing(&self) -> bool {
         self.control.lock().refusing.is_some_and(|(_, last)| last.elapsed() < FORGET_AFTER)
     }
 
-    /// Whether requests wait for a place, here or in their clients.
-    pub fn has_backlog(&self) -> bool {
-        self.places.usage().waiting > 0 || self.is_refusing()
-    }
-
-    pub fn is_closed_to(&self, account: &Account) -> bool {
+    fn is_closed_to(&self, account: &Account) -> bool {
         !self.places.has_room(account, 1) && !self.has_room_to_wait(account)
     }
 
     /// A refusal, and how long to hold it back.
-    pub fn refuse(&self, account: &Account, cost: Duration) -> (Overloaded, Duration) {
-        self.refused.fetch_add(1, Relaxed);
+    fn refuse(&self, doors: &Doors, account: &Account, cost: Duration) -> (Overloaded, Duration) {
+        doors.refused.fetch_add(1, Relaxed);
         let refusal = self.hint(account, Duration::ZERO);
         (refusal, self.control.lock().linger(account.team, cost, Instant::now()))
     }
@@ -345,40 +368,17 @@ impl Door {
     }
 
     /// When the team should come back, given that the wait is known to be `at_least` so long.
-    pub fn hint(&self, account: &Account, at_least: Duration) -> Overloaded {
+    fn hint(&self, account: &Account, at_least: Duration) -> Overloaded {
         let (own, turns) = self.places.backlog(account.class, account.team);
         let mut control = self.control.lock();
         let wait = control.gap() * turns as u32;
         control.hint(account.team, wait.max(at_least), wait / (own as u32 + 1), Instant::now())
     }
 
-    /// How many requests are inside or waiting.
-    fn requests(&self) -> usize {
-        let usage = self.places.usage();
-        usage.used + usage.waiting
-    }
-
-    /// Tells the door for writes of a search that was one of so many.
-    fn searched(&self, search: &Account, took: Duration, searches: usize) {
-        let cost = search.total();
-        if cost.store_requests > 0 {
-            return;
-        }
-        let (requests, waited) = (self.requests() + searches, self.control.lock().waited);
-        let load = self.places.heaviest().map(|(team, inside)| Load {
-            team,
-            writes: inside + self.places.backlog(Class::Ingest, team).0,
-            inside,
-            requests,
-            waited,
-        });
-        self.adjust(|control, now| control.flood.searched(search.team, took, cost.cpu, load, now));
-    }
-
     fn adjust(&self, change: impl FnOnce(&mut Control, Instant)) {
         let (mut control, now) = (self.control.lock(), Instant::now());
         change(&mut control, now);
-        let size = control.shape.size(control.places, control.flood.get(now));
+        let size = control.shape.size(control.places, control.heavy);
         if std::mem::replace(&mut control.size, size) != size {
             self.places.resize(size);
         }
@@ -387,9 +387,13 @@ impl Door {
 
 /// An admitted request's place. Giving it up tells the door how the request fared.
 pub(crate) struct Place {
+    doors: Arc<Doors>,
     door: Arc<Door>,
     account: Arc<Account>,
+    /// How many were inside when it was let in, and how many its team had here.
     inside: usize,
+    own: usize,
+    has_waited: bool,
     arrived: Instant,
     since: Instant,
     _permit: Permit,
@@ -399,15 +403,12 @@ impl Drop for Place {
     fn drop(&mut self) {
         let (queued, is_refused) = (self.account.queued_inside(), self.account.is_refused());
         let inside = self.inside.max(self.door.places.usage().used);
+        let (team, heavy, mut crowds) = (self.account.team, self.doors.flood_limit(), self.has_waited);
         self.door.adjust(|control, now| {
-            control.waited = (control.waited * 15 + queued + (self.since - self.arrived)) / 16;
-            control.left(Departure { inside, stay: now - self.since, queued, is_refused }, now);
+            control.heavy = heavy;
+            control.left(team, Departure { inside, stay: now - self.since, queued, is_refused }, now);
+            crowds |= control.queuing(now).any(|other| other == team);
         });
-        if let Some(writes) = &self.door.writes {
-            writes.searched(&self.account, self.since.elapsed(), self.door.requests());
-        } else if self.account.class == Class::Ingest {
-            let cpu = self.account.total().cpu;
-            self.door.control.lock().flood.wrote(cpu);
-        }
+        self.doors.left(self, crowds);
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
-    door::{CHEAP_REFUSAL, Door, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
+    door::{Doors, Kind, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
     lines::Lines,
     memory::Memory,
     metrics::Metrics,
@@ -32,6 +32,9 @@ use crate::{
 
 /// Fewer quick searches than this at once are not what keeps the store busy.
 const FEW_SEARCHES: usize = 8;
+/// The teams in whose turns clients are served while they have no key that is known to be valid, and before they can show one.
+const KEYLESS: u32 = u32::MAX;
+const CONNECTING: u32 = u32::MAX - 1;
 
 /// What a node may use.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -57,9 +60,9 @@ pub struct Engine(pub(crate) Arc<Parts>);
 pub(crate) struct Parts {
     pub store: Store,
     shares: Shares,
-    pub searches: Arc<Door>,
-    pub scans: Arc<Door>,
-    pub ingest: Arc<Door>,
+    pub searches: Arc<Doors>,
+    pub scans: Arc<Doors>,
+    pub ingest: Arc<Doors>,
     pub lines: Arc<Lines>,
     pub memory: Memory,
     pub overdue: [AtomicU64; 3],
@@ -90,33 +93,34 @@ impl Engine {
             patience: SCAN_PATIENCE,
             ..quick
         };
-        let ingest = Door::new(Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2, None);
-        let searches = Door::new(quick, limits.seed, Some(ingest.clone()));
+        let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
+        let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
+        let memory = Memory::new(shares, cache.clone());
+        let writes = Kind::Writes(memory.branch(Share::Ingest).clone());
+        let ingest = Doors::new(writes, Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2);
+        let searches = Doors::new(Kind::Searches(ingest.clone()), quick, limits.seed);
         let pacer = Arc::<Pacer>::default();
         let pool = if limits.inline {
             None
         } else {
             Some(Arc::new(Pool::new(cores, &runtime, pacer.clone(), searches.clone())?))
         };
-        let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
-        let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
         let disk = limits.disk_cache.filter(|_| !limits.inline).and_then(|(folder, size)| {
             let opened = DiskCache::open(&folder, size, limits.memory >> 14);
             opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()?
         });
         // A node's part of a burst has about this many reads in flight at its peaks. See `journal/read-coalescing.md`.
         store.stay_connected((128 * cores).min(read_slots(limits.memory).main / 4));
-        let flights = Flights::new(store.clone(), read_slots(limits.memory), cores);
-        let reader =
-            Arc::new(Reader { memory: cache.clone(), disk, flights, pool: pool.clone(), sources: Default::default() });
+        let flights = Flights::new(store.clone(), pool.clone(), read_slots(limits.memory), cores);
+        let reader = Arc::new(Reader { memory: cache, disk, flights, pool: pool.clone(), sources: Default::default() });
         Ok(Engine(Arc::new(Parts {
             store,
             shares,
             searches,
-            scans: Door::new(long, limits.seed ^ 1, None),
+            scans: Doors::new(Kind::Scans(ingest.clone()), long, limits.seed ^ 1),
             ingest,
             lines: Lines::new(cores),
-            memory: Memory::new(shares, cache),
+            memory,
             overdue: Default::default(),
             pool,
             pacer,
@@ -183,7 +187,7 @@ impl Engine {
         registry.sub_registry_with_prefix("tidewrack").register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
     }
 
-    pub(crate) fn door(&self, class: Class) -> &Arc<Door> {
+    pub(crate) fn door(&self, class: Class) -> &Arc<Doors> {
         if class == Class::Search { &self.0.searches } else { &self.0.ingest }
     }
 
@@ -204,12 +208,11 @@ impl Engine {
         &self.0.meters
     }
 
-    async fn pass(&self, door: &Arc<Door>, team: u32, class: Class) -> Result<Work, Overloaded> {
+    async fn pass(&self, door: &Arc<Doors>, team: u32, class: Class) -> Result<Work, Overloaded> {
         let account = self.account(team, class);
         if class == Class::Search {
-            let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.places.usage().used < FEW_SEARCHES;
-            let under_way = door.places.held_by(&account) + door.places.backlog(class, team).0;
-            self.0.store.throttle.admit(team, is_slight, under_way)?;
+            let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.usage().used < FEW_SEARCHES;
+            self.0.store.throttle.admit(team, is_slight, door.requests_of(&account))?;
         }
         let place = door.admit(&account).await?;
         Ok(Work::new(self.clone(), account, Some(place)))
@@ -237,8 +240,8 @@ impl Engine {
     /// Refuses a search or scan that its door would refuse at once, and leaves any other to come there. This is for
     /// a caller whose refusals are cheap, and who holds each back itself for the time given.
     pub fn refusal(&self, team: u32, scan: bool) -> Option<(Overloaded, Duration)> {
-        let (door, account) = (if scan { &self.0.scans } else { &self.0.searches }, self.account(team, Class::Search));
-        door.is_closed_to(&account).then(|| door.refuse(&account, CHEAP_REFUSAL))
+        let door = if scan { &self.0.scans } else { &self.0.searches };
+        door.refusal(&self.account(team, Class::Search))
     }
 
     /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.
@@ -255,8 +258,14 @@ impl Engine {
         exchange: BoxFuture<'static, T>,
     ) -> T {
         let Some(pool) = &self.0.pool else { return exchange.await };
-        let account = Account::new(class, team.unwrap_or(u32::MAX), self.next_number());
+        let account = Account::new(class, team.unwrap_or(KEYLESS), self.next_number());
         pool.spawn(account, Length::Short, exchange).await
+    }
+
+    /// Runs a client's handshake in the turns that all handshakes share, and off the event loops: a signature can take milliseconds.
+    pub async fn handshake<T: Send + 'static>(&self, handshake: BoxFuture<'static, T>) -> T {
+        let Some(pool) = &self.0.pool else { return handshake.await };
+        pool.spawn(Account::new(Class::Search, CONNECTING, self.next_number()), Length::Long, handshake).await
     }
 
     /// An account for a seal, which goes before the rest of upkeep.

@@ -12,10 +12,14 @@ use tokio::time::Instant;
 const DOMINANCE: usize = 3;
 /// and writes wait longer than this for their turns. Those of a team that the node keeps up with hardly wait.
 const STANDING_QUEUE: Duration = Duration::from_millis(10);
+/// Large writes spend most of their waits in sockets, which nothing times. So this is enough for them, once two searches in a row are slow.
+const SHORT_QUEUE: Duration = Duration::from_millis(2);
 /// The limit ends so long after another team's last search.
 const KEPT: Duration = Duration::from_secs(10);
-/// Writes that take more CPU time than this fill a node so many at a time.
-const LARGE: (Duration, f64) = (Duration::from_millis(1), 2.0);
+/// Writes are large if they take more CPU time than this, or hold more memory.
+const LARGE: (Duration, usize) = (Duration::from_millis(1), 1 << 20);
+/// So many of those at a time fill a node.
+const LARGE_AT_ONCE: f64 = 2.0;
 /// With searches this close together, a limit that is too low soon rises.
 const FREQUENT: Duration = Duration::from_millis(500);
 
@@ -25,16 +29,19 @@ pub(crate) struct Load {
     pub team: u32,
     pub writes: usize,
     pub inside: usize,
-    /// How many requests there are in all.
-    pub requests: usize,
-    /// The mean time that writes have lately waited, at the door and for their turns.
-    pub waited: Duration,
+    /// The memory that those hold.
+    pub bytes: usize,
+    /// How many requests the other teams have.
+    pub others: usize,
 }
 
-impl Load {
-    fn is_flood(&self) -> bool {
-        self.waited > STANDING_QUEUE && self.writes > DOMINANCE * self.requests.saturating_sub(self.writes)
-    }
+/// A search that has ended.
+pub(crate) struct Search {
+    pub team: u32,
+    pub took: Duration,
+    pub cpu: Duration,
+    /// It was one of so many of its team's.
+    pub at_once: usize,
 }
 
 pub(crate) struct FloodLimit {
@@ -43,13 +50,18 @@ pub(crate) struct FloodLimit {
     /// The limit, and when it ends.
     limit: Option<(f64, Instant)>,
     last_search: Option<Instant>,
+    /// When the first of the present run of slow searches ended.
+    slow_since: Option<Instant>,
     /// The moving mean of a write's CPU time, on all nodes.
     write_cpu: Duration,
+    /// That of the time that it waits, at the door and for its turns.
+    waited: Duration,
 }
 
 impl Default for FloodLimit {
     fn default() -> Self {
-        Self { usual: Duration::from_millis(1), limit: None, last_search: None, write_cpu: Duration::ZERO }
+        let (limit, last_search, slow_since, write_cpu, waited) = Default::default();
+        Self { usual: Duration::from_millis(1), limit, last_search, slow_since, write_cpu, waited }
     }
 }
 
@@ -59,31 +71,56 @@ impl FloodLimit {
         self.limit.filter(|(_, end)| now < *end).map_or(usize::MAX, |(limit, _)| limit as usize)
     }
 
-    pub fn wrote(&mut self, cpu: Duration) {
+    pub fn wrote(&mut self, cpu: Duration, waited: Duration) {
         self.write_cpu = (self.write_cpu * 3 + cpu) / 4;
+        self.waited = (self.waited * 15 + waited) / 16;
+    }
+
+    fn are_large(&self, load: &Load) -> bool {
+        self.write_cpu > LARGE.0 || load.bytes > LARGE.1 * load.inside
+    }
+
+    fn is_flood(&self, load: &Load) -> bool {
+        self.waited > if self.are_large(load) { SHORT_QUEUE } else { STANDING_QUEUE }
+            && load.writes > DOMINANCE * load.others
     }
 
     /// Learns from a search that read nothing from the store. One that takes twice the usual time starts a limit, which then
     /// settles where one in six takes half as long again: the node doesn't see all of a search's waits.
-    pub fn searched(&mut self, team: u32, took: Duration, cpu: Duration, load: Option<Load>, now: Instant) {
-        let flood = load.filter(Load::is_flood);
+    pub fn searched(&mut self, Search { team, took, cpu, at_once }: Search, load: Option<Load>, now: Instant) {
+        if self.get(now) < usize::MAX && load.as_ref().is_some_and(|load| load.team == team) {
+            return;
+        }
+        // It has shared the cores with the others of its team.
+        let cpu = cpu * at_once as u32;
+        let flood = load.filter(|load| self.is_flood(load));
         let is_frequent = self.last_search.replace(now).is_some_and(|last| now - last < FREQUENT);
         // What is slow beside a single write is not slow because of the flood.
-        if flood.is_none() || self.get(now) == 1 {
+        if flood.as_ref().is_none_or(|flood| self.get(now) == 1 && flood.inside <= 1) {
             let factor = if took > self.usual + cpu { 1.05 } else { 1.0 / 1.05 };
             self.usual = self.usual.mul_f64(factor).max(Duration::from_micros(100));
         }
         match flood {
-            None => self.limit = None,
+            None => (self.limit, self.slow_since) = (None, None),
             Some(flood) if flood.team == team => {}
             Some(flood) => {
                 let limit = self.limit.filter(|(_, end)| now < *end).map_or(f64::INFINITY, |(limit, _)| limit);
                 let borne = if limit < flood.writes as f64 { 1.5 } else { 2.0 };
                 let is_slow = took > (self.usual + cpu).mul_f64(borne);
+                self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+                let is_second = self.slow_since.is_some_and(|since| since + took <= now);
+                if limit.is_infinite() && self.waited <= STANDING_QUEUE && !is_second {
+                    return;
+                }
                 // Halving its way down to what large writes need would take several more slow searches.
-                let most = if limit.is_infinite() && is_frequent && self.write_cpu > LARGE.0 { LARGE.1 } else { limit };
-                let limit =
-                    if is_slow { (limit.min(flood.inside as f64) / 2.0).clamp(1.0, most) } else { limit * 1.15 };
+                let most =
+                    if limit.is_infinite() && is_frequent && self.are_large(&flood) { LARGE_AT_ONCE } else { limit };
+                // Searches that run side by side have all met the same limit, so they share one step.
+                let step = |factor: f64| factor.powf(1.0 / at_once as f64);
+                let limit = match is_slow {
+                    true => (limit.min(flood.inside as f64) * step(0.5)).clamp(1.0, most),
+                    false => limit * step(1.15),
+                };
                 self.limit = Some((limit, now + KEPT));
             }
         }

@@ -47,9 +47,9 @@ impl Writer<'_> {
     fn budgets(&mut self, parts: &Parts) -> fmt::Result {
         let (cpu, spent) = parts.pool.as_ref().map(|pool| pool.usage()).unwrap_or_default();
         let budgets = [
-            ("search_places", parts.searches.places.usage()),
-            ("scan_places", parts.scans.places.usage()),
-            ("ingest_places", parts.ingest.places.usage()),
+            ("search_places", parts.searches.usage()),
+            ("scan_places", parts.scans.usage()),
+            ("ingest_places", parts.ingest.usage()),
             ("memory_bytes", parts.memory.total()),
             ("read_slots", parts.reader.flights.slots.usage()),
             ("cpu_threads", cpu),

@@ -4,6 +4,9 @@
 //! the event loops. A task on each loop takes only short steps, of teams that are behind or have no queue. After each slice
 //! it lets the loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most.
 //!
+//! A slice can't be interrupted, and some take long. So while other teams have all the threads, a spare one takes the long steps of
+//! a team that is behind, and the operating system shares the cores.
+//!
 //! Beside other busy programs, threads of a low priority can be kept from a core for seconds. The loops then take all short steps.
 //!
 //! Of one request's tasks the oldest goes first. They then finish one after another, which frees their memory sooner
@@ -11,6 +14,7 @@
 
 use std::{
     cell::Cell,
+    future::poll_fn,
     io,
     pin::Pin,
     sync::{
@@ -30,7 +34,7 @@ use tokio::{runtime::Handle, time::Instant};
 use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
-    door::Door,
+    door::Doors,
     fair::{Class, FairQueue, Pressing, Ticket},
     pace::Pacer,
     thread_clock::ThreadClock,
@@ -69,6 +73,7 @@ pub(crate) enum Length {
 enum Worker {
     Thread,
     Loop,
+    Spare,
 }
 
 struct Job {
@@ -95,7 +100,9 @@ struct State {
     cores: usize,
     loops: usize,
     /// How many workers of each kind are in a slice.
-    running: [usize; 2],
+    running: [usize; 3],
+    /// Whose slices the threads are in.
+    on_threads: Vec<u32>,
     /// How many workers there are on the loops.
     on_loops: usize,
     /// How many threads are on upkeep. Its slices are long, so it leaves one for searches and writes if there are two.
@@ -109,7 +116,7 @@ struct State {
     delay: Option<(Duration, Instant)>,
     waited: Duration,
     spent: [Duration; 3],
-    turns: [u64; 2],
+    turns: [u64; 3],
     closed: bool,
 }
 
@@ -157,6 +164,19 @@ impl State {
         (next, first)
     }
 
+    fn next_for_spare(&self) -> Option<Ticket> {
+        if self.on_threads.len() < self.cores || self.running[Worker::Spare as usize] > 0 {
+            return None;
+        }
+        let is_held_up = |&(Ticket { class, team, .. }, job): &(Ticket, &Job)| {
+            job.length == Length::Long
+                && class != Class::Upkeep
+                && self.queue.is_behind(class, team)
+                && !self.on_threads.contains(&team)
+        };
+        self.queue.first_heads(self.cores + 1).find(is_held_up).map(|(ticket, _)| ticket)
+    }
+
     /// Whether a short step is on a thread, or waits for one.
     fn relies_on_threads(&self) -> bool {
         let next = || self.queue.get(self.next().0[Worker::Thread as usize]?);
@@ -164,15 +184,18 @@ impl State {
     }
 
     fn pop(&mut self, worker: Worker) -> Option<Job> {
-        let (next, first) = self.next();
-        // A thread that is awake can start a short step sooner than a loop can be told to.
-        let takes_any = worker == Worker::Thread && self.stalled_until.is_none();
-        let ticket = if takes_any { first } else { next[worker as usize] }?;
+        let ticket = match worker {
+            Worker::Spare => self.next_for_spare(),
+            // A thread that is awake can start a short step sooner than a loop can be told to.
+            Worker::Thread if self.stalled_until.is_none() => self.next().1,
+            _ => self.next().0[worker as usize],
+        }?;
         let job = self.queue.take(ticket)?;
         self.pressing.take(ticket);
         self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
         let waited = job.since.elapsed();
         self.running[worker as usize] += 1;
+        self.on_threads.extend((worker == Worker::Thread).then_some(job.account.team));
         self.turns[worker as usize] += 1;
         self.on_upkeep += usize::from(job.account.class == Class::Upkeep);
         self.waited += waited;
@@ -192,6 +215,7 @@ impl State {
 struct Shared {
     state: Mutex<State>,
     idle: Condvar,
+    idle_spare: Condvar,
     runtime: Handle,
     after_slice: OnceLock<fn()>,
     pacer: Arc<Pacer>,
@@ -203,19 +227,19 @@ pub(crate) struct Pool {
     cores: usize,
     spawned: AtomicU64,
     /// The door for searches, which keeps the queue here short by having them wait outside.
-    searches: Arc<Door>,
+    searches: Arc<Doors>,
 }
 
 impl Pool {
-    pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>, searches: Arc<Door>) -> io::Result<Self> {
+    pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>, searches: Arc<Doors>) -> io::Result<Self> {
         let (queue, loops) = (FairQueue::new(HEAD_START.as_nanos()), runtime.metrics().num_workers());
         let state = State { queue, cores, loops, ..State::default() };
-        let (state, idle, after_slice) = (Mutex::new(state), Default::default(), OnceLock::new());
-        let shared = Arc::new(Shared { state, idle, runtime: runtime.clone(), after_slice, pacer });
+        let (state, (idle, idle_spare, after_slice)) = (Mutex::new(state), Default::default());
+        let shared = Arc::new(Shared { state, idle, idle_spare, runtime: runtime.clone(), after_slice, pacer });
         let pool = Self { shared, cores, spawned: AtomicU64::new(0), searches };
-        for _ in 0..cores {
+        for worker in std::iter::repeat_n(Worker::Thread, cores).chain([Worker::Spare]) {
             let shared = pool.shared.clone();
-            std::thread::Builder::new().name("pool".into()).stack_size(8 << 20).spawn(move || shared.serve())?;
+            std::thread::Builder::new().name("pool".into()).stack_size(8 << 20).spawn(move || shared.serve(worker))?;
         }
         Ok(pool)
     }
@@ -252,11 +276,30 @@ impl Pool {
         None
     }
 
+    /// Polls a future out of turn, such as a read that must be timed, and charges a search's team for it once it ends.
+    pub async fn charging<T>(pool: Option<Arc<Self>>, account: Arc<Account>, mut future: BoxFuture<'static, T>) -> T {
+        let pool = pool.filter(|_| account.class == Class::Search);
+        let mut bill = scopeguard::guard(Duration::ZERO, |cpu| {
+            let Some(pool) = &pool else { return };
+            account.request.cpu.fetch_add(cpu.as_nanos() as u64, Relaxed);
+            let (flow, mut state) = (account.flow(), pool.shared.state.lock());
+            state.spent[flow.class as usize] += cpu;
+            state.queue.charge(flow, cpu.as_nanos());
+        });
+        poll_fn(|context| {
+            let before = pool.is_some().then(thread_cpu);
+            let polled = future.as_mut().poll(context);
+            *bill += before.map_or(Duration::ZERO, |before| thread_cpu().saturating_sub(before));
+            polled
+        })
+        .await
+    }
+
     pub fn after_each_slice(&self, chore: fn()) {
         _ = self.shared.after_slice.set(chore);
     }
 
-    /// Moves a refused request to the front of its team. Its tasks need a turn each to be dropped, and hold memory.
+    /// Moves a refused request to the front of its team. Its tasks keep its account and its results until each has had a turn.
     pub fn promote(&self, account: &Account) {
         account.forget_service();
         self.shared.state.lock().queue.charge(account.flow(), 0);
@@ -280,7 +323,8 @@ impl Pool {
 
     /// How many slices the threads and the loops have run.
     pub fn turns(&self) -> [u64; 2] {
-        self.shared.state.lock().turns
+        let [threads, loops, spare] = self.shared.state.lock().turns;
+        [threads + spare, loops]
     }
 }
 
@@ -288,6 +332,7 @@ impl Drop for Pool {
     fn drop(&mut self) {
         self.shared.state.lock().closed = true;
         self.shared.idle.notify_all();
+        self.shared.idle_spare.notify_all();
     }
 }
 
@@ -306,6 +351,7 @@ impl Shared {
     /// Sees that a worker is on its way for each kind's next job. That one calls another if it leaves work behind.
     fn call_workers(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
         let [for_thread, for_loop] = state.next().0.map(|next| next.is_some());
+        let for_spare = state.next_for_spare().is_some();
         let for_loop =
             for_loop && state.on_loops == state.running[Worker::Loop as usize] && state.on_loops < state.loops;
         state.on_loops += usize::from(for_loop);
@@ -315,6 +361,9 @@ impl Shared {
         drop(state);
         if for_thread {
             self.idle.notify_one();
+        }
+        if for_spare {
+            self.idle_spare.notify_one();
         }
         if for_loop {
             self.runtime.spawn(self.clone().serve_on_loop());
@@ -352,24 +401,30 @@ impl Shared {
         })
     }
 
-    fn serve(self: &Arc<Self>) {
+    fn serve(self: &Arc<Self>, worker: Worker) {
         let _context = self.runtime.enter();
-        crate::priority::lower_thread();
+        let idle = if worker == Worker::Spare {
+            crate::priority::lower_spare_thread();
+            &self.idle_spare
+        } else {
+            crate::priority::lower_thread();
+            &self.idle
+        };
         let (clock, mut state) = (ThreadClock::own(), self.state.lock());
         loop {
-            let mut job = state.pop(Worker::Thread);
+            let mut job = state.pop(worker);
             if job.is_none() && state.queue.len() > 0 {
                 self.call_workers(state);
                 state = self.state.lock();
-                job = state.pop(Worker::Thread);
+                job = state.pop(worker);
             }
             match job {
                 Some(job) => {
                     self.call_workers(state);
-                    state = self.run(Worker::Thread, job, clock);
+                    state = self.run(worker, job, clock);
                 }
                 None if state.closed => return,
-                None => self.idle.wait(&mut state),
+                None => idle.wait(&mut state),
             }
         }
     }
@@ -408,11 +463,16 @@ impl Shared {
         }
         drop(served);
         // The account goes before the lock is taken: dropping it may free memory, and so wake a task.
-        let flow = account.flow();
+        let (flow, team) = (account.flow(), account.team);
         let awake = awake.map(move |task| Job::new(task, number, length, account));
 
         let mut state = self.state.lock();
         state.running[worker as usize] -= 1;
+        if worker == Worker::Thread
+            && let Some(at) = state.on_threads.iter().position(|&other| other == team)
+        {
+            state.on_threads.swap_remove(at);
+        }
         state.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
         state.on_upkeep -= usize::from(flow.class == Class::Upkeep);
         state.spent[flow.class as usize] += cpu;

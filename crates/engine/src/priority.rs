@@ -15,6 +15,11 @@ pub(crate) fn lower_thread() {
     set(10, Duration::from_millis(6));
 }
 
+/// The same for one that interrupts the others that give way.
+pub(crate) fn lower_spare_thread() {
+    set(10, Duration::from_micros(300));
+}
+
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "a system call that no library wraps")]
 fn set(nicer_by: i32, time_slice: Duration) {

@@ -9,6 +9,7 @@ pub mod metrics;
 pub mod objects;
 pub mod peer;
 pub mod random;
+pub mod rounds;
 pub mod small_files;
 pub mod space;
 mod tasks;

@@ -6,12 +6,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
-use tokio::{
-    sync::Mutex,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Members;
 use crate::{
@@ -19,6 +17,7 @@ use crate::{
         Context,
         fault::{Fault, Outcome},
         peer::{Call, Service},
+        rounds::Rounds,
     },
     bucket::Bucket,
     ledger::{
@@ -137,6 +136,11 @@ impl Told {
     fn holds_at(&self, own: Reading) -> bool {
         self.own.is_fresh() && self.own.is_near(own)
     }
+
+    /// A clock that the others confirm is more exact than their answers, which took a while.
+    fn best(&self, own: Reading) -> Reading {
+        if self.others.is_near(own) { own } else { self.others }
+    }
 }
 
 /// What most members' clocks have reached, with their jumps and without, and what the bucket's has.
@@ -153,42 +157,57 @@ impl Vouched {
     }
 }
 
+/// The last reading of some clocks, and the rounds that take the next.
+#[derive(Clone, Default)]
+struct Source {
+    last: Arc<Mutex<Option<Told>>>,
+    rounds: Rounds<Reading>,
+}
+
 /// Tells the time from the members' clocks and the bucket's.
+#[derive(Clone)]
 pub struct Clocks {
     cx: Arc<Context>,
     bucket: Arc<Bucket>,
     members: Arc<Members>,
-    /// Whoever takes the next reading holds the lock.
-    by_bucket: Arc<Mutex<Option<Told>>>,
-    by_members: Mutex<Option<Told>>,
+    by_bucket: Source,
+    by_members: Source,
     /// The last time that most members agreed on, or this node and the bucket.
-    confirmed: Arc<parking_lot::Mutex<Option<Reading>>>,
+    confirmed: Arc<Mutex<Option<Reading>>>,
 }
 
 impl Clocks {
     pub fn new(bucket: &Arc<Bucket>, members: &Arc<Members>) -> Self {
         let (cx, bucket, members) = (members.cx.clone(), bucket.clone(), members.clone());
-        Self { cx, bucket, members, by_bucket: Arc::default(), by_members: Mutex::default(), confirmed: Arc::default() }
+        let (by_bucket, by_members, confirmed) = Default::default();
+        Self { cx, bucket, members, by_bucket, by_members, confirmed }
     }
 
     /// A time that the bucket's clock has reached. The reading outlasts its caller, so a retry finds it however slow that is.
     pub async fn bucket_clock(&self) -> Outcome<u64> {
         self.bucket.is_kept()?;
-        let (mut last, own) = (self.by_bucket.clone().lock_owned().await, Reading::own(&self.cx));
-        if let Some(told) = last.filter(|told| told.holds_at(own)) {
-            return Ok(told.others.now());
+        match self.known_of_bucket() {
+            Some(known) => Ok(known.now()),
+            None => Ok(self.by_bucket.rounds.join(|| self.clone().ask_bucket()).await?.now()),
         }
-        let (store, name) = (self.cx.engine.store().clone(), self.bucket.charter.name("clock"));
-        let confirmed = self.confirmed.clone();
-        let read = async move {
-            let others = Reading::new(store.read_clock(&name).await?);
-            *last = Some(Told { others, own: Reading::new(own.now()) });
-            if own.now().abs_diff(others.time) <= STALE {
-                *confirmed.lock() = Some(own);
-            }
-            Ok(others.time)
-        };
-        tokio::spawn(read).await.map_err(Fault::unavailable)?
+    }
+
+    fn known_of_bucket(&self) -> Option<Reading> {
+        let (last, own) = (*self.by_bucket.last.lock(), Reading::own(&self.cx));
+        last.filter(|told| told.holds_at(own)).map(|told| told.others)
+    }
+
+    async fn ask_bucket(self) -> Outcome<Reading> {
+        if let Some(known) = self.known_of_bucket() {
+            return Ok(known);
+        }
+        let own = Reading::own(&self.cx);
+        let others = Reading::new(self.cx.engine.store().read_clock(&self.bucket.charter.name("clock")).await?);
+        *self.by_bucket.last.lock() = Some(Told { others, own: Reading::new(own.now()) });
+        if own.now().abs_diff(others.time) <= STALE {
+            *self.confirmed.lock() = Some(own);
+        }
+        Ok(others)
     }
 
     async fn bucket_clock_if_quick(&self) -> Option<Reading> {
@@ -197,20 +216,26 @@ impl Clocks {
 
     /// The time for what is saved or judged now. It needs no more nodes than a write does, and usually no call.
     pub async fn time(&self) -> Outcome<AgreedTime> {
-        let tell = async {
-            let (mut last, own) = (self.by_members.lock().await, Reading::own(&self.cx));
-            let holds = |it: &Told| it.holds_at(own) && (it.others.is_near(own) || it.own.at.elapsed() < FRESH.1);
-            let others = match last.filter(holds) {
-                Some(told) => told.others,
-                None => {
-                    let others = self.likeliest().boxed().await?;
-                    last.insert(Told { others, own }).others
-                }
-            };
-            // A clock that the others confirm is more exact than their answers, which took a while.
-            Ok(AgreedTime(if others.is_near(own) { own } else { others }))
-        };
-        timeout(TELLING.0, tell).await.map_err(|_| too_few_clocks())?
+        if let Some(known) = self.known_of_members() {
+            return Ok(AgreedTime(known));
+        }
+        let round = self.by_members.rounds.join(|| self.clone().ask_members());
+        timeout(TELLING.0, round).await.map_err(|_| too_few_clocks())?.map(AgreedTime)
+    }
+
+    fn known_of_members(&self) -> Option<Reading> {
+        let (last, own) = (*self.by_members.last.lock(), Reading::own(&self.cx));
+        let holds = |it: &Told| it.holds_at(own) && (it.others.is_near(own) || it.own.at.elapsed() < FRESH.1);
+        last.filter(holds).map(|told| told.best(own))
+    }
+
+    async fn ask_members(self) -> Outcome<Reading> {
+        if let Some(known) = self.known_of_members() {
+            return Ok(known);
+        }
+        let own = Reading::own(&self.cx);
+        let others = timeout(TELLING.0, self.likeliest().boxed()).await.map_err(|_| too_few_clocks())??;
+        Ok(self.by_members.last.lock().insert(Told { others, own }).best(own))
     }
 
     /// Without a majority, a third clock chooses between two: the bucket's, or else the time that was last confirmed. If there

@@ -38,8 +38,8 @@ pub struct Awaited {
     has_any: Notify,
     /// Each call that is held back has a copy.
     held: Arc<()>,
-    /// Those who wait for the same thing share one call, which any of them makes. Each has their number.
-    shared: Mutex<BTreeMap<Changed, Shared>>,
+    /// Those who wait for the same thing in the same team's turns share one call, which any of them makes. Each has their number.
+    shared: Mutex<BTreeMap<(TeamId, Changed), Shared>>,
     across: across::Watched,
 }
 
@@ -68,9 +68,10 @@ impl Reading {
             return Box::pin(self.changed_across(caller, snapshot)).await;
         }
         let call = Changed(caller.team, self.tokens(caller.team).read("after", snapshot)?);
+        let key = (caller.account(), call);
         let answer = {
             let mut shared = self.awaited.shared.lock();
-            let (count, answer) = shared.entry(call).or_default();
+            let (count, answer) = shared.entry(key).or_default();
             *count += 1;
             if answer.initialized() {
                 *answer = Arc::default();
@@ -79,8 +80,8 @@ impl Reading {
         };
         scopeguard::defer! {
             let mut shared = self.awaited.shared.lock();
-            let left = shared.remove(&call).filter(|(count, _)| *count > 1);
-            shared.extend(left.map(|(count, answer)| (call, (count - 1, answer))));
+            let left = shared.remove(&key).filter(|(count, _)| *count > 1);
+            shared.extend(left.map(|(count, answer)| (key, (count - 1, answer))));
         }
         answer.get_or_init(|| Box::pin(self.changed_or_unknown(call))).await;
         Ok(())

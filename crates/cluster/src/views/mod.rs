@@ -7,14 +7,7 @@ mod expiry;
 mod keys;
 mod owners;
 
-use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use catalog::LazyCatalog;
 pub use catalog::{Catalog, Outlines};
@@ -27,7 +20,10 @@ use tidewrack_engine::Charge;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    base::fault::{Fault, Outcome},
+    base::{
+        fault::{Fault, Outcome},
+        rounds::Rounds,
+    },
     ledger::{Answer, Query, TeamCommand, TeamId, View},
     ledger_client::LedgerClient,
 };
@@ -69,13 +65,31 @@ pub struct Views {
 
 #[derive(Default)]
 struct Slot {
-    /// How many barriers have been started.
-    started: AtomicU64,
-    /// The number of the last that has ended. Whoever makes the next holds its lock.
-    ended: tokio::sync::Mutex<u64>,
-    /// The view that it brought.
+    barriers: Rounds<Current>,
+    /// The view that the last of them brought.
     last: Mutex<Option<Current>>,
     charge: Mutex<Option<Charge>>,
+}
+
+impl Slot {
+    async fn pass_barrier(self: Arc<Self>, ledger: Arc<LedgerClient>, team: TeamId) -> Outcome<Current> {
+        let since = self.last.lock().as_ref().map(|current| current.view.version);
+        let began = Instant::now();
+        let answer = ledger.query(ledger.group_of(team), Query::View { team, since }).await?;
+        if began.elapsed() > SLOW {
+            tracing::debug!(group = ledger.group_of(team), took = ?began.elapsed(), "a read barrier was slow");
+        }
+        let Answer::View(update) = answer else { return Err(Fault::garbled()) };
+        let mut current = self.last.lock().take().unwrap_or_default();
+        let layout = current.view.layout;
+        update.apply_to(&mut current.view);
+        if current.view.layout != layout {
+            current.catalog = Arc::new(current.catalog.next());
+        }
+        *self.charge.lock() = Some(ledger.charge_for(&current.view));
+        *self.last.lock() = Some(current.clone());
+        Ok(current)
+    }
 }
 
 impl Views {
@@ -97,8 +111,8 @@ impl Views {
     }
 
     pub fn forget_idle(&self) {
-        let is_heavy = |slot: &Slot| {
-            slot.ended.try_lock().is_ok() && slot.last.lock().iter().any(|current| current.view.marks.len() > HEAVY.1)
+        let is_heavy = |slot: &Arc<Slot>| {
+            Arc::strong_count(slot) == 1 && slot.last.lock().iter().any(|current| current.view.marks.len() > HEAVY.1)
         };
         self.slots.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
     }
@@ -145,31 +159,7 @@ impl Views {
     /// The team's view, with every change that was acknowledged before this call.
     pub async fn latest(&self, team: TeamId) -> Outcome<Current> {
         let slot = self.slot(team);
-        let arrived = slot.started.load(Ordering::SeqCst);
-        let barrier = async {
-            let mut ended = slot.ended.lock().await;
-            // Callers share a barrier, but only one that started after they arrived.
-            if let Some(current) = slot.last.lock().as_ref().filter(|_| *ended > arrived) {
-                return Ok(current.clone());
-            }
-            let number = slot.started.fetch_add(1, Ordering::SeqCst) + 1;
-            let since = slot.last.lock().as_ref().map(|current| current.view.version);
-            let began = Instant::now();
-            let answer = self.ledger.query(self.ledger.group_of(team), Query::View { team, since }).await?;
-            if began.elapsed() > SLOW {
-                tracing::debug!(group = self.ledger.group_of(team), took = ?began.elapsed(), "a read barrier was slow");
-            }
-            let Answer::View(update) = answer else { return Err(Fault::garbled()) };
-            let mut current = slot.last.lock().take().unwrap_or_default();
-            let layout = current.view.layout;
-            update.apply_to(&mut current.view);
-            if current.view.layout != layout {
-                current.catalog = Arc::new(current.catalog.next());
-            }
-            *slot.charge.lock() = Some(self.ledger.charge_for(&current.view));
-            (*slot.last.lock(), *ended) = (Some(current.clone()), number);
-            Ok(current)
-        };
+        let barrier = slot.barriers.join(|| slot.clone().pass_barrier(self.ledger.clone(), team));
         let silent = || Fault::unavailable("no majority of the team's ledger group answers");
         timeout(BARRIER_PATIENCE, barrier).await.unwrap_or_else(|_| Err(silent()))
     }

@@ -14,7 +14,7 @@ use crate::{
     spans::Version,
 };
 
-/// With more requests than this undecided at one instant, trying every subset takes too long.
+/// With more requests than this undecided at one instant, trying every subset takes too long. Only the earliest so many are tried.
 const MOST_UNDECIDED: usize = 10;
 
 /// A request was saved after one moment and, unless that is `NEVER`, before another.
@@ -140,12 +140,12 @@ impl<'a> Checker<'a> {
                 |number: usize| self.history.writes[number].spans.iter().any(|span| read.question.covers(&span.key));
             let undecided: Vec<_> =
                 (0..saved.len()).filter(|&at| !saved[at] && self.windows[at].after <= instant && matters(at)).collect();
-            if undecided.len() > MOST_UNDECIDED {
-                skipped = true;
-                continue;
-            }
-            for subset in 0..1 << undecided.len() {
-                undecided.iter().enumerate().for_each(|(bit, &number)| saved[number] = subset >> bit & 1 == 1);
+            let is_many = undecided.len() > MOST_UNDECIDED;
+            skipped |= is_many;
+            for choice in 0..if is_many { undecided.len() + 1 } else { 1 << undecided.len() } {
+                for (at, &number) in undecided.iter().enumerate() {
+                    saved[number] = if is_many { at < choice } else { choice >> at & 1 == 1 };
+                }
                 match self.compare(read, &saved) {
                     Ok(()) => return Ok(true),
                     Err(mismatch) => drop(first_mismatch.get_or_insert(mismatch)),

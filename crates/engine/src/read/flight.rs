@@ -33,6 +33,7 @@ use crate::{
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
     page::{PAGE, Run},
+    pool::Pool,
     store::{MOST_DAMAGED, Turn},
 };
 
@@ -81,6 +82,7 @@ pub(crate) struct Counters {
 
 pub(crate) struct Flights {
     store: Store,
+    pool: Option<Arc<Pool>>,
     pub slots: Arc<Budget>,
     pub counters: Counters,
     beside_pages: Arc<Budget>,
@@ -108,12 +110,13 @@ fn is_recent(time: &Mutex<Option<Instant>>) -> bool {
 }
 
 impl Flights {
-    pub fn new(store: Store, slots: Size, cores: usize) -> Arc<Self> {
+    pub fn new(store: Store, pool: Option<Arc<Pool>>, slots: Size, cores: usize) -> Arc<Self> {
         let (counters, airborne, standing_by, tickets, last_failure, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots), Mutex::new(Hedging::new()));
         let allowance = Mutex::new(Allowance::new(cores));
         Arc::new(Self {
             store,
+            pool,
             slots,
             counters,
             beside_pages: Budget::new(Size {
@@ -234,7 +237,8 @@ impl Flights {
         }
         let (flights, for_copy) =
             (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
-        tokio::spawn(async move {
+        let payer = account.clone();
+        let flight = async move {
             let first_turn = Mutex::new(Some(turn));
             let attempt = |patience| flights.attempt(&account, &run, first_turn.lock().take(), patience, is_urgent);
             let mut copies = FuturesUnordered::new();
@@ -251,7 +255,8 @@ impl Flights {
                 }
                 () = flights.abandoned(key, &sender) => {}
             }
-        });
+        };
+        tokio::spawn(Pool::charging(self.pool.clone(), payer, Box::pin(flight)));
         receiver
     }
 

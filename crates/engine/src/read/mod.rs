@@ -153,7 +153,8 @@ impl Reader {
             return Ok(gather.finish());
         }
         // The waiting is done on the runtime, so that the caller is woken once and not for every request.
-        let rest = Spawned::new(async move { read.complete(on_disk, absent, &mut gather).await.map(|()| gather) });
+        let rest = async move { read.complete(on_disk, absent, &mut gather).await.map(|()| gather) };
+        let rest = Spawned::new(Pool::charging(self.pool.clone(), account.clone(), Box::pin(rest)));
         Ok(rest.join().await.ok_or_else(StoreError::stopping)??.finish())
     }
 

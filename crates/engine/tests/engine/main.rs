@@ -6,6 +6,7 @@
 mod credentials;
 mod dialects;
 mod door;
+mod isolation;
 mod memory;
 mod pool;
 mod reads;

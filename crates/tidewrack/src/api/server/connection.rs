@@ -123,7 +123,7 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
             let mut seat = server.lobby.seat(client.clone());
             seat.update(1, true);
             tokio::select! {
-                stream = Box::pin(timeout(PATIENCE, tls.0.accept(stream))) => Box::new(stream.ok()?.ok()?),
+                stream = Box::pin(timeout(PATIENCE, server.shake_hands(tls.0.accept(stream).boxed()))) => Box::new(stream.ok()?.ok()?),
                 () = client.changed.notified() => return None,
             }
         }

@@ -147,6 +147,14 @@ impl Server {
         }
     }
 
+    /// Has a handshake take its turns.
+    async fn shake_hands<T: Send + 'static>(&self, handshake: BoxFuture<'static, T>) -> T {
+        match &self.bouncer {
+            Some(bouncer) => bouncer.api.node.engine().handshake(handshake).await,
+            None => handshake.await,
+        }
+    }
+
     /// Whether clients have had time to hear that it is stopping. What is not a request in flight then holds it up no longer.
     fn has_given_notice(&self) -> bool {
         self.stopping_since.get().is_some_and(|since| since.elapsed() > PATIENCE)
