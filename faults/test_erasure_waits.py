@@ -1,10 +1,11 @@
 """A deletion waits for all that may hold its trace, and for nothing that was written without it."""
 
+import os
 from contextlib import closing
 
 from rig import bug, expect, takes, wait
 from rig.files import holding
-from rig.otlp import span
+from rig.otlp import blob, span
 from rig.proxies import HOLD, StoreProxy
 
 SECRET = b"zqcanaryofthedeletedtrace"
@@ -20,22 +21,24 @@ def behind_proxy(rig, **faults):
 
 
 @takes(75)
-@bug(386, strict=False)
-def test_bug386_a_deletion_waits_for_a_listing_of_uploads_after_a_crash(rig):
+def test_bug386_an_upload_that_may_not_be_listed_is_aborted_before_a_deletion_ends(rig):
     site, proxy, key = behind_proxy(rig)
-    held = []
-    proxy.rule = lambda method, target: held.append(target) or HOLD if method == "PUT" and "/data/" in target else None
-    site.put(key, [span(1, 1, name=SECRET)])
-    assert wait(lambda: held, 30)
+
+    def deny_listing(method, target):
+        return DENIED if method == "GET" and "?uploads" in target else None
+
+    proxy.rule = lambda method, target: HOLD if "partNumber=2" in target else deny_listing(method, target)
+    site.put(key, [span(1, n, blob("b", os.urandom(200_000) + SECRET + os.urandom(200_000))) for n in range(1, 20)])
+    assert wait(lambda: proxy.held and holding(site.store_folder(), SECRET), 60)
     site.kill(0)
-    proxy.rule = lambda method, target: DENIED if method == "GET" and "?uploads" in target else None
+    proxy.rule = deny_listing
     site.serve(0, bucket=proxy.url("/live"))
     site.flush()
     site.delete(key, 1)
-    expect(not site.erased("acme", 50), "the deletion is done, though the killed seal may have left parts")
-    expect(b"s3:ListBucketMultipartUploads" in site.must("status", node=0), "the status does not say why")
-    proxy.rule = lambda *_: None
-    expect(site.erased("acme", 90), "the permission changed nothing")
+    assert site.erased("acme", 120)
+    left = holding(site.store_folder(), SECRET)
+    expect(not left, f"no deletion is pending, and the text is in {left}")
+    expect(not site.objects(containing="uploads/"), "notes of uploads are left")
 
 
 @takes(90)

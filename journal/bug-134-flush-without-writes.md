@@ -31,6 +31,6 @@ One that refuses only segments, or only checkpoints, passes that write. A flush 
 A node remembers a write that has failed for 2 s, or was given up, until 3 s after its last failure. Once a seal or a checkpoint has taken 2.5 s, the flush asks its holders or its leader.
 A node tells only if the general write passes, since one that can write nothing stands aside and others seal for it. The failing write may be another job's, so a slow flush can be refused for that too.
 
-A write that is never answered looks like a slow one, so a store that swallows only segments still takes the minute.
+A write that is never answered counts too, [since bug 397](bug-397-slow-bucket-fails-revocations.md).
 
 The test is `flush_is_refused_in_time_by_a_store_that_refuses_only_some_writes` in `faults/`.

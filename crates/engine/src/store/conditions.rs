@@ -70,6 +70,12 @@ impl Store {
         self.endpoints.iter().find_map(|endpoint| endpoint.backoff.refusal())
     }
 
+    /// The same, or that one keeps going unanswered.
+    pub fn hindered_write(&self) -> Option<StoreError> {
+        let is_ignored = || self.endpoints.iter().any(|endpoint| endpoint.backoff.ignores_a_write());
+        self.failing_write().or_else(|| is_ignored().then(StoreError::silent))
+    }
+
     /// Sees that the first endpoint allows writes, with one whose condition can't hold. The error is fit for anyone to read.
     pub async fn may_write(&self) -> Result<(), StoreError> {
         let outcome = self.endpoints[0].try_writing().await;

@@ -122,7 +122,7 @@ impl Store {
 impl Endpoint {
     /// The length is not known beforehand, so a reply may take any time, and is given up only when it falls silent. An object
     /// whose replies keep breaking off at an [unreadable](super::unreadable) byte has no bytes, and so fails its checksum.
-    async fn read_whole(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, StoreError> {
+    pub(super) async fn read_whole(&self, path: &Path) -> Result<Option<(ObjectMeta, Bytes)>, StoreError> {
         let open = || async {
             match self.objects.get(path).await {
                 Err(object_store::Error::NotFound { .. }) => Ok(None),

@@ -24,6 +24,8 @@ const LARGE: u64 = 256 << 10;
 const MOST_SLOWNESS: u32 = 4;
 /// With their doubling, so many tries of a small request take about [`PATIENCE`].
 const MOST_UNANSWERED: u32 = 5;
+/// After so many a write counts as ignored, unless one has succeeded that late within this time.
+const IGNORED: (u32, Duration) = (2, Duration::from_secs(600));
 const COMPLETING: Duration = Duration::from_secs(900);
 /// Failures in a row that say nothing about the next request, unless the store asks to be spared.
 pub(super) const CHANCE_FAILURES: u32 = 2;
@@ -97,6 +99,9 @@ pub(super) struct Backoff {
     slowness: AtomicU32,
     /// When a write last failed that had kept failing or was given up, and why. It is forgotten if that write succeeds.
     refused: Mutex<Option<(Instant, StoreError)>>,
+    /// How many writes under way are [`IGNORED`], and when one last succeeded all the same.
+    ignored: AtomicU32,
+    answered_late: Mutex<Option<Instant>>,
 }
 
 impl Backoff {
@@ -129,6 +134,11 @@ impl Backoff {
         self.refused.lock().clone().filter(|(at, _)| at.elapsed() < STALL).map(|(_, cause)| cause)
     }
 
+    /// Whether a write keeps going unanswered, for longer than the store has been seen to need.
+    pub fn ignores_a_write(&self) -> bool {
+        self.ignored.load(Relaxed) > 0 && self.answered_late.lock().is_none_or(|at| at.elapsed() > IGNORED.1)
+    }
+
     /// Repeats a request until it succeeds, or has failed for too long.
     pub async fn persist<T, F>(&self, timeout: Timeout, mut request: impl FnMut() -> F) -> Result<T, StoreError>
     where
@@ -146,6 +156,7 @@ impl Backoff {
         let (start, mut unanswered, mut failures, mut failing_since) = (Instant::now(), 0, 0, None);
         let (mut tries, mut sent, mut usual) = (FuturesUnordered::from_iter([request()]), start, allowed());
         let (mut next, mut noted) = (sent + usual * (1 << slowness), None);
+        let mut ignored = None;
         loop {
             tokio::select! {
                 biased;
@@ -156,6 +167,9 @@ impl Backoff {
                             self.slowness.store(needed.unwrap_or(MOST_SLOWNESS), Relaxed);
                         }
                         self.refused.lock().take_if(|(at, _)| Some(*at) == noted);
+                        if ignored.is_some() {
+                            *self.answered_late.lock() = Some(Instant::now());
+                        }
                         return Ok(value);
                     }
                     Err(_) if !tries.is_empty() => {}
@@ -194,6 +208,10 @@ impl Backoff {
                         }
                         if timeout.awaited.is_none() {
                             tries.clear();
+                            if timeout.is_write && unanswered == IGNORED.0 {
+                                self.ignored.fetch_add(1, Relaxed);
+                                ignored = Some(scopeguard::guard((), |()| _ = self.ignored.fetch_sub(1, Relaxed)));
+                            }
                         }
                     }
                     tries.push(request());
@@ -242,6 +260,23 @@ mod tests {
             }
         };
         assert_eq!(backoff.persist(Timeout::COMPLETION, complete).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_counts_as_ignored_only_until_the_store_is_known_to_be_that_slow() {
+        let backoff = Backoff::default();
+        let slow = async || {
+            sleep(Duration::from_millis(3_500)).await;
+            Ok(())
+        };
+        for expected in [true, false] {
+            let look = async {
+                sleep(Duration::from_secs(4)).await;
+                backoff.ignores_a_write()
+            };
+            assert_eq!(tokio::join!(backoff.persist(Timeout::writing(100), slow), look), (Ok(()), expected));
+            assert!(!backoff.ignores_a_write());
+        }
     }
 
     /// A backup has 32 parts in flight, and each gets an equal share of the link.

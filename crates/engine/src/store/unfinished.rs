@@ -1,31 +1,36 @@
 //! Multipart uploads that were neither completed nor aborted. Their parts stay in the bucket, and no listing of objects
 //! shows them. The general client can't list them.
+//!
+//! Where they may not be listed, each upload leaves a note of its id before its first part, and removes that when it has ended.
 
-use std::sync::Arc;
-
+use futures::TryStreamExt;
 use http::StatusCode;
-use object_store::path::Path;
+use object_store::{PutMode, path::Path};
 use serde::Deserialize;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Store, StoreError,
-    retry::Timeout,
+    Endpoint, Store, StoreError,
+    retry::{FIRST_TIMEOUT, Timeout},
     signed::{OrRefusal, Signed, read_reply},
-    upload::abort,
 };
+
+const NOTES: &str = "uploads";
 
 /// An upload of an object that has not ended.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Unfinished {
     /// The object that it would become.
     pub object: u128,
-    upload: String,
+    pub(super) upload: String,
+    pub(super) is_noted: bool,
 }
 
 /// What a store's endpoints say of their unfinished uploads.
 #[derive(Debug, Default, PartialEq)]
 pub struct UploadListing {
-    /// The uploads of those that tell.
+    /// The uploads of those that tell, and those that have a note.
     pub uploads: Vec<Unfinished>,
     /// Why one does not: it lacks the call, or the keys lack the permission.
     pub refusal: Option<String>,
@@ -76,13 +81,18 @@ impl Store {
         let mut listing = UploadListing::default();
         for (at, endpoint) in self.endpoints.iter().enumerate() {
             let Some(s3) = &endpoint.signed else { continue };
+            listing.uploads.extend(endpoint.noted_uploads().await?);
             let mut next = Some(Default::default());
             while let Some(after) = next.take() {
                 match endpoint.backoff.persist(Timeout::LISTING, || page(s3, &endpoint.prefix, &after)).await? {
                     Err(refusal) => listing.refusal = Some(refusal),
                     Ok(page) => {
                         let own = |Listed { key, upload_id }| {
-                            Some(Unfinished { object: self.id_at(at, Path::parse(key).ok()?)?, upload: upload_id })
+                            Some(Unfinished {
+                                object: self.id_at(at, Path::parse(key).ok()?)?,
+                                upload: upload_id,
+                                is_noted: false,
+                            })
                         };
                         listing.uploads.extend(page.upload.into_iter().filter_map(own));
                         next = page.is_truncated.then_some((page.next_key_marker, page.next_upload_id_marker));
@@ -96,9 +106,58 @@ impl Store {
     /// Removes an upload's parts, unless it has ended.
     pub async fn abort(&self, unfinished: &Unfinished) -> Result<(), StoreError> {
         let (index, path) = self.locate(unfinished.object);
-        let endpoint = &self.endpoints[index];
-        let Some(parts) = &endpoint.parts else { return Ok(()) };
-        abort(Arc::clone(parts), endpoint.backoff.clone(), path, unfinished.upload.clone()).await
+        self.endpoints[index].abort(&path, unfinished).await
+    }
+}
+
+impl Endpoint {
+    /// Whether an upload to this path would be listed, as far as one quick try tells.
+    pub(super) async fn lists_uploads(&self, path: &Path) -> bool {
+        let Some(s3) = &self.signed else { return true };
+        matches!(timeout(FIRST_TIMEOUT, page(s3, path, &Default::default())).await, Ok(Ok(Ok(_))))
+    }
+
+    fn note_of(&self, Unfinished { object, upload, .. }: &Unfinished) -> Path {
+        self.path(&format!("{NOTES}/{object:032x}-{:016x}", xxh3_64(upload.as_bytes())))
+    }
+
+    pub(super) async fn write_note(&self, unfinished: &Unfinished) -> Result<(), StoreError> {
+        self.put(&self.note_of(unfinished), &unfinished.upload.clone().into(), PutMode::Overwrite).await.map(drop)
+    }
+
+    pub(super) async fn remove_note(&self, unfinished: &Unfinished) -> Result<(), StoreError> {
+        if unfinished.is_noted {
+            let note = self.note_of(unfinished);
+            self.delete(std::slice::from_ref(&note)).await?;
+            self.erase_old_versions(&note).await.ok();
+        }
+        Ok(())
+    }
+
+    async fn noted_uploads(&self) -> Result<Vec<Unfinished>, StoreError> {
+        let mut uploads = Vec::new();
+        for note in self.list(NOTES).try_collect::<Vec<_>>().await? {
+            let object = note.filename().and_then(|name| u128::from_str_radix(name.get(..32)?, 16).ok());
+            if let Some(object) = object
+                && let Some((_, id)) = self.read_whole(&note).await?
+            {
+                let unfinished = Unfinished { object, upload: String::from_utf8_lossy(&id).into(), is_noted: true };
+                uploads.extend((self.note_of(&unfinished) == note).then_some(unfinished));
+            }
+        }
+        Ok(uploads)
+    }
+
+    pub(super) async fn abort(&self, path: &Path, unfinished: &Unfinished) -> Result<(), StoreError> {
+        let Some(parts) = &self.parts else { return Ok(()) };
+        let abort = || async {
+            match parts.abort_multipart(path, &unfinished.upload).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(()),
+                outcome => outcome,
+            }
+        };
+        self.backoff.persist(Timeout::moving(0), abort).await?;
+        self.remove_note(unfinished).await
     }
 }
 

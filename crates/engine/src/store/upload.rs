@@ -10,15 +10,15 @@ use std::{
 
 use bytes::Bytes;
 use object_store::{
-    MultipartId, ObjectStoreExt, PutMode, PutPayload,
+    ObjectStoreExt, PutMode, PutPayload,
     multipart::{MultipartStore, PartId},
     path::Path,
 };
 use tokio::time::{Instant, sleep};
 
 use super::{
-    Endpoint, Put, Store, StoreError,
-    retry::{Backoff, PATIENCE, Timeout},
+    Endpoint, Put, Store, StoreError, Unfinished,
+    retry::{PATIENCE, Timeout},
     s3::part_was_checked,
 };
 use crate::{
@@ -116,7 +116,7 @@ impl Upload {
         let multipart = match &mut self.multipart {
             Some(multipart) => multipart,
             none => {
-                none.insert(Multipart::start(parts.clone(), self.endpoint.backoff.clone(), self.path.clone()).await?)
+                none.insert(Multipart::start(parts.clone(), self.endpoint.clone(), self.path.clone(), self.id).await?)
             }
         };
         multipart.wait_until_in_flight(PARTS_IN_FLIGHT - 1).await?;
@@ -149,7 +149,7 @@ impl Upload {
         let uploaded = || Uploaded { len, may_return: tries.load(Relaxed) > 1 };
         if let Some(mut multipart) = multipart {
             multipart.send(buffer.into());
-            if multipart.complete(&endpoint, &tries).await? != Put::Checked {
+            if multipart.complete(&tries).await? != Put::Checked {
                 store.check(id, len, 0..len).await.map_err(failed)?;
             }
             return Ok(uploaded());
@@ -184,44 +184,61 @@ async fn on_runtime<T: Send + 'static>(
 
 struct Multipart {
     store: Arc<dyn MultipartStore>,
-    backoff: Arc<Backoff>,
+    endpoint: Endpoint,
     path: Path,
-    id: MultipartId,
+    unfinished: Unfinished,
     sent: Vec<PartId>,
     in_flight: VecDeque<Spawned<Result<PartId, StoreError>>>,
     completed: bool,
 }
 
 impl Multipart {
-    async fn start(store: Arc<dyn MultipartStore>, backoff: Arc<Backoff>, path: Path) -> Result<Self, StoreError> {
+    async fn start(
+        store: Arc<dyn MultipartStore>,
+        endpoint: Endpoint,
+        path: Path,
+        object: u128,
+    ) -> Result<Self, StoreError> {
         on_runtime(async move {
-            let id = backoff.persist(Timeout::writing(0), || store.create_multipart(&path)).await?;
-            Ok(Self { store, backoff, path, id, sent: Vec::new(), in_flight: VecDeque::new(), completed: false })
+            let create = endpoint.backoff.persist(Timeout::writing(0), || store.create_multipart(&path));
+            let (upload, is_listed) = futures::join!(create, endpoint.lists_uploads(&path));
+            let unfinished = Unfinished { object, upload: upload?, is_noted: !is_listed };
+            let (sent, in_flight) = Default::default();
+            let multipart = Self { store, endpoint, path, unfinished, sent, in_flight, completed: false };
+            if !is_listed {
+                multipart.endpoint.write_note(&multipart.unfinished).await?;
+            }
+            Ok(multipart)
         })
         .await
     }
 
     fn send(&mut self, part: PutPayload) {
-        let (store, path, id) = (self.store.clone(), self.path.clone(), self.id.clone());
+        let (store, path, id) = (self.store.clone(), self.path.clone(), self.unfinished.upload.clone());
         let index = self.sent.len() + self.in_flight.len();
-        let (backoff, timeout) = (self.backoff.clone(), Timeout::writing(part.content_length()));
+        let (backoff, timeout) = (self.endpoint.backoff.clone(), Timeout::writing(part.content_length()));
         let put = async move { backoff.persist(timeout, || store.put_part(&path, &id, index, part.clone())).await };
         self.in_flight.push_back(Spawned::new(put));
     }
 
-    async fn complete(mut self, endpoint: &Endpoint, tries: &AtomicU32) -> Result<Put, StoreError> {
+    async fn complete(mut self, tries: &AtomicU32) -> Result<Put, StoreError> {
         self.wait_until_in_flight(0).await?;
         let complete = || async {
             tries.fetch_add(1, Relaxed);
-            match self.store.complete_multipart(&self.path, &self.id, self.sent.clone()).await {
+            match self.store.complete_multipart(&self.path, &self.unfinished.upload, self.sent.clone()).await {
                 Ok(_) => Ok(Ok(true)),
                 Err(error) if HOPELESS.iter().any(|code| error.to_string().contains(code)) => Ok(Err(error)),
                 // This or an earlier try may have succeeded all the same. But what is there may also be a damaged
                 // object that this one is to replace, so it has to be read.
-                Err(error) => endpoint.objects.head(&self.path).await.map(|_| Ok(false)).map_err(|_| error),
+                Err(error) => self.endpoint.objects.head(&self.path).await.map(|_| Ok(false)).map_err(|_| error),
             }
         };
-        self.completed = self.backoff.persist(Timeout::COMPLETION, complete).await?.map_err(StoreError::failed)?;
+        self.completed =
+            self.endpoint.backoff.persist(Timeout::COMPLETION, complete).await?.map_err(StoreError::failed)?;
+        if self.completed {
+            // One that stays goes when its object does.
+            self.endpoint.remove_note(&self.unfinished).await.ok();
+        }
         Ok(if self.completed && self.sent.iter().all(part_was_checked) { Put::Checked } else { Put::Unchecked })
     }
 
@@ -239,22 +256,8 @@ impl Drop for Multipart {
     /// Parts that are left behind take space, and no listing of objects shows them.
     fn drop(&mut self) {
         if let (false, Ok(runtime)) = (self.completed, tokio::runtime::Handle::try_current()) {
-            runtime.spawn(abort(self.store.clone(), self.backoff.clone(), self.path.clone(), self.id.clone()));
+            let (endpoint, path, unfinished) = (self.endpoint.clone(), self.path.clone(), self.unfinished.clone());
+            runtime.spawn(async move { endpoint.abort(&path, &unfinished).await });
         }
     }
-}
-
-pub(super) async fn abort(
-    store: Arc<dyn MultipartStore>,
-    backoff: Arc<Backoff>,
-    path: Path,
-    id: MultipartId,
-) -> Result<(), StoreError> {
-    let abort = || async {
-        match store.abort_multipart(&path, &id).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(()),
-            outcome => outcome,
-        }
-    };
-    backoff.persist(Timeout::moving(0), abort).await
 }

@@ -119,7 +119,7 @@ async fn sweep(cx: &Context, ledger: &Ledger, spared: &BTreeSet<u128>) -> Found 
     let uploads = store.unfinished().await.map(|listing| {
         cx.metrics.uploads_unlisted.set(listing.refusal.is_some().into());
         if let Some(refusal) = listing.refusal {
-            let advice = "Allow s3:ListBucketMultipartUploads, or deleted spans may stay in them";
+            let advice = "Allow s3:ListBucketMultipartUploads, or deleted spans may stay in those that have left no note of their id";
             tracing::warn!(refusal, "the store does not list unfinished uploads. {advice}");
         }
         garbage.extend(listing.uploads.into_iter().filter(|it| ledger.is_garbage(it.object)).map(Garbage::Upload));
