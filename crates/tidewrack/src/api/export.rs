@@ -38,7 +38,7 @@ pub struct TraceList {
 }
 
 pub(super) fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(export_traces)).routes(routes!(export_annotations))
+    OpenApiRouter::new().routes(routes!(export_spans)).routes(routes!(export_annotations))
 }
 
 /// It also returns the request's `at`.
@@ -69,7 +69,7 @@ async fn listed(team: &mut Team, body: Body) -> Result<(Traces, Option<String>)>
     request_body = TraceList,
     responses((status = OK, description = "An OTLP ExportTraceServiceRequest.", content(("application/x-protobuf"))))
 )]
-async fn export_traces(mut team: Team, body: Body) -> Result<Response> {
+async fn export_spans(mut team: Team, body: Body) -> Result<Response> {
     let (traces, at) = listed(&mut team, body).await?;
     let work = team.admit_read(true).await?;
     let mut reader = team.node().read_traces(&team.caller, &work, traces, at.as_deref()).await?;

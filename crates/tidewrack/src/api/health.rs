@@ -80,7 +80,7 @@ async fn check(api: State<Api>, body: Body) -> Result<CheckResponse> {
 }
 
 /// The node's metrics, for Prometheus.
-#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String)))]
+#[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "application/openmetrics-text")))]
 async fn metrics(State(api): State<Api>) -> Result<impl IntoResponse> {
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &api.registry).map_err(Error::unavailable)?;

@@ -13,6 +13,7 @@ use tidewrack_spans::{
     SpanId, TraceId,
     otlp::{self, JsonWriter},
 };
+use utoipa::ToSchema;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
@@ -42,6 +43,23 @@ type Layout = [&'static str; 3];
 const ONE_REQUEST: Layout = [r#"{"resourceSpans":["#, ",", "]}"];
 const REQUESTS: Layout = [r#"[{"resourceSpans":["#, "]},\n{\"resourceSpans\":[", "]}]"];
 
+/// A trace as OTLP, or its outline.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "it only describes a reply that is streamed")]
+enum TraceReply {
+    Outline(Outline),
+    Otlp(OtlpTrace),
+}
+
+/// An OTLP ExportTraceServiceRequest.
+#[derive(serde::Serialize, ToSchema)]
+#[serde(rename_all = "camelCase")]
+struct OtlpTrace {
+    #[schema(value_type = Vec<Object>)]
+    resource_spans: Vec<serde_json::Value>,
+}
+
 /// Streams a trace as OTLP, or its outline.
 ///
 /// A failure midway breaks the connection, and what came until then can't be parsed.
@@ -52,7 +70,7 @@ const REQUESTS: Layout = [r#"[{"resourceSpans":["#, "]},\n{\"resourceSpans\":[",
     responses((
         status = OK,
         description = "An OTLP ExportTraceServiceRequest; with `view=outline`, the outline.",
-        content((Outline = "application/json"), ("application/x-protobuf"))
+        content((TraceReply = "application/json"), ("application/x-protobuf"))
     ))
 )]
 async fn read_trace(

@@ -40,8 +40,16 @@ use crate::api::{
     path = super::TRACES_PATH,
     request_body(content((Object = "application/json"), ("application/x-protobuf"))),
     responses(
-        (status = OK, description = "An ExportTraceServiceResponse, in the request's content type."),
-        (status = "default", description = "A google.rpc.Status. After a 503, wait `Retry-After` and send it again.")
+        (
+            status = OK,
+            description = "An ExportTraceServiceResponse, in the request's content type.",
+            content((Object = "application/json"), ("application/x-protobuf"))
+        ),
+        (
+            status = "default",
+            description = "A google.rpc.Status. After a 503, wait `Retry-After` and send it again.",
+            content((Object = "application/json"), ("application/x-protobuf"))
+        )
     )
 )]
 pub async fn export_traces(
@@ -62,8 +70,16 @@ pub async fn export_traces(
     path = super::LOGS_PATH,
     request_body(content((Object = "application/json"), ("application/x-protobuf"))),
     responses(
-        (status = OK, description = "An ExportLogsServiceResponse, in the request's content type."),
-        (status = "default", description = "A google.rpc.Status, as for spans.")
+        (
+            status = OK,
+            description = "An ExportLogsServiceResponse, in the request's content type.",
+            content((Object = "application/json"), ("application/x-protobuf"))
+        ),
+        (
+            status = "default",
+            description = "A google.rpc.Status, as for spans.",
+            content((Object = "application/json"), ("application/x-protobuf"))
+        )
     )
 )]
 pub async fn export_logs(

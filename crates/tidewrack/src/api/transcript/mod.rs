@@ -59,7 +59,6 @@ pub struct Entry {
     /// The span that it first appears in.
     pub span_id: String,
     /// What it is.
-    #[schema(inline)]
     pub kind: Kind,
     /// The tool, an unusual role, or the span that gave it, failed or is unread.
     #[serde(default, skip_serializing_if = "String::is_empty")]
