@@ -4,7 +4,7 @@ import json
 import time
 from contextlib import closing
 
-from rig import Rig, bug, expect, takes, wait
+from rig import Rig, expect, takes, wait
 from rig.api import ADMIN
 from rig.otlp import batch
 from rig.proxies import HOLD, StoreProxy
@@ -43,9 +43,35 @@ def test_the_command_changes_only_the_limits_that_it_names(rig: Rig) -> None:
         expect(list(shown.values()) == limits, f"after {options} they are {shown}")
 
 
-@bug(397, strict=True)
+def test_no_audit_line_has_a_secret_that_is_given_as_a_name(rig: Rig) -> None:
+    """Bug 540."""
+    site = rig.single(latency="0", fail=0)
+    secrets = [site.team("acme")[-48:], ADMIN]
+    for secret in secrets:
+        assert site.once("POST", "/v1/admin/keys", ADMIN, {"name": "incident", "teams": [secret]}).status == 404
+        assert site.once("POST", "/v1/admin/keys", ADMIN, {"name": secret, "teams": ["acme"]}).ok
+    assert site.once("POST", "/v1/admin/teams", ADMIN, {"name": ADMIN}).ok
+    assert wait(lambda: site.log(0).count("[redacted]") >= 5 or ADMIN in site.log(0), 10)
+    expect(not any(secret in site.log(0) for secret in secrets), "the node's log has a secret")
+
+
+def test_an_export_that_meets_its_teams_limit_keeps_its_pages_large(rig: Rig) -> None:
+    """Bug 550."""
+    site = rig.single(latency="0", fail=0)
+    key, asked = site.team("acme"), []
+    site.put(key, batch(1, 500))
+    message = "the team is over its limit search_cpu_ms_per_s"
+    refusal = json.dumps({"error": {"code": "overloaded", "message": message, "retry_after_ms": 1}}).encode()
+    proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.port(0))))
+    proxy.rule = lambda _, target: asked.append(target) or ((429, refusal) if len(asked) <= 4 else None)
+    rows = site.must("export", "--table", "jsonl", "--key", key, "--url", f"http://127.0.0.1:{site.spare_port}")
+    assert len(rows.splitlines()) == 500
+    expect(len(asked) == 5, f"it took {len(asked)} requests")
+
+
 @takes(15)
 def test_flush_is_refused_in_time_by_a_store_that_leaves_only_segments_unanswered(rig: Rig) -> None:
+    """Bug 397."""
     site = rig.site(seeds=1, fail=0)
     proxy = rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
     site.serve(0, bucket=proxy.url("/live"))

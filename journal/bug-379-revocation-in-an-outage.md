@@ -4,7 +4,7 @@ A model tester found it. In an outage of the bucket, two revocations and a team'
 
 **Cause.** So that keys could be revoked in an outage, the request succeeded without a checkpoint once no voter could write.
 
-**Fix.** The revocation still takes effect at once, but without the checkpoint the reply is a 503 that says so and asks for a repeat (`secure_removals` in `node/flush.rs`).
+**Fix.** The revocation still takes effect at once, but without the checkpoint the reply is a 503 that says so and asks for a repeat (`remove` in `node/flush.rs`).
 
 **Cost.** In an outage a rotation gives out no new key. Making one still works.
 

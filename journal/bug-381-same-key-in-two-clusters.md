@@ -4,10 +4,12 @@ A model tester found it. One script set up staging and production with one `Idem
 
 **Cause.** The key of a repeatable request was derived from the secret, the team's number and the request alone.
 
-**Fix.** It also follows from the cluster's id and its epoch (`node/secrets.rs`). The former key is still given if the ledger has it and has been through no restore or loss, or while a member runs 0.3.0, so a repeat across an upgrade makes no second key.
+**Fix.** From format 6 on it also follows from the cluster's id, which a restore changes, and from a random number of the last `accept-loss` (`node/secrets.rs`). [Bug 538](bug-538-upgrade-of-a-restored-cluster-makes.md) says when the former key is still given.
 
-**Cost.** Two more queries of the ledger. A request that is repeated after a restore or an accepted loss counts as a new one.
+**Failed attempt.** The epoch did not tell apart two copies of one bucket that each went on through `accept-loss`.
 
-**What is left.** Two copies of one bucket that each go on through `accept-loss`, and not `restore`, have the same id and epoch.
+**Cost.** Up to two more queries of the ledger. A request that is repeated after a restore or an accepted loss counts as a new one.
 
-**Test.** `a_restored_copy_makes_other_keys_than_its_original` in the simulation's `administration/access.rs`, and the script `stagings_key_opens_production`.
+**What is left.** Until the format is raised, keys are derived as before. Copies that accepted their losses before that have the same number.
+
+**Test.** `a_restored_copy_makes_other_keys_than_its_original` and `two_copies_that_each_accept_a_loss_make_different_keys` in the simulation's `administration/access.rs`, and the script `stagings_key_opens_production`.

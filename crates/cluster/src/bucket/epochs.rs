@@ -21,7 +21,7 @@ const LAST: &str = "last-epoch";
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark {
     pub epoch: Epoch,
-    pub(super) number: u64,
+    pub number: u64,
 }
 
 impl Record for Mark {

@@ -9,7 +9,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, Done, Ledger, Refusal, TeamId, epoch};
+use super::{Answer, Done, Ledger, Refusal, TeamId, epoch, removals::Removed};
 use crate::{NamedTeam, Scope, TeamLimits};
 
 /// The group that keeps it.
@@ -50,13 +50,6 @@ pub struct Controls {
     /// The teams of the changes that `log` no longer has.
     #[serde(with = "tidewrack_index::stored::since_6")]
     former_log_teams: BTreeSet<TeamId>,
-}
-
-impl Common {
-    /// It changes whenever a key is revoked.
-    pub(super) fn digest_of_ended(&self) -> u64 {
-        self.ended.keys().fold(0, |digest, hash| digest ^ xxhash_rust::xxh3::xxh3_64(hash))
-    }
 }
 
 impl Controls {
@@ -134,7 +127,8 @@ impl Ledger {
             }
             CommonCommand::AddKey { .. } => {}
             CommonCommand::RevokeKey(hash) => {
-                Arc::make_mut(ended).extend(Arc::make_mut(keys).remove(&hash).map(|key| (hash, key.expires)))
+                Arc::make_mut(ended).extend(Arc::make_mut(keys).remove(&hash).map(|key| (hash, key.expires)));
+                self.note_removal(Removed::key(&hash));
             }
             CommonCommand::Limit(team, limits) => _ = controls.limits.insert(team, (revision, limits)),
             CommonCommand::Log { team, time, keeps_former } => {

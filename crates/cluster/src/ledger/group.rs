@@ -18,6 +18,7 @@ use super::{
     epoch::{self, Epoch},
     object_maker,
     policy::{self, Caps},
+    removals::{Removals, Removed},
     room::Records,
 };
 use crate::TeamStatus;
@@ -71,6 +72,8 @@ pub struct Ledger {
     pub terms: Option<Terms>,
     #[serde(with = "tidewrack_index::stored::since_6")]
     pub calendar: super::calendar::Calendar,
+    #[serde(skip)]
+    pub(super) removals: Removals,
 }
 
 /// What a cluster can be rebuilt from.
@@ -126,6 +129,7 @@ impl Ledger {
         self.take_in(holdings);
         self.accounts.values_mut().for_each(|account| Arc::make_mut(account).leap(epoch));
         self.epoch = epoch;
+        self.removals = Removals::default();
         self.abandoned += 1;
         epoch::advance(&mut self.durable, epoch);
     }
@@ -202,6 +206,7 @@ impl Ledger {
             // So that a late copy of its creation does not make it again.
             creation.into_iter().for_each(|(_, nonce)| account.remember(nonce));
         });
+        self.note_removal(Removed::team(&name));
         // Its jobs may still upload.
         self.abandoned += 1;
     }
@@ -285,6 +290,7 @@ impl Ledger {
         let context =
             Context { clock: self.clock, allowance: self.allowance, held, counts_extents, counts_dropped, sender };
         let ends_job = matches!(command, TeamCommand::Abort { .. } | TeamCommand::Finish { .. });
+        let revoked = if let TeamCommand::Keys { revoke, .. } = command { revoke } else { None };
         let durable = self.durable;
         let outcome = self.edit(team, |account| match command {
             TeamCommand::Keys { add, revoke, first } => account.change_keys(add, revoke, first),
@@ -351,6 +357,9 @@ impl Ledger {
             TeamCommand::Reinstate => Ok(account.reinstate()),
             TeamCommand::OnProbation { .. } => unreachable!("it was unwrapped above"),
         });
+        if let Some(key) = revoked.filter(|_| self.durable > durable) {
+            self.note_removal(Removed::key(&key));
+        }
         if ends_job && self.durable == durable {
             self.abandoned += 1;
             self.durable += 1;
@@ -413,6 +422,7 @@ impl Machine for Ledger {
     }
 
     fn apply(&mut self, command: Command) -> Self::Outcome {
+        self.watch_removals();
         match command {
             Command::CreateTeam { name, nonce } => return self.create_team(name, nonce),
             Command::Team(team, command) => return self.team_command(team, command),

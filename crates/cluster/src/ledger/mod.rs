@@ -30,6 +30,7 @@ pub mod policy;
 mod probation;
 mod recent;
 mod records;
+pub mod removals;
 pub mod replay;
 mod rescued;
 pub mod retention;

@@ -38,20 +38,7 @@ impl Revision {
     }
 }
 
-/// Stands for the keys that a group has revoked and the teams that it has deleted. It changes with each.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub struct Removals {
-    teams: Option<Revision>,
-    keys: u64,
-    across_keys: u64,
-}
-
 impl Ledger {
-    pub fn removals(&self) -> Removals {
-        let keys = self.views().flat_map(|(view, _)| self.revision(Subject::Keys(view.team))).map(|it| it.1).sum();
-        Removals { teams: self.revision(Subject::Names).ok(), keys, across_keys: self.common.digest_of_ended() }
-    }
-
     pub(super) fn revision(&self, subject: Subject) -> Result<Revision, Refusal> {
         let changes = match subject {
             Subject::Names => (self.accounts.len() - self.names.len()) as u64,
@@ -132,6 +119,7 @@ mod tests {
             voters: Vec::new(),
             seen_at,
             recalled: Vec::new(),
+            branch: 0,
         };
         assert!(!roster.apply(leap(Some(seen_at))));
         assert!(roster.apply(leap(Some(roster.version))));

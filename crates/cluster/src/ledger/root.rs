@@ -86,6 +86,10 @@ pub struct Roster {
     /// The format that the bucket's charter was last raised to, if it ever was.
     #[serde(with = "tidewrack_index::stored::since_5")]
     pub format: u8,
+    /// Tells apart the clusters that have gone on from copies of one bucket. It is 0 until one is founded, restored or has accepted a
+    /// loss in format 6.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub branch: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -117,6 +121,9 @@ pub enum RootCommand {
         /// These serve again, though they were being drained or had left.
         #[serde(with = "tidewrack_index::stored::since_4")]
         recalled: Vec<Addr>,
+        /// The new [`Roster::branch`].
+        #[serde(with = "tidewrack_index::stored::since_6")]
+        branch: u64,
     },
     Voters {
         seen_at: u64,
@@ -264,10 +271,11 @@ impl Machine for Roster {
                 self.pass(&node, Standing::Serving, Standing::Draining);
             }
             RootCommand::Drained(node) => self.pass(&node, Standing::Draining, Standing::Left),
-            RootCommand::Leap { epoch, lost, voters, seen_at, recalled }
+            RootCommand::Leap { epoch, lost, voters, seen_at, recalled, branch }
                 if epoch > epoch::of(self.version) && seen_at.is_none_or(|seen| seen == self.version) =>
             {
                 epoch::advance(&mut version, epoch);
+                self.branch = branch;
                 for (node, member) in Arc::make_mut(&mut self.members) {
                     member.changed = version;
                     if lost.contains(node) {

@@ -153,7 +153,8 @@ impl Members {
         for (group, checkpoint) in (0..).zip(states) {
             self.ledger.groups.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }
-        self.ledger.root.found(0, &founders, Roster::founding(&founders, groups));
+        let branch = u64::from(tidewrack_format::current() >= 6);
+        self.ledger.root.found(0, &founders, Roster { branch, ..Roster::founding(&founders, groups) });
         Ok(())
     }
 }

@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewrack_engine::Work;
-use tokio::time::Instant;
 
 use super::admin::{check_name, key_id};
 use crate::{
@@ -12,6 +11,7 @@ use crate::{
     ledger::{
         Command, Refusal,
         common::{AcrossKey, CommonCommand, GROUP, MOST_KEYS},
+        removals::Removed,
     },
     views::hash,
 };
@@ -73,14 +73,13 @@ impl Node {
     #[crate::boxed]
     pub async fn revoke_across_key(&self, id: &str) -> Result<()> {
         self.0.has_formed()?;
-        let began = Instant::now();
-        let found = self.0.ledger.stored_keys(None).await?.into_iter().find(|(hash, _)| key_id(hash) == id);
-        if let Some((hash, _)) = &found {
-            let revoke = self.0.ledger.groups.propose(GROUP, Command::Common(CommonCommand::RevokeKey(*hash)));
-            revoke.await.map_err(Fault::from)?.map_err(Fault::from)?;
-        }
-        self.0.secure_removals(GROUP, began, found.is_some()).await?;
-        found.map(drop).ok_or_else(|| Error::NotFound("no key across teams has that id".into()))
+        let revoke = async {
+            let found = self.0.ledger.stored_keys(None).await?.into_iter().find(|(hash, _)| key_id(hash) == id);
+            let (hash, _) = found.ok_or_else(|| Error::NotFound("no key across teams has that id".into()))?;
+            let revoke = self.0.ledger.groups.propose(GROUP, Command::Common(CommonCommand::RevokeKey(hash)));
+            Ok(revoke.await.map_err(Fault::from)?.map(drop).map_err(Fault::from)?)
+        };
+        self.0.remove(GROUP, &[Removed::key_with_id(id)], revoke).await
     }
 
     /// Checks a key across teams, and finds its teams, or those of them that are `wanted`.

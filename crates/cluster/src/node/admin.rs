@@ -1,6 +1,6 @@
 //! Teams, keys, deletion, and the operator's view of the cluster.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use tidewrack_engine::Work;
@@ -14,6 +14,7 @@ use crate::{
     base::fault::{Fault, Outcome},
     ledger::{
         Answer, Command, Done, Query, Refusal, TeamCommand, TeamId, View,
+        removals::Removed,
         retention::{Now, cutoff},
         revision::Subject,
         root::Standing,
@@ -140,25 +141,19 @@ impl Node {
     /// Deletes a team for good. Its keys stop at once, and the collector then removes its objects.
     #[crate::boxed]
     pub async fn delete_team(&self, name: &str) -> Result<()> {
-        let began = Instant::now();
-        self.0.lease.may_acknowledge().await?;
-        let (group, found) = (self.0.group_of_name(name), self.0.find_team(name).await);
-        // After a refusal, a client whose first reply was lost would go on to delete the name's next team.
-        let is_another = |team| self.1.0 != Some(0) && self.1.check(&team).is_err();
-        let gone = || Error::NotFound("that team is gone, and another has its name".into());
-        let found = found.and_then(|team| if is_another(team) { Err(gone().into()) } else { Ok(team) });
-        match found {
-            Ok(team) => {
-                self.1.check(&team)?;
-                let deleted = self.0.ledger.groups.propose(group, Command::DeleteTeam(team)).await;
-                deleted.map_err(Fault::from)?.map_err(Fault::from)?;
+        let group = self.0.group_of_name(name);
+        let delete = async {
+            self.0.lease.may_acknowledge().await?;
+            let team = self.0.find_team(name).await?;
+            // After a refusal, a client whose first reply was lost would go on to delete the name's next team.
+            if self.1.0 != Some(0) && self.1.check(&team).is_err() {
+                return Err(Error::NotFound("that team is gone, and another has its name".into()));
             }
-            // An earlier try may have got no further than that, and its client takes this answer for a success.
-            Err(Fault::Final(Error::NotFound(_))) => {}
-            Err(fault) => return Err(fault.into()),
-        }
-        self.0.secure_removals(group, began, found.is_ok()).await?;
-        found?;
+            self.1.check(&team)?;
+            let deleted = self.0.ledger.groups.propose(group, Command::DeleteTeam(team)).await;
+            Ok(deleted.map_err(Fault::from)?.map_err(Fault::from)?)
+        };
+        self.0.remove(group, &[Removed::team(name)], delete).await?;
         Ok(self.0.lease.may_acknowledge().await?)
     }
 
@@ -228,7 +223,7 @@ impl Node {
     /// A team's keys.
     #[crate::boxed]
     pub async fn keys(&self, team: &str) -> Result<Vec<KeyStatus>> {
-        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
+        let view = self.0.view_of(team).await?;
         Ok(view.settings.keys.iter().map(|(hash, &scope)| KeyStatus { id: key_id(hash), scope }).collect())
     }
 
@@ -251,15 +246,13 @@ impl Node {
     /// Revokes a key. No request that starts after this returns is served with it, on any node.
     #[crate::boxed]
     pub async fn revoke_key(&self, team: &str, id: &str) -> Result<()> {
-        let began = Instant::now();
-        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
-        let found = find_key(&view, id);
-        if let Some((hash, _)) = found {
+        let revoke = async {
+            let view = self.0.view_of(team).await?;
+            let (hash, _) = find_key(&view, id).ok_or_else(no_such_key)?;
             let revoke = TeamCommand::Keys { add: None, revoke: Some(hash), first: false };
-            self.0.ledger.propose(view.team, revoke).await.map_err(no_such_team)?;
-        }
-        self.0.secure_removals(self.0.ledger.group_of(view.team), began, found.is_some()).await?;
-        found.map(drop).ok_or_else(no_such_key)
+            Ok(self.0.ledger.propose(view.team, revoke).await.map(drop).map_err(no_such_team)?)
+        };
+        self.0.remove_key(team, id, revoke).await
     }
 
     /// Revokes a key and makes one of the same scope, in one step.
@@ -270,20 +263,19 @@ impl Node {
     /// The same, and the same key again for a `request` that is repeated.
     #[crate::boxed]
     pub async fn rotate_key_once(&self, team: &str, id: &str, request: Option<&[u8]>) -> Result<NewKey> {
-        let began = Instant::now();
-        let view = self.0.views.latest(self.0.find_team(team).await?).await?.view;
-        let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request).await?;
-        let new = if let Some((_, scope)) = find_key(&view, &new.id) {
-            NewKey { scope, ..new }
-        } else {
+        let rotate = async {
+            let view = self.0.view_of(team).await?;
+            let new = self.0.new_key(view.team, Scope::default(), &format!("after {id}"), request).await?;
+            if let Some((_, scope)) = find_key(&view, &new.id) {
+                return Ok(NewKey { scope, ..new });
+            }
             let (old, scope) = find_key(&view, id).ok_or_else(no_such_key)?;
             match self.0.add_key(view.team, NewKey { scope, ..new }, Some(old), false).await {
-                Err(Fault::Ledger(Refusal::NoKey)) => return Err(no_such_key()),
-                outcome => outcome?,
+                Err(Fault::Ledger(Refusal::NoKey)) => Err(no_such_key()),
+                outcome => Ok(outcome?),
             }
         };
-        self.0.secure_removals(self.0.ledger.group_of(view.team), began, true).await?;
-        Ok(new)
+        self.0.remove_key(team, id, rotate).await
     }
 
     /// The cluster's nodes and teams.
@@ -355,6 +347,14 @@ impl Parts {
             Ok(Answer::Find(team)) => Ok(team),
             other => Err(other.map_or_else(no_such_team, |_| Fault::garbled())),
         }
+    }
+
+    async fn view_of(&self, team: &str) -> Outcome<Arc<View>> {
+        Ok(self.views.latest(self.find_team(team).await?).await.map_err(no_such_team)?.view)
+    }
+
+    async fn remove_key<T>(&self, team: &str, id: &str, removal: impl Future<Output = Result<T>>) -> Result<T> {
+        self.remove(self.group_of_name(team), &[Removed::key_with_id(id), Removed::team(team)], removal).await
     }
 
     /// Proposes a command for its subject as that is now, and again if a rival gets in between, unless the request

@@ -15,7 +15,7 @@ use crate::{
         backup::transfer::{Transfer, Transferred},
         restore,
     },
-    ledger::{Answer, Command, ExtentSummary, Query},
+    ledger::{Answer, Command, ExtentSummary, Query, removals::Removed},
     upkeep::{Checkpointed, Needed},
     worker::Assign,
 };
@@ -185,26 +185,36 @@ impl Parts {
         self.while_writable(self.wait_for_checkpoint(group, Checkpointed::whole)).await.map(drop)
     }
 
-    /// Returns once no loss can bring back the keys and teams that the group has removed, or fails within five seconds of when its
-    /// request `began`. That also waits if it has not `found` its subject, since an earlier try may have got no further.
-    pub(super) async fn secure_removals(&self, group: u32, began: Instant, found: bool) -> Outcome<()> {
+    /// Revokes a key or deletes a team, which is gone with any of `removed`. It returns once no loss can bring that back, or fails
+    /// within five seconds. So it does if there is no such thing, since an earlier try may have got no further than the ledger.
+    pub(super) async fn remove<T>(
+        &self,
+        group: u32,
+        removed: &[Removed],
+        removal: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (began, outcome) = (Instant::now(), removal.await);
+        if !matches!(outcome, Ok(_) | Err(Error::NotFound(_))) {
+            return outcome;
+        }
         let mut cause = Fault::unavailable("the bucket has not taken the change yet");
         let stored = async {
-            while let Err(fault) = self.wait_for_checkpoint(group, Checkpointed::only_removals).await {
+            let call = |group, durable| Checkpointed::without(group, durable, removed);
+            while let Err(fault) = self.wait_for_checkpoint(group, call).await {
                 cause = fault;
                 sleep(BETWEEN_WRITES).await;
             }
         };
         if timeout_at(began + REMOVAL_PATIENCE, stored.boxed()).await.is_ok() {
-            return Ok(());
+            return outcome;
         }
-        let state = match found {
+        let state = match outcome.is_ok() {
             true => "what was revoked or deleted is out of use, but a restore could still bring it back",
             false => {
                 "there is no such key or team; if an earlier try removed it, it is out of use, but a restore could still bring it back"
             }
         };
-        Err(Fault::unavailable(format!("{state}; repeat the request: {cause}")))
+        Err(Fault::unavailable(format!("{state}; repeat the request: {cause}")).into())
     }
 
     async fn checkpoint_all(&self) -> Outcome<(Vec<u64>, Vec<Needed>)> {
@@ -216,7 +226,7 @@ impl Parts {
         Ok((numbers, needed.into_iter().flatten().collect()))
     }
 
-    async fn wait_for_checkpoint(&self, group: u32, call: fn(u32, u64) -> Bytes) -> Outcome<(u64, Vec<Needed>)> {
+    async fn wait_for_checkpoint(&self, group: u32, call: impl Fn(u32, u64) -> Bytes) -> Outcome<(u64, Vec<Needed>)> {
         let Answer::Durable(durable) = self.ledger.query(group, Query::Durable).await? else {
             return Err(Fault::garbled());
         };

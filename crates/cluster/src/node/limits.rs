@@ -148,31 +148,30 @@ impl Advance {
     /// Pays for a stream whose work has taken so much by now, and returns when it may send its next part.
     #[crate::boxed]
     pub async fn pace(&self, cpu: Duration) {
-        let least = (self.rate.per_second as f64 / 10.0).clamp(INSTALMENT.0, INSTALMENT.1);
-        if self.pay_more(cpu, least).await.is_err() {
-            *self.stream.lock() = Some((cpu, true));
-            sleep(TRICKLE).await;
-        }
-    }
-
-    async fn pay_more(&self, cpu: Duration, least: f64) -> Result<()> {
-        let Some((paid, is_slowed)) = *self.stream.lock() else { return Ok(()) };
+        let Some((paid, is_slowed)) = *self.stream.lock() else { return };
+        // The limit may have been changed or lifted since the read began.
+        let Rate { team, limit, .. } = self.rate;
+        let rate =
+            self.parts.views.controls.limits(team).rate(limit).map(|per_second| Rate { per_second, ..self.rate });
+        let Some(rate) = rate else { return self.stream_from(cpu) };
         let cost = millis(cpu.saturating_sub(paid));
-        if cost <= least && !is_slowed {
-            return Ok(());
+        if is_slowed || cost > (rate.per_second as f64 / 10.0).clamp(INSTALMENT.0, INSTALMENT.1) {
+            self.stream_from(cpu);
+            if self.parts.spend(rate, Spending::More { read: self.read, cost }.in_this_format()).await.is_err() {
+                *self.stream.lock() = Some((cpu, true));
+                sleep(TRICKLE).await;
+            }
         }
-        self.stream_from(cpu);
-        let spending = match tidewrack_format::current() {
-            6.. => Spending::More { read: self.read, cost },
-            _ => Spending::End { advance: 0.0, cost, is_answer: false },
-        };
-        self.parts.spend(self.rate, spending).await.map(drop)
     }
 
     async fn end(&self, cpu: Duration, is_answer: bool) -> Result<()> {
-        let advance = self.amount.lock().take();
-        let Some(advance) = advance else { return self.pay_more(cpu, 0.0).await };
-        self.parts.spend(self.rate, Spending::End { advance, cost: millis(cpu), is_answer }).await.map(drop)
+        let (advance, stream) = (self.amount.lock().take(), *self.stream.lock());
+        let spending = match (advance, stream) {
+            (Some(advance), _) => Spending::End { advance, cost: millis(cpu), is_answer },
+            (None, Some((paid, _))) if cpu > paid => Spending::Rest(millis(cpu - paid)),
+            _ => return Ok(()),
+        };
+        self.parts.spend(self.rate, spending.in_this_format()).await.map(drop)
     }
 }
 

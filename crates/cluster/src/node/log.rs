@@ -98,6 +98,13 @@ impl Node {
         Ok(self.0.ledger.names(groups).await?.into_iter().map(|team| (team.number, team.name)).collect())
     }
 
+    /// The same for the teams that have these names.
+    #[crate::boxed]
+    pub async fn teams_called(&self, names: &[&String]) -> Result<BTreeMap<u32, String>> {
+        let groups = names.iter().map(|name| self.0.ledger.group_of_name(name)).collect();
+        Ok(self.0.ledger.names(groups).await?.into_iter().map(|team| (team.number, team.name)).collect())
+    }
+
     /// Saves entries in the team that `work` was admitted for. That team's limit does not apply to them.
     #[crate::boxed]
     pub async fn save_log(&self, work: &Work, spans: Vec<Span>) -> Result<()> {

@@ -1,21 +1,19 @@
 //! Makes the text of a new API key.
 //!
 //! No secret is stored, so that of a request which may be repeated is derived, alike on any node. Two clusters may share their secret,
-//! so it also follows from the cluster's id, which a restore changes, and from the epoch, which an accepted loss does.
+//! so from format 6 on it also follows from the cluster's id, which a restore changes, and from its branch, which an accepted loss does.
 
 use super::Parts;
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{
-        Answer, Query, Refusal, TeamId,
+        Query, Refusal, TeamId,
         common::{CommonQuery, GROUP},
-        revision::Subject,
-        root::Standing,
     },
     views::{ACROSS, hash},
 };
 
-/// Releases from before this format derive a key from the secret alone.
+/// Releases from before this format derive a key from the secret alone. Until it is reached, any node may go back to one.
 const OWN_KEYS: u8 = 6;
 
 impl Parts {
@@ -34,26 +32,15 @@ impl Parts {
             format!("{prefix}{}", hex::encode(&blake3::keyed_hash(&key, subject.as_bytes()).as_bytes()[..24]))
         };
         let (group, former) = (team.map_or(GROUP, |team| self.ledger.group_of(team)), derive(""));
-        if self.has_earlier_release().await? {
-            return Ok(former);
-        }
-        let Answer::Revision(revision) = self.ledger.query(group, Query::Revision(Subject::Names)).await? else {
-            return Err(Fault::garbled());
-        };
-        // In a later epoch it may be the key of the cluster that this one is a copy of.
-        if revision.epoch() == 0 && self.has_had_key(group, team, hash(&former)).await? {
-            return Ok(former);
-        }
-        Ok(derive(&format!("cluster {} in epoch {}: ", self.cx.cluster, revision.epoch())))
-    }
-
-    /// Whether the request's next try may reach such a release.
-    async fn has_earlier_release(&self) -> Outcome<bool> {
-        if tidewrack_format::current() >= OWN_KEYS {
-            return Ok(false);
-        }
         let roster = self.ledger.root.query(0, ()).await?;
-        Ok(roster.members.values().any(|member| member.standing != Standing::Left && member.profile.format < OWN_KEYS))
+        if roster.format.max(tidewrack_format::current()) < OWN_KEYS {
+            return Ok(former);
+        }
+        // On another branch it may be the key of the cluster that this one is a copy of.
+        if roster.branch == 0 && self.has_had_key(group, team, hash(&former)).await? {
+            return Ok(former);
+        }
+        Ok(derive(&format!("cluster {} on branch {}: ", self.cx.cluster, roster.branch)))
     }
 
     async fn has_had_key(&self, group: u32, team: Option<TeamId>, key: [u8; 32]) -> Outcome<bool> {

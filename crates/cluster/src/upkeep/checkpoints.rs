@@ -20,7 +20,7 @@ use crate::{
         peer::{Call, Service, frame},
     },
     bucket::{self, progress},
-    ledger::{Checkpoint, Command, Ledger, revision::Removals},
+    ledger::{Checkpoint, Command, Ledger, removals::Removed},
     members::Uploaded,
 };
 
@@ -36,8 +36,8 @@ type Objects = Arc<BTreeSet<u128>>;
 pub struct OfGroup {
     /// Whoever stores the next holds the lock.
     stored: Arc<Mutex<Option<Stored>>>,
-    /// Those that the last one has.
-    removals: watch::Sender<Option<Removals>>,
+    /// The last one's number.
+    number: watch::Sender<Option<u64>>,
 }
 
 /// The last checkpoint that this node stored.
@@ -54,7 +54,7 @@ pub enum Checkpointed {
     Through { group: u32, durable: u64 },
     /// It answers, with no segments, if the bucket would take one from it now. Only release 0.3.0 asks.
     Possible,
-    /// It answers, with no segments, unless the bucket keeps refusing one of its writes while it allows others.
+    /// It answers, with no segments, unless the bucket keeps refusing or ignoring one of its writes while it allows others.
     Unhindered,
 }
 
@@ -67,10 +67,10 @@ pub struct Needed {
 }
 
 impl Checkpointed {
-    /// Like [`Self::Through`], but it is answered, with no segments, once any checkpoint has the group's revocations and deletions of
-    /// teams. That is said in a payload, so a leader of format 5 does all that `Through` asks.
-    pub fn only_removals(group: u32, durable: u64) -> Bytes {
-        frame(&Self::Through { group, durable }, vec![1])
+    /// Like [`Self::Through`], but it is answered, with no segments, once any checkpoint lacks what is
+    /// [gone with](Ledger::gone_since) these. They are in the payload, so a leader of format 5 does all that `Through` asks.
+    pub fn without(group: u32, durable: u64, removed: &[Removed]) -> Bytes {
+        frame(&Self::Through { group, durable }, removed.iter().flat_map(|it| it.0).collect())
     }
 
     pub fn whole(group: u32, durable: u64) -> Bytes {
@@ -86,12 +86,13 @@ impl Call for Checkpointed {
     async fn serve(self, upkeep: Arc<Upkeep>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let needed = match self {
             Self::Through { group, durable } if !payload.is_empty() => {
-                upkeep.checkpoint_removals(group, durable).await.map(|()| Vec::new())?
+                let removed = Vec::from_iter(payload.as_chunks().0.iter().copied().map(Removed));
+                upkeep.checkpoint_without(group, durable, &removed).await.map(|()| Vec::new())?
             }
             Self::Through { group, durable } => {
                 upkeep.members.health.needing_bucket(upkeep.checkpoint_through(group, durable)).await?
             }
-            Self::Unhindered => match upkeep.cx.engine.store().failing_write() {
+            Self::Unhindered => match upkeep.cx.engine.store().hindered_write() {
                 // A node that can't write at all stands aside, and others do its work.
                 Some(cause) if upkeep.bucket.try_writing().await.is_ok() => {
                     return Err(Fault::unavailable(format!("the bucket refuses some writes: {cause}")));
@@ -114,12 +115,12 @@ impl Upkeep {
     }
 
     /// A checkpoint that this begins outlives its caller, so with a slow bucket a later try finds it.
-    async fn checkpoint_removals(self: &Arc<Self>, group: u32, durable: u64) -> Outcome<()> {
+    async fn checkpoint_without(self: &Arc<Self>, group: u32, durable: u64, removed: &[Removed]) -> Outcome<()> {
         let own = self.checkpoints.get(group as usize).ok_or_else(Fault::garbled)?;
-        let (wanted, mut secured) = (Some(self.led_state(group, durable)?.removals()), own.removals.subscribe());
+        let (wanted, mut secured) = (self.led_state(group, durable)?.gone_since(removed), own.number.subscribe());
         let store = async {
             let mut stored = own.stored.clone().lock_owned().await;
-            if stored.as_ref().is_some_and(|stored| stored.durable >= durable) {
+            if stored.as_ref().is_some_and(|stored| stored.durable >= wanted) {
                 return Ok(());
             }
             let (upkeep, ledger) = (self.clone(), self.led_state(group, durable)?);
@@ -129,7 +130,7 @@ impl Upkeep {
         };
         tokio::select! {
             biased;
-            () = secured.wait_for(|removals| *removals == wanted).map(drop) => {}
+            () = secured.wait_for(|number| *number >= Some(wanted)).map(drop) => {}
             stored = self.members.health.needing_bucket(store) => stored?,
         }
         self.bucket.is_kept()
@@ -225,7 +226,7 @@ impl Upkeep {
             store.delete_named(&charter.checkpoint_name(group, older)).await?;
         }
         *stored = Some(Stored { durable: ledger.durable, seen, objects });
-        self.checkpoints[group as usize].removals.send_replace(Some(ledger.removals()));
+        self.checkpoints[group as usize].number.send_replace(Some(ledger.durable));
         Ok(())
     }
 

@@ -14,6 +14,7 @@ use super::{
     audit::{logged, logged_with},
     error::{Error, Result},
     extract::{Admin, InPath, JsonBody},
+    log::{Digits, Notes},
     types::Done,
 };
 
@@ -92,7 +93,9 @@ async fn create_across_key(
     if !(1..=LONGEST_LIFE).contains(&life) {
         return Err(Error::invalid(format!("expires_in_s is from 1 to {LONGEST_LIFE}")));
     }
-    let action = format!("create key {:?} across teams {} for {life} s", new.name, serde_json::json!(new.teams));
+    // Any text will do as a key's name, so success confirms nothing about it.
+    let name = Notes::current().redactor.clean(&new.name, Digits::Unknown);
+    let action = format!("create key {name:?} across teams {} for {life} s", serde_json::json!(new.teams));
     let create = node.create_across_key(&new.name, teams, Duration::from_secs(life), request_id(&headers));
     let (key, api_key) = logged_with(action, create, |(key, _)| format!(", making key {}", key.id)).await?;
     Ok(Json(AcrossKey { api_key: Some(api_key), ..shown(key) }))

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use http_body::Body as _;
 use serde::de::DeserializeOwned;
 use serde_json::{Map, Value};
-use tidewrack_cluster::{Advance, Caller, Covered, Limit, Node, Scope, Seen};
+use tidewrack_cluster::{Caller, Covered, Limit, Node, Scope, Seen};
 use tidewrack_engine::{Class, Work};
 
 use super::{
@@ -93,23 +93,16 @@ impl Team {
 
     /// A `scan` is a read that can't stop early.
     pub async fn admit_read(&self, scan: bool) -> Result<Work> {
-        let (work, advance) = self.admit_search(scan).await?;
-        if let Some(advance) = advance {
-            self.bill.open(advance, &work);
-        }
-        Ok(work)
-    }
-
-    /// The same for a search. If its team has a limit, it must settle the advance before it is answered.
-    pub async fn admit_search(&self, scan: bool) -> Result<(Work, Option<Arc<Advance>>)> {
         let (node, meter) = (self.node(), || self.node().engine().meters().of(self.caller.account()));
         node.check_limit(&self.caller, Limit::Search).inspect_err(|_| {
             meter().searched();
             meter().refused();
         })?;
         let work = node.admit_read(&self.caller, scan).await?;
-        let advance = node.pay_for_read(&self.caller, &work).await.inspect_err(|_| meter().refused())?;
-        Ok((work, advance))
+        if let Some(advance) = node.pay_for_read(&self.caller, &work).await.inspect_err(|_| meter().refused())? {
+            self.bill.open(advance, &work);
+        }
+        Ok(work)
     }
 
     /// Runs a part of a read within the read's deadline, and its limit on waiting.

@@ -34,6 +34,15 @@ fn kept(team: &Team, search: &Search, results: &SearchResults) -> usize {
     3 * texts + 8 * results.snapshot.len() + names(&team.notes.edit().teams) + search.teams.as_deref().map_or(0, names)
 }
 
+/// A search that finds nothing is paid for before the wait.
+async fn run_and_settle(team: &Team, search: Search) -> Result<(Work, SearchResults)> {
+    let answer = run_once(team, search).await?;
+    if answer.1.hits.is_empty() {
+        team.bill.settle(&team.api).await?;
+    }
+    Ok(answer)
+}
+
 /// Answers once there is a match, or the time is up, or the server stops.
 pub async fn run(team: &Team, mut search: Search, wait: Duration) -> Result<(Work, SearchResults)> {
     let (arrived, engine) = (Instant::now(), team.node().engine());
@@ -45,7 +54,7 @@ pub async fn run(team: &Team, mut search: Search, wait: Duration) -> Result<(Wor
         results.total.take_if(|_| !wants_total);
         has_match
     };
-    let (work, mut results) = Box::pin(run_once(team, search.clone())).await?;
+    let (work, mut results) = Box::pin(run_and_settle(team, search.clone())).await?;
     if has_match(&mut results) {
         return Ok((work, results));
     }
@@ -69,7 +78,7 @@ pub async fn run(team: &Team, mut search: Search, wait: Duration) -> Result<(Wor
             _ => return Ok((afresh(), results)),
         }
         let began = Instant::now();
-        match Box::pin(run_once(&team, search.clone())).await {
+        match Box::pin(run_and_settle(&team, search.clone())).await {
             Ok((work, mut found)) => {
                 if has_match(&mut found) {
                     return Ok((work, found));

@@ -111,15 +111,13 @@ pub async fn serve(node: Node, config: Config, shutdown: impl Future<Output = ()
         key_lookups: Arc::default(),
         followers: Arc::default(),
         stopping: CancellationToken::new(),
-        log: Arc::default(),
+        log: log::Log::new(&admin_token).into(),
     };
     let stopping = api.stopping.clone();
     let shutdown = shutdown.map(move |()| stopping.cancel());
     let bouncer = bouncer::Bouncer { api: api.clone(), timings: timings.clone() };
-    let (writer, record) = (
-        log::writer::Writer::new(api.clone(), &admin_token)?,
-        middleware::from_fn_with_state(api.clone(), log::record),
-    );
+    let (writer, record) =
+        (log::writer::Writer::new(api.clone())?, middleware::from_fn_with_state(api.clone(), log::record));
     let billing = middleware::from_fn_with_state(api.clone(), billing::close);
     let router = router(api).layer(billing).layer(record).layer(middleware::from_fn_with_state(timings, health::time));
     // About half of what the shares leave: enough for 30,000 parked connections on the smallest node.

@@ -1,6 +1,12 @@
 //! Replies that may be large: encoded on the CPU pool, and counted against memory until the client has them.
 
-use std::{io, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
 
 use axum::{
     body::Body,
@@ -9,6 +15,7 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tidewrack_engine::{Share, Work};
@@ -30,13 +37,15 @@ pub const PROTOBUF: &str = "application/x-protobuf";
 /// A stream is sent in parts of about this size.
 pub const PART: usize = 2 * QUANTUM;
 
+/// Encoding so little is less work than handing it to the pool, and the connection's own allowance covers it.
+pub const SMALL: usize = QUANTUM / 2;
+
 /// A stream that has waited this long in all for its client gives up its place at the door. Its memory still bounds it.
 const SLOW_CLIENT: Duration = Duration::from_secs(1);
 
 /// Encodes a value that takes about `size` bytes of memory.
 pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, value: T) -> Result<Bytes> {
-    // That is less work than handing it to the pool, and the connection's own allowance covers it.
-    if size <= QUANTUM / 2 {
+    if size <= SMALL {
         return Ok(serde_json::to_vec(&value).map_err(Error::unavailable)?.into());
     }
     let mut hold = work.reserve(0).await?;
@@ -48,6 +57,8 @@ pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, val
         let mut bytes = Vec::with_capacity(len);
         serde_json::to_writer(&mut bytes, &value).map_err(Error::unavailable)?;
         drop(value);
+        // So the time that this took is charged before the caller goes on.
+        tidewrack_index::pause().await;
         // The client may be slow, and other searches should not wait for it.
         let download = inner.reserve_from(Share::Downloads, len).now_or_never().and_then(|got| got.ok());
         Ok(download.unwrap_or(hold).cover(bytes))
@@ -61,6 +72,33 @@ pub async fn encode<T: Serialize + Send + 'static>(work: &Work, size: usize, val
 
 pub fn json(bytes: Bytes) -> Response {
     ([(header::CONTENT_TYPE, JSON)], bytes).into_response()
+}
+
+/// The same for one in two parts, which are not copied.
+pub fn joined_json(parts: [Bytes; 2]) -> Response {
+    struct Joined(std::array::IntoIter<Bytes, 2>);
+
+    impl http_body::Body for Joined {
+        type Data = Bytes;
+        type Error = Infallible;
+
+        fn poll_frame(
+            mut self: Pin<&mut Self>,
+            _: &mut Context,
+        ) -> Poll<Option<std::result::Result<Frame<Bytes>, Infallible>>> {
+            Poll::Ready(self.0.next().map(Frame::data).map(Ok))
+        }
+
+        fn is_end_stream(&self) -> bool {
+            self.0.len() == 0
+        }
+
+        fn size_hint(&self) -> SizeHint {
+            SizeHint::with_exact(self.0.as_slice().iter().map(|part| part.len() as u64).sum())
+        }
+    }
+
+    ([(header::CONTENT_TYPE, JSON)], Body::new(Joined(parts.into_iter()))).into_response()
 }
 
 /// The length of a value's JSON.

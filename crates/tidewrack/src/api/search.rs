@@ -58,7 +58,19 @@ async fn search(Teams(mut team): Teams, IsExport(is_export): IsExport, body: Bod
     let buckets = results.histogram.as_ref().map_or(0, Vec::len);
     let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + 4 * results.query.len();
     let size = size + results.aggregate.as_ref().map_or(0, Table::size);
-    reply::encode(&work, size, results).await.map(reply::json)
+    if size <= reply::SMALL {
+        return reply::encode(&work, size, results).await.map(reply::json);
+    }
+    // Encoding may cost more than the search did, so the stats, which come last, are written again.
+    let (mut stats, before) = (results.stats.clone(), work.total().cpu);
+    let mut json = reply::encode(&work, size, results).await?;
+    json.truncate(json.len() - reply::json_len(&stats) - "}".len());
+    let encoding = work.total().cpu.saturating_sub(before);
+    stats.cpu_ms += stats::whole_millis(encoding);
+    team.bill.tell(encoding);
+    let end = serde_json::to_string(&stats).map_err(Error::unavailable)? + "}";
+    team.notes.edit().stats = Some(stats);
+    Ok(reply::joined_json([json, end.into()]))
 }
 
 /// Lists the field names of the team's spans.
@@ -115,8 +127,8 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
     if !costly {
         request.query = Query::parse(&text).map_err(Error::invalid)?;
     }
-    let (work, advance) = team
-        .admit_search(
+    let work = team
+        .admit_read(
             request.is_scan()
                 || costly && ["REGEX(", "TRACE(", "@call.", "@note.", "->"].iter().any(|sign| text.contains(sign)),
         )
@@ -152,15 +164,14 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
             results.hint = answered.hint().await;
             results.stats.took_ms = arrived.elapsed().as_millis() as u64;
         }
-        let cpu = stats::complete(&mut results.stats, searched, (&before, &inner.total()));
-        if let Some(advance) = advance {
-            advance.settle(cpu).await?;
-        }
-        Result::Ok(results)
+        // A turn is charged when it ends, which may be after the caller has its result.
+        index::pause().await;
+        Result::Ok((results, searched, before))
     };
     // The search's own check would need a turn on the pool first.
     let answer = async { if is_light { work.step(answer).await } else { work.run(answer).await } };
-    let results = team.within(&work, answer).await?;
+    let (mut results, searched, before) = team.within(&work, answer).await?;
+    team.bill.tell(stats::complete(&mut results.stats, searched, (&before, &work.total())));
     team.notes.edit().stats = Some(results.stats.clone());
     Ok((work, results))
 }

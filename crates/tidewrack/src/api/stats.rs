@@ -55,7 +55,7 @@ pub fn complete(stats: &mut SearchStats, searched: Duration, (before, after): (&
 }
 
 /// What is cut off goes to the node's next search. So `cpu_ms` adds up to the truth, even if each search takes less than one.
-fn whole_millis(cpu: Duration) -> u64 {
+pub fn whole_millis(cpu: Duration) -> u64 {
     static MICROS: AtomicU64 = AtomicU64::new(0);
     let micros = cpu.as_micros() as u64;
     (MICROS.fetch_add(micros, Relaxed) % 1_000 + micros) / 1_000

@@ -205,6 +205,7 @@ pub struct SearchResults {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub aggregate: Option<Table>,
     /// What the search cost.
+    // It must stay the last, since a long reply has its end written again.
     pub stats: SearchStats,
 }
 
@@ -628,7 +629,7 @@ pub struct ClusterReport {
     pub nodes: Vec<NodeReport>,
     /// Whether any node has reached the bucket in the last 10 s.
     pub bucket_reachable: bool,
-    /// Why the bucket keeps old versions of deleted objects, if it does. Deletions stay pending meanwhile.
+    /// What keeps deleted or expired spans in the bucket, if anything does. Deletions may stay pending meanwhile.
     pub erasure_refused: Option<String>,
     /// Saved protobuf that is not yet on object storage.
     pub unsealed_bytes: u64,

@@ -377,7 +377,7 @@ fn status(report: &ClusterReport) -> Result<()> {
         )?;
     }
     if let Some(refusal) = &report.erasure_refused {
-        let line = format!("The bucket keeps old versions of deleted objects, so deletions stay pending: {refusal}.\n");
+        let line = format!("Deleted or expired spans may stay in the bucket, and deletions pending: {refusal}.\n");
         print(&terminal::Style::Bad.paint(&line))?;
     }
     let ahead = report.nodes.iter().filter(|node| node.latest_format > report.format).count();

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use prost::Message;
 use reqwest::{Body, Method, RequestBuilder, Response, StatusCode, Url, header};
 use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_cluster::{Keep, SUPERSEDED, Scope};
+use tidewrack_cluster::{Keep, Limit, SUPERSEDED, Scope};
 
 use super::{
     link::{Link, Tries},
@@ -121,8 +121,8 @@ impl Target {
         }
         let http = http.connect_timeout(Duration::from_secs(5)).build()?;
         let rescuing = self.may_rescue.then(AtomicBool::default);
-        let (reached, link) = Default::default();
-        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached, rescuing, link });
+        let (reached, is_limited, link) = Default::default();
+        let shared = Arc::new(Shared { nodes: Nodes::new(nodes, &http), reached, rescuing, is_limited, link });
         Ok(Client {
             http,
             shared,
@@ -302,6 +302,8 @@ struct Shared {
     reached: AtomicBool,
     /// If it may read a cluster that a restore has replaced: whether it has met one.
     rescuing: Option<AtomicBool>,
+    /// Whether the last refusal was for the limit of its team's reads.
+    is_limited: AtomicBool,
     link: Link,
 }
 
@@ -359,6 +361,11 @@ impl Client {
         Client { silence: Duration::MAX, ..self }
     }
 
+    /// Whether the last refusal was for the limit of the team's reads, which says nothing about the request.
+    pub fn was_limited(&self) -> bool {
+        self.shared.is_limited.load(Relaxed)
+    }
+
     pub fn token(&self) -> &str {
         &self.token
     }
@@ -377,7 +384,7 @@ impl Client {
         ensure!(!path.iter().any(|part| matches!(*part, "" | "." | "..")), "a name or id can't be empty, . or ..");
         // The URL would drop tabs and line ends, and so name another team.
         ensure!(!path.concat().contains(char::is_control), "a name or id has no control characters");
-        let Shared { nodes, reached, rescuing, link } = &*self.shared;
+        let Shared { nodes, reached, rescuing, is_limited, link } = &*self.shared;
         let (mut next_node, mut tries, mut unanswered, mut breaks) = (nodes.in_turn(), Tries::default(), 0, 0);
         let (mut revisions, mut same_node, seen) = (0, None, self.seen.clone().unwrap_or_default());
         loop {
@@ -440,6 +447,7 @@ impl Client {
                                 note("A restore has replaced this cluster. What follows is what it had until then.");
                                 continue;
                             }
+                            is_limited.store(refusal.message.contains(&Limit::Search.to_string()), Relaxed);
                             let wait = refusal.retry_after;
                             (refusal.into(), wait)
                         }

@@ -38,11 +38,13 @@ impl<'a> Pages<'a> {
     }
 
     /// The next page. Each further try asks for fewer hits, since a node that lacks the memory for them may only say that it is busy.
+    /// That doesn't go for a team's limit, of which small pages would only use more.
     pub async fn next(&mut self, with: impl Fn(RequestBuilder) -> RequestBuilder) -> Result<SearchResults> {
         let (left, asked) = (self.left.unwrap_or(0), Mutex::new(None));
         let request = |request| {
             let mut asked = asked.lock();
-            *asked = Some(asked.map_or(self.size.min(left), |last: usize| last.div_ceil(8)));
+            let fewer = |last: usize| if self.client.was_limited() { last } else { last.div_ceil(8) };
+            *asked = Some(asked.map_or(self.size.min(left), fewer));
             with(request).json(&Search { limit: *asked, ..self.search.clone() })
         };
         let page: SearchResults = loop {

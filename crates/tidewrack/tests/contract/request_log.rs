@@ -184,6 +184,38 @@ fn the_log_has_no_secret_in_any_spelling_and_no_unknown_method() {
 }
 
 #[test]
+fn the_log_has_no_key_in_two_pieces() {
+    let (cluster, ops) = logging();
+    let team = cluster.team();
+    let secret = team.key.rsplit('_').next().unwrap();
+    for (front, back) in (1..secret.len()).map(|at| secret.split_at(at)) {
+        team.count(&format!("alone \"{front} {back}\""));
+        team.count(&format!("beside 1 \"{front} {back}\" 00f067aa0ba902b7"));
+    }
+    let all = "@tidewrack.query:alone OR @tidewrack.query:beside";
+    eventually("all entries", || (ops.count(&format!("({all}) NOT @tidewrack.query:tidewrack")) == 94).then_some(()));
+    assert_eq!(ops.count(r#"@tidewrack.query:REGEX("^(alone|beside).*[0-9a-f]{20}")"#), 0);
+}
+
+#[test]
+fn the_log_keeps_the_names_of_teams_that_look_like_secrets_and_no_secret_that_is_given_as_one() {
+    let (cluster, ops) = logging();
+    let (admin, name, key) = (cluster.admin(), "5e".repeat(32), cluster.team().key);
+    let secret = key.rsplit('_').next().unwrap();
+    admin.post("/v1/admin/teams", json!({"name": name})).ok();
+    let wide = admin.post("/v1/admin/keys", json!({"name": secret, "teams": "*"})).ok();
+    let wide = cluster.client(wide["api_key"].as_str().unwrap());
+    wide.search(json!({"teams": [name]}));
+    wide.get(&format!("{}?team={name}", trace_path(1))).refused(404, "");
+    admin.delete(&format!("/v1/admin/teams/{name}/keys/{secret}")).refused(404, "");
+    admin.get(&format!("/v1/admin/teams/{secret}/keys")).refused(404, "");
+    wide.post("/v1/search", json!({"teams": [name, secret]})).refused(400, "covers no team");
+    eventually("the last entry", || (ops.count("@http.response.status_code:=400") > 0).then_some(()));
+    let named = ["tidewrack.team", "tidewrack.action", "url.path"].map(|it| format!("@{it}:{name} NOT @name:=usage"));
+    assert_eq!((named.map(|query| ops.count(&query)), ops.count(secret)), ([5, 2, 1], 0));
+}
+
+#[test]
 fn a_flood_of_long_refusals_is_summed_up_and_a_deleted_team_keeps_its_name() {
     let (cluster, ops) = logging();
     let ((name, gone), flood, began) = (cluster.named_team(), cluster.team(), std::time::Instant::now());
@@ -208,6 +240,18 @@ fn a_revoked_key_is_found_out_though_its_requests_are_wrong() {
     reader.count("");
     SHARED.admin().delete(&format!("{keys}/{}", key["id"].as_str().unwrap()));
     eventually("a 401", || (reader.post("/v1/search", json!({"cursor": "x"})).status == 401).then_some(()));
+}
+
+#[test]
+fn the_stats_of_searches_have_the_cpu_time_of_encoding_their_replies() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (name, team) = cluster.named_team();
+    team.save((1..3_000).map(|number| span(number, number, &"\"\n".repeat(1_000))));
+    let used = || cluster.admin().get("/v1/admin/status").ok()["teams"][&name]["search_cpu_ms"].as_u64().unwrap();
+    let (before, search) = (used(), json!({"limit": 3_000, "fields": ["output.value"]}));
+    let told: u64 = (0..5).map(|_| team.search(search.clone())["stats"]["cpu_ms"].as_u64().unwrap()).sum();
+    let used = used() - before;
+    assert!(3 * told >= 2 * used, "the stats have {told} ms of {used}");
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! A request is let in unless the bucket is in debt, so one of any size can pass. A read pays ahead what recent ones have cost. If
 //! many at once cost far more, their answers are refused once the debt is too deep. So the limit holds whatever the requests are.
 //!
-//! A reply that is streamed can't be refused any more, so it pays as it goes. Once the last minute has had all that it may, only the
-//! stream that filled it goes on at its own pace.
+//! A reply that is streamed can't be refused any more, so it pays as it goes. Once the last minute has had all that it may, only one
+//! stream goes on at its own pace: the first to pay since it had room, or the one that filled it. No other follows it until there is room.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -36,6 +36,20 @@ pub enum Spending {
     },
     /// A read that is being answered has cost so much more. It is new in format 6.
     More { read: u64, cost: f64 },
+    /// A read that has been answered has cost so much more. It is new in format 6.
+    Rest(f64),
+}
+
+impl Spending {
+    /// The same, as every node of the cluster can read it.
+    pub fn in_this_format(self) -> Self {
+        match self {
+            Self::More { cost, .. } | Self::Rest(cost) if tidewrack_format::current() < 6 => {
+                Self::End { advance: 0.0, cost, is_answer: false }
+            }
+            other => other,
+        }
+    }
 }
 
 pub struct TokenBucket {
@@ -47,8 +61,8 @@ pub struct TokenBucket {
     advance: f64,
     /// What each second of the last minute was charged, oldest first.
     minute: VecDeque<(Instant, f64)>,
-    /// The last stream that found room in the minute.
-    last_in: Option<u64>,
+    /// The stream that is not slowed.
+    spared: Option<u64>,
 }
 
 impl TokenBucket {
@@ -61,7 +75,7 @@ impl TokenBucket {
             expected: FIRST * rate,
             advance: 0.0,
             minute: VecDeque::new(),
-            last_in: None,
+            spared: None,
         }
     }
 
@@ -72,15 +86,16 @@ impl TokenBucket {
             *left = (*left + earned).min(MOST * self.rate);
         }
         self.minute.retain(|(began, _)| began.elapsed().as_secs() < 60);
+        if self.minute.iter().map(|(_, cost)| cost).sum::<f64>() < MINUTE * self.rate {
+            self.spared = None;
+        }
         let cost = match spending {
             Spending::More { read, cost } => {
-                if self.minute.iter().map(|(_, cost)| cost).sum::<f64>() < MINUTE * self.rate {
-                    self.last_in = Some(read);
-                }
+                self.spared.get_or_insert(read);
                 cost
             }
             Spending::Whole(_) | Spending::Begin if self.settled.min(self.expected) <= 0.0 => return Err(self.wait()),
-            Spending::Whole(cost) => cost,
+            Spending::Whole(cost) | Spending::Rest(cost) => cost,
             Spending::Begin => {
                 self.expected -= self.advance;
                 0.0
@@ -99,7 +114,7 @@ impl TokenBucket {
             None => self.minute.push_back((Instant::now(), cost)),
         }
         match spending {
-            Spending::More { read, .. } if self.last_in != Some(read) => Err(self.wait()),
+            Spending::More { read, .. } if self.spared != Some(read) => Err(self.wait()),
             _ => Ok(self.advance),
         }
     }
@@ -149,6 +164,18 @@ mod tests {
         assert!(!goes_on(1, 1.0) && goes_on(2, 50_000.0) && !goes_on(1, 1.0));
         sleep(Duration::from_secs(60)).await;
         assert!(goes_on(1, 1.0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lone_stream_is_not_slowed_though_the_work_before_its_first_part_fills_the_minute() {
+        let mut bucket = TokenBucket::new(1);
+        for read in [1, 2] {
+            let advance = bucket.spend(Spending::Begin).unwrap();
+            bucket.spend(Spending::End { advance, cost: 100.0, is_answer: true }).unwrap();
+            assert!(bucket.spend(Spending::More { read, cost: 1.0 }).is_ok());
+            assert!(bucket.spend(Spending::More { read: 3, cost: 1.0 }).is_err());
+            sleep(Duration::from_secs(200)).await;
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -208,6 +208,7 @@ impl Parts {
             voters: voters.clone(),
             seen_at,
             recalled: Vec::from_iter(plan.recalled.iter().cloned()),
+            branch: if tidewrack_format::current() >= 6 { mark.number | 1 } else { 0 },
         };
         let root = &self.ledger.root;
         root.force(&plan.root, epoch, &leap(None), &roll.roster).await?;

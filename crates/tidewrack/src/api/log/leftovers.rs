@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::Node;
 
-use super::{Dated, Details, Redactor};
+use super::{Dated, Redactor, names::Names};
 
 /// Those of one run of the node.
 #[derive(Serialize, Deserialize)]
@@ -30,15 +30,12 @@ impl Leftovers {
     }
 
     /// Replaces what the folder has.
-    pub async fn write(node: &Node, mut all: Vec<Self>, redactor: &Redactor) {
+    pub async fn write(node: &Node, mut all: Vec<Self>, names: &Names, redactor: &Redactor) {
         let mut entries = 0;
         for (entry, times) in all.iter_mut().flat_map(|it| &mut it.entries) {
-            let Details { teams, query, stats: _, tool, trace, action, path } = &mut entry.details;
             // With the log off, as far as this node knows, no query's text goes to the disk.
-            query.take_if(|_| Self::team_for(node, *times).is_none());
-            for text in teams.iter_mut().chain(query).chain(tool).chain(trace).chain(action).chain([path]) {
-                *text = redactor.clean(text);
-            }
+            entry.details.query.take_if(|_| Self::team_for(node, *times).is_none());
+            entry.details = names.clean(entry, redactor);
             entries += 1;
         }
         if let Err(error) = node.keep_unsaved_log(&serde_json::to_vec(&all).unwrap_or_default()).await {

@@ -4,6 +4,7 @@
 //! are too many, they are only counted. See `journal/limits-and-log.md`.
 
 mod leftovers;
+mod names;
 mod secrets;
 mod spans;
 mod unsaved;
@@ -23,7 +24,7 @@ use tidewrack_cluster::Caller;
 use tidewrack_spans::query;
 use tokio::{sync::Notify, time::Instant};
 
-pub use self::secrets::Redactor;
+pub use self::secrets::{Digits, Redactor};
 use self::unsaved::Unsaved;
 use super::{Api, extract::token, health, ingest, types::SearchStats};
 
@@ -38,7 +39,10 @@ const ABANDONED: u16 = 499;
 
 /// What a request's handler adds to its entry.
 #[derive(Clone, Default)]
-pub struct Notes(Arc<Mutex<Details>>);
+pub struct Notes {
+    details: Arc<Mutex<Details>>,
+    pub redactor: Arc<Redactor>,
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Details {
@@ -63,7 +67,7 @@ impl Notes {
     }
 
     pub fn edit(&self) -> MutexGuard<'_, Details> {
-        self.0.lock()
+        self.details.lock()
     }
 }
 
@@ -112,13 +116,17 @@ struct Entry {
 /// An entry with its start and end in Unix nanoseconds.
 type Dated = (Entry, (u64, u64));
 
-#[derive(Default)]
 pub struct Log {
+    redactor: Arc<Redactor>,
     unsaved: Mutex<Unsaved>,
     filling: Notify,
 }
 
 impl Log {
+    pub fn new(admin_token: &str) -> Self {
+        Self { redactor: Redactor::new(admin_token).into(), unsaved: Mutex::default(), filling: Notify::new() }
+    }
+
     fn add(&self, kind: Kind, began: Instant, details: Details) {
         let mut unsaved = self.unsaved.lock();
         unsaved.add(kind, began, details);
@@ -161,7 +169,7 @@ pub(super) async fn record(State(api): State<Api>, request: Request, next: Next)
     let Some(authorization) = request.headers().get(header::AUTHORIZATION).filter(|_| is_logged).cloned() else {
         return next.run(request).await;
     };
-    let (began, notes) = (Instant::now(), Notes::default());
+    let (began, notes) = (Instant::now(), Notes { details: Arc::default(), redactor: api.log.redactor.clone() });
     let method = METHODS.into_iter().find(|known| request.method() == known).unwrap_or(OTHER).to_owned();
     let (route, path) = (route.to_owned(), cut(request.uri().path(), PATH_BYTES));
     let mut status = scopeguard::guard(ABANDONED, |status| {

@@ -1,11 +1,9 @@
 //! The spans that the log's entries and the teams' usage are saved as.
 
-use std::collections::BTreeMap;
-
 use prost::Message;
 use serde_json::{Value, json};
 
-use super::{Dated, Details, Entry, Kind, Redactor};
+use super::{Dated, Details, Entry, Kind, Redactor, names::Names};
 use crate::api::types::TeamReport;
 
 const SERVER: i32 = 2;
@@ -122,29 +120,24 @@ impl Span {
         Self { trace_id, span_id, name, start, end, attributes: attributes.all, ..Self::default() }
     }
 
-    /// `run` tells this run of the node from all others, and `names` has the teams by number.
-    pub(super) fn of_entry(
-        (entry, times): &Dated,
-        run: &[u8],
-        names: &BTreeMap<u32, String>,
-        redactor: &Redactor,
-    ) -> Self {
-        let Entry { number, kind: Kind { sender, method, route, status }, requests, details, .. } = entry;
-        let Details { teams, query, stats, tool, trace, action, path } = details;
-        let (mut attributes, clean) = (Attributes::default(), |text: &String| redactor.clean(text));
+    /// `run` tells this run of the node from all others.
+    pub(super) fn of_entry((entry, times): &Dated, run: &[u8], names: &Names, redactor: &Redactor) -> Self {
+        let Entry { number, kind: Kind { sender, method, route, status }, requests, .. } = entry;
+        let Details { teams, query, stats, tool, trace, action, path } = names.clean(entry, redactor);
+        let mut attributes = Attributes::default();
         match (sender.team, &teams[..]) {
-            (Some(own), _) => attributes.add("tidewrack.team", sender.team_name.as_ref().or(names.get(&own)).cloned()),
-            (None, [] | [_]) => attributes.add("tidewrack.team", teams.first().map(clean)),
-            (None, _) => attributes.add("tidewrack.team", Vec::from_iter(teams.iter().map(clean))),
+            (Some(own), _) => attributes.add("tidewrack.team", sender.team_name.as_ref().or(names.of(own)).cloned()),
+            (None, [] | [_]) => attributes.add("tidewrack.team", teams.first().cloned()),
+            (None, _) => attributes.add("tidewrack.team", teams),
         }
         attributes.add("tidewrack.key_id", &*sender.key_id);
         attributes.add("tidewrack.requests", *requests);
         attributes.add("http.request.method", &**method);
         attributes.add("http.route", &**route);
         attributes.add("http.response.status_code", *status);
-        attributes.add("url.path", Some(path).filter(|path| !path.is_empty() && *path != route).map(clean));
+        attributes.add("url.path", Some(path).filter(|path| !path.is_empty() && path != route));
         for (key, text) in [("query", query), ("tool", tool), ("trace_id", trace), ("action", action)] {
-            text.iter().for_each(|text| attributes.add(format!("tidewrack.{key}"), clean(text)));
+            attributes.add(format!("tidewrack.{key}"), text);
         }
         attributes.add("stats", json!(stats));
         let span = Self::new(&[run, &number.to_le_bytes()], format!("{method} {route}"), *times, attributes);

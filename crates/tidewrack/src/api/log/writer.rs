@@ -9,8 +9,9 @@ use tidewrack_spans::otlp;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    Dated, Entry, Redactor,
+    Dated, Entry,
     leftovers::Leftovers,
+    names::Names,
     spans::{self, Span},
 };
 use crate::api::{Api, admin::team_report};
@@ -24,9 +25,7 @@ const SPANS_A_STEP: usize = 64;
 pub struct Writer {
     api: Api,
     run: [u8; 16],
-    redactor: Arc<Redactor>,
-    /// A team's number is never given to another, so these stay true.
-    names: Arc<BTreeMap<u32, String>>,
+    names: Arc<Names>,
     /// Entries whose team is not known yet, and then those for each team. No more are taken until these are saved.
     taken: Vec<Entry>,
     due: Vec<(u32, Arc<Vec<Dated>>)>,
@@ -37,13 +36,12 @@ pub struct Writer {
 }
 
 impl Writer {
-    pub(in crate::api) fn new(api: Api, admin_token: &str) -> io::Result<Self> {
-        let (mut run, redactor) = ([0; 16], Redactor::new(admin_token).into());
+    pub(in crate::api) fn new(api: Api) -> io::Result<Self> {
+        let mut run = [0; 16];
         getrandom::fill(&mut run)?;
         Ok(Self {
             api,
             run,
-            redactor,
             names: Arc::default(),
             taken: Vec::new(),
             due: Vec::new(),
@@ -82,7 +80,7 @@ impl Writer {
     }
 
     async fn leave_unsaved(self) {
-        let Self { api, run, redactor, mut taken, due, mut leftovers, .. } = self;
+        let Self { api, run, names, mut taken, due, mut leftovers, .. } = self;
         taken.extend(api.log.take());
         if taken.is_empty() && due.is_empty() {
             return;
@@ -94,7 +92,7 @@ impl Writer {
             entries.push((entry, times));
         }
         leftovers.push(Leftovers { run, entries });
-        Leftovers::write(&api.node, leftovers, &redactor).await;
+        Leftovers::write(&api.node, leftovers, &names, &api.log.redactor).await;
     }
 
     /// Each goes where the log went at its time. Saving one again does no harm.
@@ -115,7 +113,7 @@ impl Writer {
             self.save_dated(team, run, Arc::new(entries)).await?;
         }
         self.leftovers.clear();
-        Leftovers::write(&node, Vec::new(), &self.redactor).await;
+        Leftovers::write(&node, Vec::new(), &self.names, &self.api.log.redactor).await;
         Ok(())
     }
 
@@ -150,15 +148,9 @@ impl Writer {
     }
 
     async fn save_dated(&mut self, team: u32, run: [u8; 16], entries: Arc<Vec<Dated>>) -> Result<()> {
-        let lacking = |(entry, _): &Dated| entry.kind.sender.team.filter(|_| entry.kind.sender.team_name.is_none());
-        let mut unnamed = Vec::from_iter(entries.iter().filter_map(lacking));
-        unnamed.retain(|team| !self.names.contains_key(team));
-        if !unnamed.is_empty() {
-            // A group that is down must not hold up the other teams' entries. Its own still have their keys' ids.
-            let names = self.api.node.team_names(&unnamed).await.unwrap_or_default();
-            Arc::make_mut(&mut self.names).extend(names);
-        }
-        let (names, redactor) = (self.names.clone(), self.redactor.clone());
+        let learnt = self.names.lacking(&self.api.node, &entries).await;
+        Arc::make_mut(&mut self.names).learn(learnt);
+        let (names, redactor) = (self.names.clone(), self.api.log.redactor.clone());
         self.save(team, entries, move |entry| Span::of_entry(entry, &run, &names, &redactor)).await
     }
 

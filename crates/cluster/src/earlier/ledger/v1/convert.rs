@@ -20,6 +20,7 @@ impl From<&old::Ledger> for Ledger {
         Self {
             terms: None,
             calendar: Default::default(),
+            removals: Default::default(),
             group: old.group,
             groups: old.groups,
             epoch: 0,

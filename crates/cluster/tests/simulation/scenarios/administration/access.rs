@@ -3,6 +3,7 @@
 use tidewrack_cluster::{Error, Limit, NewKey, Node, Result, Scope, TeamLimits};
 
 use super::*;
+use crate::bucket::Access;
 
 async fn team_name(node: &Node) -> Result<String> {
     Ok(node.status().await?.teams.remove(TEAM).name)
@@ -79,6 +80,48 @@ fn with_a_slow_bucket_each_try_of_a_revocation_is_timely_and_one_succeeds_beside
 }
 
 #[test]
+fn in_an_outage_no_repeated_removal_gets_a_404() {
+    play(3, calm(), async |world| {
+        let (via, rotated, revoked) = (world.any(), world.another_key(None).await, world.another_key(None).await);
+        world.flush().await;
+        world.machines().iter().for_each(|it| world.bucket.set_access(&it.addr, Access::Unreachable));
+        let is_open =
+            |outcome: Result<()>| matches!(outcome, Err(Error::Unavailable(why)) if why.contains("out of use"));
+        for (team, key) in [rotated.clone(), rotated] {
+            assert!(is_open(via.ask(async move |node| node.rotate_key(&team, &key.id).await).await.unwrap().map(drop)));
+        }
+        let team = revoked.0.clone();
+        assert!(is_open(via.ask(async move |node| node.delete_team(&team).await).await.unwrap()));
+        assert!(is_open(revoke_via(&via, revoked.clone()).await));
+        world.machines().iter().for_each(|it| world.bucket.set_access(&it.addr, Access::Full));
+        wait(30_000).await;
+        assert!(matches!(revoke_via(&via, revoked).await, Err(Error::NotFound(_))));
+    });
+}
+
+#[test]
+fn with_a_slow_bucket_a_revocation_is_confirmed_while_others_keep_coming() {
+    play(3, calm(), async |world| {
+        let (via, mine, mut others) = (world.any(), world.another_key(None).await, Vec::new());
+        for _ in 0..30 {
+            others.push(world.another_key(None).await);
+        }
+        world.flush().await;
+        world.bucket.set_weather(2_000..2_100, 0.0);
+        let mut others = others.into_iter();
+        loop {
+            let other = others.next().expect("no try has succeeded");
+            revoke_via(&via, other).await.ok();
+            if let Ok(()) | Err(Error::NotFound(_)) = revoke_via(&via, mine.clone()).await {
+                break;
+            }
+        }
+        let restored = world.restore("new", world.bucket.copy(), false).await;
+        assert!(restored.is_shut_out(&mine.1.api_key, &restored.any()).await);
+    });
+}
+
+#[test]
 fn a_restored_copy_makes_other_keys_than_its_original() {
     play(1, calm(), async |world| {
         world.seal_each([1]).await;
@@ -87,6 +130,24 @@ fn a_restored_copy_makes_other_keys_than_its_original() {
         assert_eq!(world.another_key(request).await.1.api_key, key.api_key);
         let restored = world.restore("new", copy, false).await;
         assert_ne!(restored.another_key(request).await.1.api_key, key.api_key);
+    });
+}
+
+#[test]
+fn two_copies_that_each_accept_a_loss_make_different_keys() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let (node, mut keys) = (world.any(), Vec::new());
+        for copy in [world.bucket.copy(), world.bucket.copy()] {
+            world.sim.power_loss(&node.addr);
+            world.sim.disk(&node.addr).wipe();
+            wait(1_000).await;
+            world.boot_on(&node, &copy);
+            wait(3_000).await;
+            node.ask(async |node| node.accept_loss(true).await).await.unwrap().unwrap();
+            keys.push(world.another_key(Some(b"from a script")).await.1.api_key);
+        }
+        assert_ne!(keys[0], keys[1]);
     });
 }
 
