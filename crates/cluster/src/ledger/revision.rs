@@ -32,6 +32,10 @@ impl Revision {
         self.0
     }
 
+    pub fn changes(self) -> u64 {
+        self.1
+    }
+
     /// That of [`Subject::Repair`] in a view.
     pub fn of_repair(view: &View) -> Self {
         Self(view.epoch(), view.sequence)

@@ -120,14 +120,14 @@ impl Node {
         let command = Command::CreateTeam { name: name.into(), nonce: parts.cx.random.number() };
         let team = match parts.amend(parts.group_of_name(name), Subject::Names, self.1, command).await {
             Ok(Done::Id(team)) => Ok(team as TeamId),
-            // The ledger takes a first key again only if the team has that very one.
-            Err(Fault::Ledger(Refusal::Taken)) if request.is_some() => parts.find_team(name).await,
+            // It may be this request's own, or one whose creation failed halfway.
+            Err(Fault::Ledger(Refusal::Taken)) => parts.find_team(name).await,
             other => Err(other.err().unwrap_or_else(Fault::garbled)),
         };
         let created = match team {
             Ok(team) => {
                 let key = parts.new_key(team, Scope::Full, "first", request).await?;
-                parts.add_key(team, key, None, true).await.map(|key| (team, key))
+                parts.add_first_key(team, key).await.map(|key| (team, key))
             }
             Err(fault) => Err(fault),
         };
@@ -426,6 +426,41 @@ impl Parts {
             )),
             _ => Err(Fault::garbled().into()),
         }
+    }
+
+    /// The ledger takes a first key if the team has that very one, or has never changed. But others may change a team that has no key
+    /// yet, as a search across teams does.
+    async fn add_first_key(&self, team: TeamId, key: NewKey) -> Outcome<NewKey> {
+        match self.add_key(team, key.clone(), None, true).await {
+            Err(Fault::Ledger(Refusal::Taken)) if self.claim_if_unused(team, &key).await? => {
+                self.add_key(team, key, None, false).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Whether a team that has never had a key is this request's. The claim is the team's first revocation, of a key that follows from
+    /// the request's and is nobody's. So only one of several rivals makes it, and a repeat knows its own.
+    async fn claim_if_unused(&self, team: TeamId, key: &NewKey) -> Outcome<bool> {
+        let (group, subject) = (self.ledger.group_of(team), Subject::Keys(team));
+        let Answer::Revision(seen) = self.ledger.query(group, Query::Revision(subject)).await.map_err(no_such_team)?
+        else {
+            return Err(Fault::garbled());
+        };
+        let view = self.views.latest(team).await.map_err(no_such_team)?.view;
+        // Checkpoints before format 4 have no revocations.
+        if view.settings.keys.iter().next().is_some() || view.ingested_bytes > 0 || view.segments.len() > 0 {
+            return Ok(false);
+        }
+        let claim = hash(&format!("claimed by {}", key.api_key));
+        if seen.changes() == 0 {
+            let revoke = TeamCommand::Keys { add: None, revoke: Some(claim), first: false };
+            match self.ledger.propose_at(team, subject, seen, revoke).await {
+                Ok(_) | Err(Fault::Ledger(Refusal::Stale)) => {}
+                Err(fault) => return Err(no_such_team(fault)),
+            }
+        }
+        self.has_had_key(group, Some(team), claim).await
     }
 
     async fn add_key(&self, team: TeamId, key: NewKey, revoke: Option<[u8; 32]>, first: bool) -> Outcome<NewKey> {

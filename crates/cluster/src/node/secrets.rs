@@ -43,7 +43,7 @@ impl Parts {
         Ok(derive(&format!("cluster {} on branch {}: ", self.cx.cluster, roster.branch)))
     }
 
-    async fn has_had_key(&self, group: u32, team: Option<TeamId>, key: [u8; 32]) -> Outcome<bool> {
+    pub(super) async fn has_had_key(&self, group: u32, team: Option<TeamId>, key: [u8; 32]) -> Outcome<bool> {
         let query = team.map_or(Query::Common(CommonQuery::Key { hash: key, now: 0 }), |team| Query::Key { team, key });
         match self.ledger.query(group, query).await {
             Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => Ok(false),

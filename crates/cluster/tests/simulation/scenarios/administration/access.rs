@@ -152,6 +152,37 @@ fn two_copies_that_each_accept_a_loss_make_different_keys() {
 }
 
 #[test]
+fn a_team_that_changes_before_its_first_key_goes_to_just_one_of_its_makers() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        let create = async |via: &Machine, request: &'static [u8]| {
+            via.ask(async move |node| node.create_team_once("new", Some(request)).await).await.unwrap()
+        };
+        // Its key is derived only after a query of the root group.
+        let halted = async |node: Node| {
+            let has_it = async { while node.keys("new").await.is_err() {} };
+            tokio::select! {
+                _ = node.create_team_once("new", Some(b"one")) => panic!("the creation was not broken off"),
+                () = has_it => node.set_retention("new", Some(seconds(86_400))).await.and(node.keys("new").await),
+            }
+        };
+        assert_eq!(machines[0].ask(halted).await.unwrap().unwrap().len(), 0);
+        let requests = [b"one", b"two"];
+        let rivals = futures::join!(create(&machines[1], requests[0]), create(&machines[2], requests[1]));
+        let (key, request) = match rivals {
+            (Ok(key), Err(Error::Conflict(_))) => (key, requests[0]),
+            (Err(Error::Conflict(_)), Ok(key)) => (key, requests[1]),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(create(&machines[0], request).await.unwrap().api_key, key.api_key);
+        revoke_via(&machines[0], ("new".into(), key)).await.unwrap();
+        for request in requests {
+            assert!(matches!(create(&machines[0], request).await, Err(Error::Conflict(_))));
+        }
+    });
+}
+
+#[test]
 fn both_ends_of_a_broken_link_count_against_one_limit() {
     play_every_cast(calm(), async |world, [one, other, third]| {
         limit_ingest_via(&third, world.team_statuses().await.remove(TEAM).name, 1).await;
