@@ -615,3 +615,10 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans gets a slow update refused (open) |
 | [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock runs a few percent fast gets some updates refused on the others (open) |
 | [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waits behind a dead gateway's for up to 2 s can undo a later version of another of its spans (open) |
+| [585](bug-585-kept-extent-has-a-deleted-trace.md) | A kept extent gave out a deleted trace |
+| [586](bug-586-expired-epoch-is-claimed-again.md) | An epoch whose record had expired was claimed again |
+| [587](bug-587-replay-passes-for-a-write.md) | A restored cluster took its own replay for a client's write |
+| [588](bug-588-missing-segment-keeps-other-text.md) | A missing segment keeps another's deleted text after a change of leader |
+| [589](bug-589-loss-under-a-wrong-date.md) | `accept-loss` under a wrong date destroyed the spans that it was to save |
+| [590](bug-590-wrong-date-discards-unchecked-spans.md) | A wrong date discarded `unchecked` spans within 5 s |
+| [591](bug-591-wrong-date-erases-a-mended-segment.md) | A wrong date erased a sound segment that was still marked as damaged |

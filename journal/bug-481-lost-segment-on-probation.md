@@ -6,7 +6,7 @@
 
 **Cause.** The segment stayed on [probation](bug-315-wrong-date-at-a-start.md), where the check for resends and the flush needed its object.
 
-**Fix** (`ledger/jobs.rs`). No probation keeps a segment that is known to be damaged.
+**Fix** (`ledger/jobs.rs`). No probation keeps a segment of annotations that is known to be damaged. At first that went for spans too, which [lost some](bug-591-wrong-date-erases-a-mended-segment.md).
 
 **Cost.** The 503s last until the damage is confirmed, some seconds after the first failed read, or until a cursor's hold ends. If the date was wrong as well, putting the object back no longer helps.
 

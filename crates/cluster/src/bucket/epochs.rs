@@ -41,15 +41,21 @@ impl Mark {
             Err(StoreError::Corrupt(_)) => return Ok(true),
             number => return Ok(number? == Some(self.number)),
         }
-        let deed = bucket::sound(Deed::read(store).await)?;
-        let folder = deed.map(|deed| deed.title.origin().charter.name("checkpoints/")).unwrap_or_default();
-        Ok(last_of_checkpoints(store, &folder).await? >= Some(self.epoch))
+        Ok(last_reached(store).await? >= Some(self.epoch))
     }
 }
 
-/// The highest epoch that was claimed, or 0.
+/// The highest epoch that was claimed, or 0. A claim is written once, so a rule that expires old objects may have taken its record.
 pub async fn last(store: &Store) -> Result<Epoch, StoreError> {
-    last_in(store, FOLDER).await
+    let (claimed, reached) = futures::try_join!(last_in(store, FOLDER), last_reached(store))?;
+    Ok(claimed.max(reached.unwrap_or(0)))
+}
+
+/// The highest epoch of the checkpoints that a restore would go by.
+async fn last_reached(store: &Store) -> Result<Option<Epoch>, StoreError> {
+    let deed = bucket::sound(Deed::read(store).await)?;
+    let folder = deed.map(|deed| deed.title.origin().charter.name("checkpoints/")).unwrap_or_default();
+    last_of_checkpoints(store, &folder).await
 }
 
 async fn last_in(store: &Store, folder: &str) -> Result<Epoch, StoreError> {

@@ -147,8 +147,8 @@ impl Account {
     pub fn drop_expired(&mut self) {
         let (kept, held, busy) = (self.view.settings.kept(), self.view.settings.held(), self.view.busy());
         let expired = |sealed: &&Arc<Sealed>| {
-            // On probation, a damaged segment would only block writes and flushes.
-            let kept = if sealed.damaged { &held } else { &kept };
+            // On probation, a damaged segment of notes would block every annotation.
+            let kept = if sealed.damaged && sealed.segment.has_notes() { &held } else { &kept };
             sealed.segment.last_time() < kept.at(sealed.segment.last_saved) && !busy.contains(&sealed.id())
         };
         let objects: Vec<_> = self.view.segments.values().filter(expired).map(|sealed| sealed.id()).collect();

@@ -4,12 +4,12 @@
 //! passes stays in storage for as long as any expired span may. If the clocks go back meanwhile, the cutoffs lose what that error
 //! had added. They never go below where they would be if no time had passed in the stop.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Done, Settings, TeamCommand, Tick,
+    Done, Sealed, Settings, Swap, TeamCommand, Tick,
     account::Account,
     holds::Cutoffs,
     retention::{SKEW, cutoff, slack},
@@ -115,6 +115,7 @@ impl TeamCommand {
 
 impl Account {
     pub fn begin_probation(&mut self, time: u64, confirmed: u64) {
+        let mut has_begun = false;
         self.change_settings(|settings| {
             let reached = settings.retention.map_or(confirmed, |_| settings.time_reached().unwrap_or(0));
             let (cutoffs, Probation { advances, believed, withdrawn, .. }) =
@@ -125,9 +126,15 @@ impl Account {
                 let stop = if sure <= withdrawn.saturating_add(SKEW) { 0 } else { confirmed.saturating_sub(sure) };
                 advances.retain_mut(|earlier| earlier.outlasts(Duration::from_nanos(stop)));
                 advances.push(Advance { sure, cutoffs, left: slack(Duration::MAX) });
-                *believed = time;
+                (*believed, has_begun) = (time, true);
             }
         });
+        // Notes that are damaged get no probation. Their object may have been put back during the stop, so it has to fail anew.
+        let doubted = self.view.segments.values().filter(|it| has_begun && it.damaged && it.segment.has_notes());
+        let new_segments = Vec::from_iter(doubted.map(|it| Arc::new(Sealed { damaged: false, ..Sealed::clone(it) })));
+        if !new_segments.is_empty() {
+            self.swap(Swap { new_segments, ..Swap::default() });
+        }
     }
 
     pub fn age_probation(&mut self, tick: &Tick) {

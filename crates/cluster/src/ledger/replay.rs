@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::{TraceId, note};
+use tidewrack_spans::{SpanKey, TraceId, note};
 
 use super::{
     Done, Part, Refusal, Swap, View,
@@ -74,7 +74,15 @@ impl Account {
                 let all = entries.iter().copied().chain(unchecked.iter().map(|&(at, _)| at));
                 all_are(&Vec::from_iter(all), &|entry| entry == Entry::Due)?;
                 let outcomes = match (found.claim, found.claim.replaces(found.loss)) {
-                    (_, Some(replaces)) => self.save_found(&found, part, replaces, context)?,
+                    (_, Some(replaces)) => {
+                        let outcomes = self.save_found(&found, part, replaces, context)?;
+                        // What is replayed after a later restore or loss was still sent before that.
+                        let saved = self.view.sequence;
+                        if expires && saved > before && found.loss < self.view.epoch() {
+                            self.change_settings(|settings| settings.rescued.add(saved));
+                        }
+                        outcomes
+                    }
                     (Claim::None(reason), None) => self.check_found(&found, part, reason)?,
                     (_, None) => return Err(Refusal::Gone),
                 };
@@ -125,8 +133,12 @@ impl Account {
         self.may_commit(&parts, false, context)?;
         let decide = |tie: Tie| Some(if replaces.contains(&tie.standing) { Fate::Stands } else { Fate::Yields });
         let settled = self.settle(&parts, self.view.cutoff_of(found), Some(&decide)).ok_or(Refusal::Stale)?;
-        let entry = |fate: &Fate| if *fate == Fate::Yields { Entry::Listed(Reason::Conflict) } else { Entry::Cleared };
-        let entries = settled.fates[0].iter().map(entry).collect();
+        let entry = |(fate, (key, _)): (&Fate, &(SpanKey, _))| match fate {
+            Fate::Yields => Entry::Listed(Reason::Conflict),
+            _ if self.is_only_hidden(found, &parts[0], key) => Entry::Listed(Reason::Unchecked),
+            _ => Entry::Cleared,
+        };
+        let entries = settled.fates[0].iter().zip(&parts[0].spans).map(entry).collect();
         self.note_inherited();
         self.save(parts, settled);
         Ok(entries)
@@ -138,9 +150,20 @@ impl Account {
             return Err(Refusal::Repairing);
         }
         self.is_checked(&part)?;
-        let settled = self.settle(&[part], self.view.cutoff_of(found), None).ok_or(Refusal::Stale)?;
-        let entry = |fate: &Fate| if *fate == Fate::Stands { Entry::Listed(reason) } else { Entry::Cleared };
-        Ok(settled.fates[0].iter().map(entry).collect())
+        let parts = [part];
+        let settled = self.settle(&parts, self.view.cutoff_of(found), None).ok_or(Refusal::Stale)?;
+        let entry = |(fate, (key, _)): (&Fate, &(SpanKey, _))| {
+            let stays = *fate == Fate::Stands || self.is_only_hidden(found, &parts[0], key);
+            if stays { Entry::Listed(reason) } else { Entry::Cleared }
+        };
+        Ok(settled.fates[0].iter().zip(&parts[0].spans).map(entry).collect())
+    }
+
+    /// Whether a span of the part loses only to a date on [probation](super::probation). It must stay, in case that is wrong.
+    fn is_only_hidden(&self, found: &FoundObject, part: &Part, key: &SpanKey) -> bool {
+        (self.view.kept_of(found)..self.view.cutoff_of(found)).contains(&key.start)
+            && !self.deleted.contains(&key.trace)
+            && part.deleted.binary_search(&key.trace).is_err()
     }
 
     /// Makes the objects final whose replay is sealed, and drops those that have nothing left.

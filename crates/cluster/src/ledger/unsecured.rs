@@ -87,6 +87,11 @@ impl Ledger {
         self.unsecured.iter().map(|seal| (seal.team, seal.id))
     }
 
+    /// Whether holders keep a sealed extent of the team that may have traces of its deletions up to this number.
+    pub fn keeps_deleted(&self, team: TeamId, through: u64) -> bool {
+        self.unsecured.iter().any(|seal| seal.team == team && seal.extent.deletions < through)
+    }
+
     pub(super) fn unsecured_of(&self, team: TeamId) -> Vec<Arc<Unsecured>> {
         self.unsecured.iter().filter(|seal| seal.team == team).cloned().collect()
     }

@@ -166,10 +166,11 @@ impl Collector {
         }
 
         let behind = self.deleter.oldest_jobs();
-        let is_settled = |team, &Clearance { at: cleared_at, clean_from, .. }: &Clearance| {
+        let is_settled = |team, &Clearance { through, at: cleared_at, clean_from, .. }: &Clearance| {
             let is_open = |at: u64| at <= cleared_at && ledger.clock < at + SETTLED_AFTER.as_millis() as u64;
             due.get(&team).is_some_and(|collected| cleared_at <= collected.at)
                 && self.sweeps.have_covered(cleared_at)
+                && !ledger.keeps_deleted(team, through)
                 && behind.get(&team).is_none_or(|&job| job >= clean_from)
                 && !may_return.iter().any(|&(other, at, _)| other == team && is_open(at))
         };

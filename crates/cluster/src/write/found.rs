@@ -119,12 +119,14 @@ impl Writing {
             let (spans, _memory) = object::spans_of(&found, &self.cx.engine.work(view.team, Class::Upkeep)).await?;
             let (mut spans, mut checkable) = (Placed::from_iter((0..).zip(spans)), BTreeSet::new());
             spans.retain(|&(at, _)| found.awaits(found.entries[at as usize]));
-            let expired = Placed::from_iter(spans.extract_if(.., |(_, span)| span.time() < view.cutoff_of(&found)));
+            let expired = Placed::from_iter(spans.extract_if(.., |(_, span)| span.time() < view.kept_of(&found)));
             if !expired.is_empty() {
                 let command = FoundCommand::Discard { entries: expired.into_iter().map(|(at, _)| at).collect() };
                 self.ledger.propose(view.team, TeamCommand::Found { object: found.object.id, command }).await?;
                 break;
             }
+            // These wait until the date that hides them is borne out or taken back.
+            spans.retain(|(_, span)| span.time() >= view.cutoff_of(&found));
             for spans in rounds(spans.clone()) {
                 checkable.extend(self.part_of(view, (&found, Claim::None(Reason::Conflict)), spans).boxed().await?.0);
             }

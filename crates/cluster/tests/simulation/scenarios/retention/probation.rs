@@ -3,6 +3,7 @@
 use object_store::ObjectStoreExt;
 
 use super::*;
+use crate::spans::trace;
 
 impl World {
     async fn start_40_days_ahead(&self) {
@@ -174,6 +175,33 @@ fn a_lost_segment_of_notes_that_expired_in_a_stop_blocks_nothing() {
         world.restart_on_day(0, 30).await;
         world.annotate(1, 2).await;
         world.flush().await;
+    });
+}
+
+#[test]
+fn a_wrong_date_erases_no_segment_that_was_put_back_during_the_stop() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        world.annotate(1, 1).await;
+        world.flush().await;
+        let (backup, objects) = (world.bucket.copy(), world.bucket.objects());
+        for object in backup.data().await {
+            objects.delete(&object.location).await.unwrap();
+        }
+        world.restart_all().await;
+        // The deletion has both segments read.
+        world.until("it is deleted", async || world.delete(TEAM, &world.any(), trace(2)).await.then_some(())).await;
+        let both = async || (world.team_statuses().await[TEAM].damaged_objects.len() == 2).then_some(());
+        world.until("the damage is listed", both).await;
+        for object in backup.data().await {
+            let bytes = backup.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
+            objects.put(&object.location, bytes.into()).await.unwrap();
+        }
+        world.start_40_days_ahead().await;
+        world.put_the_date_right();
+        wait(20_000).await;
+        assert_eq!((world.retained().await, world.noted(1).await), (vec![span(1)], 1));
     });
 }
 

@@ -1,0 +1,15 @@
+# Bug 586: An epoch whose record had expired was claimed again
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A restored cluster lost `epochs/1` and was restored again. The rescue of unsealed spans then dropped an update and a removal, with status 0.
+
+**Cause.** The last epoch was read only from those records, which are written once. All that the old cluster had sealed passed for "sent since the restore".
+
+**Fix.** The last epoch is the greater of the records' and the checkpoints' (`bucket/epochs.rs`). That serves restores, losses, backups and clean stops alike.
+
+**What is left.** An epoch that no checkpoint has yet depends on its record.
+
+**Cost.** One more read and listing wherever the epoch is looked up.
+
+**Test.** `faults/scripts/restore_claims_an_expired_epoch_again.py`, which fails without the fix.
