@@ -499,8 +499,13 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [405](bug-405-next-key-cannot-go-on.md) | The next key for `"*"` could not go on from the last one's snapshot |
 | [409](bug-409-one-traces-annotations.md) | One heavily annotated trace got counts of other traces refused |
 | [411](bug-411-locked-versions-keep-deletions-pending.md) | Locked versions kept other deletions pending |
+| [412](bug-412-openapi-is-invalid.md) | `/openapi.json` was invalid, and a generated client could not read a trace |
 | [413](bug-413-refused-after-the-work.md) | A burst of costly searches was refused after the work |
+| [414](bug-414-limit-outlasts-the-stores-trouble.md) | Reads were refused long after the store had recovered |
+| [415](bug-415-locks-held-for-turns.md) | A key across teams slowed its teams' own searches |
+| [416](bug-416-doors-apart.md) | One team's tables got other teams' counts refused |
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
 | [422](bug-422-page-loses-annotations.md) | The page lost annotations |
 | [423](bug-423-live-mode-miscounts.md) | The live mode skipped, repeated and miscounted |
@@ -519,6 +524,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [436](bug-436-equal-log-records-become-one.md) | Equal log records in two requests become one (open) |
 | [437](bug-437-log-at-a-stop-of-all.md) | A clean stop of all nodes dropped the request log's last seconds |
 | [438](bug-438-raw-annotations.md) | Annotations that `accept-loss` kept raw never expired |
+| [439](bug-439-leader-behind-slow-links.md) | A leader behind slow links kept its groups |
+| [440](bug-440-node-with-a-narrow-link.md) | A node with a narrow link got others' writes refused |
 | [441](bug-441-restore-passes-a-corrupt-checkpoint.md) | `restore` went on from an older checkpoint without a word |
 | [442](bug-442-superseded-nodes-acknowledge.md) | Superseded nodes acknowledged revocations and other changes |
 | [443](bug-443-loser-of-a-lost-version.md) | `accept-loss` dropped a held version that had lost to a lost one |
@@ -580,6 +587,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [499](bug-499-raise-hides-a-restore.md) | Raising a restored cluster hid the restore from the old nodes |
 | [500](bug-500-changes-on-nodes-without-their-bucket.md) | Nodes whose bucket was emptied acknowledged changes |
 | [501](bug-501-seal-into-a-replica-with-a-node-down.md) | With one of three nodes down, seals into a replica counted |
+| [502](bug-502-silent-name-server.md) | A silent first name server kept nodes apart |
+| [507](bug-507-one-dead-connection.md) | One dead connection failed writes for 10 s |
 | [508](bug-508-second-wrong-date.md) | A second wrong date erased all spans after the first was put right |
 | [509](bug-509-stop-after-a-wrong-date.md) | A stop after a wrong date expired spans by a lifted retention |
 | [510](bug-510-late-retry-during-a-correction.md) | A late retry replaced a finished span while a date was put right |
@@ -605,16 +614,18 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [532](bug-532-updates-behind-a-rotten-record.md) | Updates behind a rotten record were undone if the ledger kept its majority |
 | [533](bug-533-idle-teams-shrink-the-room.md) | In an outage, idle teams shrank a quiet team's room to one batch |
 | [534](bug-534-seal-trusts-a-rotten-winner.md) | A seal dropped the loser of a version whose record had rotted |
-| [535](bug-535-repeated-rotation-gets-a-404-that.md) | In an outage of the bucket, a repeated rotation gets a 404, and a restore brings the key back (open) |
-| [536](bug-536-log-redacts-the-names-of-teams.md) | The request log redacts teams' names that look like secrets (open) |
-| [537](bug-537-log-sums-up-answered-searches.md) | A stream of long queries makes the request log sum up answered searches (open) |
-| [538](bug-538-upgrade-of-a-restored-cluster-makes.md) | An `Idempotency-Key` that is repeated across a rollback, or the upgrade of a restored cluster, makes a second key or fails (open) |
-| [539](bug-539-lone-download-of-a-limited-team.md) | A limited team's only download can take a minute longer (open) |
-| [540](bug-540-log-keeps-a-key-in-two.md) | The request log keeps some keys that are split in two, and a node's log one that is sent as a team's name (open) |
-| [541](bug-541-steady-revocations-are-never-confirmed-by.md) | With a bucket that takes a second, no revocation is confirmed while others keep coming (open) |
+| [535](bug-535-repeated-rotation-gets-a-404-that.md) | In an outage of the bucket, a repeated rotation got a 404, and a restore brought the key back |
+| [536](bug-536-log-redacts-the-names-of-teams.md) | The request log redacted teams' names that look like secrets |
+| [537](bug-537-log-sums-up-answered-searches.md) | A stream of long queries made the request log sum up answered searches |
+| [538](bug-538-upgrade-of-a-restored-cluster-makes.md) | An `Idempotency-Key` that was repeated across a rollback, or the upgrade of a restored cluster, made a second key or failed |
+| [539](bug-539-lone-download-of-a-limited-team.md) | A limited team's only download could take a minute longer |
+| [540](bug-540-log-keeps-a-key-in-two.md) | The request log kept some keys that were split in two, and a node's log one that was sent as a team's name |
+| [541](bug-541-steady-revocations-are-never-confirmed-by.md) | With a bucket that took a second, no revocation was confirmed while others kept coming |
 | [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans gets a slow update refused (open) |
 | [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock runs a few percent fast gets some updates refused on the others (open) |
 | [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waits behind a dead gateway's for up to 2 s can undo a later version of another of its spans (open) |
+| [550](bug-550-pages-shrink-under-a-limit.md) | An export of a limited team hardly moved |
+| [551](bug-551-new-name-is-called-taken.md) | Making a team got a false 409, and left it without a key |
 | [585](bug-585-kept-extent-has-a-deleted-trace.md) | A kept extent gave out a deleted trace |
 | [586](bug-586-expired-epoch-is-claimed-again.md) | An epoch whose record had expired was claimed again |
 | [587](bug-587-replay-passes-for-a-write.md) | A restored cluster took its own replay for a client's write |
