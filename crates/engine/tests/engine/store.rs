@@ -169,7 +169,7 @@ async fn a_store_that_checks_checksums_gets_damaged_uploads_again_and_is_not_rea
         store.put_named(&format!("put/{id}"), "bytes".into()).await.unwrap();
         assert_eq!(store.create_named(&format!("created/{id}"), "bytes".into()).await, Ok(true));
     }
-    assert_eq!(gets(&server).await, 0);
+    assert!(gets(&server).await <= 2, "only the two uploads in parts ask anything: whether they would be listed");
     for (id, len) in (0..).zip(lens) {
         assert_eq!(store.check(id, len as u64, 0..len as u64).await, Ok(()));
         for name in [format!("put/{id}"), format!("created/{id}")] {

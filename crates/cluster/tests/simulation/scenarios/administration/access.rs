@@ -159,14 +159,15 @@ fn a_team_that_changes_before_its_first_key_goes_to_just_one_of_its_makers() {
             via.ask(async move |node| node.create_team_once("new", Some(request)).await).await.unwrap()
         };
         // Its key is derived only after a query of the root group.
-        let halted = async |node: Node| {
-            let has_it = async { while node.keys("new").await.is_err() {} };
-            tokio::select! {
-                _ = node.create_team_once("new", Some(b"one")) => panic!("the creation was not broken off"),
-                () = has_it => node.set_retention("new", Some(seconds(86_400))).await.and(node.keys("new").await),
-            }
+        world.sim.intercept(|message| only_if(is(message, Service::RootGroup), Verdict::Hold));
+        assert!(matches!(create(&machines[0], b"one").await, Err(Error::Unavailable(_))));
+        world.let_everything_pass();
+        wait(10_000).await;
+        let change = |node: Node| async move {
+            node.set_retention("new", Some(seconds(86_400))).await?;
+            node.keys("new").await
         };
-        assert_eq!(machines[0].ask(halted).await.unwrap().unwrap().len(), 0);
+        assert!(world.admin("the team is changed", change).await.is_empty());
         let requests = [b"one", b"two"];
         let rivals = futures::join!(create(&machines[1], requests[0]), create(&machines[2], requests[1]));
         let (key, request) = match rivals {
