@@ -225,7 +225,7 @@ fn calls_are_paired_one_to_one_and_a_doubt_is_told() {
 #[test]
 fn totals_pages_and_tables_agree_on_which_span_is_the_repeat() {
     let team = SHARED.team();
-    let asked = json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": "sm", "user": "ann"});
+    let asked = json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": "ai.small", "user": "ann"});
     team.save(Tree("wrapper", asked, vec![reply("chat", "a", vec![])]).spans(1));
     let mut slow = tool(json!({}), vec![tool(json!({"mcp.method.name": "tools/call"}), vec![])]).spans(2);
     slow[1]["startTimeUnixNano"] = 900_000_000_000_u64.into();
@@ -234,7 +234,7 @@ fn totals_pages_and_tables_agree_on_which_span_is_the_repeat() {
         for (q, spans) in [
             ("@user:ann @call.model:*", vec![]),
             ("@call.tool:*", vec![20]),
-            ("@call.model:=sm OR @call.tool:* OR @name:chat", vec![20, 11]),
+            ("@call.model:=ai.small OR @call.tool:* OR @name:chat", vec![20, 11]),
             ("NOT @call.model:* NOT @call.tool:*", vec![21, 10]),
         ] {
             let reply = team.search(json!({"q": q, "count": true}));
@@ -251,4 +251,67 @@ fn many_conditions_leave_room_for_as_many_repeats() {
     team.save((1..=2_000).flat_map(|trace| run.spans(trace)));
     let parts = Vec::from_iter((90..110).map(|tokens| format!("(@call.model:=small @call.input_tokens:={tokens})")));
     assert_eq!(team.count(&parts.join(" OR ")), 2_000);
+}
+
+#[test]
+fn a_model_is_the_same_with_a_provider_or_a_date_but_not_with_a_size() {
+    let asked = |model| json!({"gen_ai.operation.name": "chat", "gen_ai.request.model": model});
+    let answered = |model| chat(json!({"gen_ai.response.model": model, "gen_ai.response.id": "a"}));
+    let around = |outer, inner| Tree("outer", outer, vec![leaf("inner", inner)]);
+    let (one, two) = ([1, 100, 10, 0], [2, 100, 10, 0]);
+    check(vec![
+        ("a date", around(asked("gpt-4o"), answered("gpt-4o-2024-08-06")), one),
+        ("a provider", around(asked("openai/gpt-4o"), answered("gpt-4o")), one),
+        ("both", around(asked("claude-3-haiku"), answered("us.anthropic.claude-3-haiku-20240307-v1:0")), one),
+        ("the latest", around(answered("mistral-large"), asked("mistral-large-latest")), one),
+        ("a smaller child", around(answered("gpt-4o"), asked("gpt-4o-mini")), two),
+        ("a fallback", around(asked("gpt-5"), answered("gpt-5-nano")), two),
+        ("a later model", around(asked("claude-sonnet-4"), answered("claude-sonnet-4-5-20250929")), two),
+        ("a point", around(asked("gpt-4"), answered("gpt-4.1")), two),
+    ]);
+    let team = SHARED.team();
+    team.save(around(asked("gemini-pro"), answered("gemini-pro-preview")).spans(1));
+    let both = team.search(json!({"q": "@call.model:*", "count": true}));
+    assert!(both["total"] == 2 && both["hint"]["message"].as_str().unwrap().contains("may count twice"));
+}
+
+/// A span that starts at a millisecond, and lasts for one.
+fn timed(trace: u64, [number, parent]: [u64; 2], name: &str, start: u64, own: Value) -> Value {
+    json!({
+        "traceId": trace_id(trace), "spanId": span_id(number), "parentSpanId": span_id(parent), "name": name,
+        "startTimeUnixNano": start * 1_000_000, "endTimeUnixNano": (start + 1) * 1_000_000, "attributes": attributes(&own),
+    })
+}
+
+/// How many hits a query has on one page and in a count, and the hints of both.
+fn listed_and_counted(team: &Client, q: &str) -> Value {
+    let [page, count] =
+        [json!({"q": q, "limit": 10_000}), json!({"q": q, "limit": 0, "count": true})].map(|it| team.search(it));
+    json!([page["hits"].as_array().unwrap().len(), count["total"], page["hint"], count["hint"]])
+}
+
+#[test]
+fn a_tool_counts_once_however_many_others_its_run_has() {
+    let (team, ran) = (SHARED.team(), |name| json!({"gen_ai.tool.name": name}));
+    let served = with(ran("pay"), json!({"mcp.method.name": "tools/call"}));
+    team.save([timed(1, [1, 0], "agent", 1, ran("pay")), timed(1, [2, 1], "server", 1, served)]);
+    team.save((3..60_000).map(|number| timed(1, [number, 0], "agent", number, ran("ls"))));
+    assert_eq!(listed_and_counted(&team, "@call.tool:=pay"), json!([1, 1, null, null]));
+    let cut = team.search(json!({"q": "@call.tool:=ls", "limit": 1}));
+    assert!(cut["hint"]["message"].as_str().unwrap().contains("may count twice"));
+}
+
+#[test]
+fn calls_count_once_however_many_others_their_runs_have() {
+    let team = SHARED.team();
+    for step in 1..=10 {
+        team.save((1..=3_200).flat_map(|trace| {
+            let model = if (trace, step) == (1, 2) { "rare" } else { "small" };
+            let own = json!({"gen_ai.response.model": model, "gen_ai.response.id": format!("r{step}"), "step": step});
+            [("tracer", [2 * step, 0]), ("sdk", [2 * step + 1, 2 * step])]
+                .map(|(name, ids)| timed(trace, ids, name, 100 * trace + 2 * step, own.clone()))
+        }));
+    }
+    assert_eq!(listed_and_counted(&team, "@call.model:* @step:=1"), json!([3_200, 3_200, null, null]));
+    assert_eq!(listed_and_counted(&team, "@call.model:=rare"), json!([1, 1, null, null]));
 }

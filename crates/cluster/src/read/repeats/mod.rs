@@ -10,16 +10,18 @@
 //!
 //! See `journal/bug-358-calls-recorded-twice.md`.
 
+mod names;
 mod pairs;
 
 use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
 use futures::FutureExt;
-use tidewrack_index::{Breakdown, Dimension, Filter, Grouping, Search, Values};
+use tidewrack_index::{Breakdown, Dimension, Filter, Grouping, Scalar, Search, Values};
 use tidewrack_spans::{
     SpanId, SpanKey, TraceId,
     query::{CallField, Condition, Fields, Query, Traces},
@@ -35,8 +37,12 @@ use super::{
 };
 use crate::{SearchRequest, base::fault::Outcome};
 
-/// The most spans that one search compares.
+/// The most matches that a count judges, and the most spans that are compared at once.
 const MOST_JUDGED: usize = 50_000;
+/// The most spans that are read around those of a page or a count.
+const MOST_READ: usize = 500_000;
+/// Tools are read by their names if they have at most so many.
+const MOST_NAMES: usize = 32;
 /// The first page of spans that is read for that, and each later one.
 const PAGES: (usize, usize) = (2_000, 8_000);
 /// What a repeat adds to a query.
@@ -58,6 +64,7 @@ const SUSPECTS: [&[&str]; 2] = [
 ];
 /// Both match this, and so do the spans between them.
 const RELATIVES: [&str; 2] = ["@call.model:* OR @call.output_tokens:*", "@call.tool:* OR @mcp.method.name:tools_call"];
+const BETWEEN_TOOLS: &str = "@mcp.method.name:tools_call NOT @call.tool:*";
 
 fn any_of<'a>(queries: impl IntoIterator<Item = &'a str>) -> Query {
     let parsed = |text| Query::parse(text).expect("the query is valid").with_mixed_fields();
@@ -132,6 +139,18 @@ fn id(key: &SpanKey) -> (TraceId, SpanId) {
     (key.trace, key.span)
 }
 
+fn starts(keys: &[SpanKey]) -> Option<RangeInclusive<u64>> {
+    Some(keys.iter().map(|key| key.start).min()?..=keys.iter().map(|key| key.start).max()?)
+}
+
+/// A query for the spans with some ids.
+fn with_ids(ids: impl Iterator<Item = (TraceId, SpanId)> + Clone) -> Query {
+    // Only a set of traces can rule segments out.
+    let traces = BTreeSet::from_iter(ids.clone().map(|(trace, _)| trace)).into_iter().collect();
+    let sets = [Traces::Among(traces), Traces::Spans(BTreeSet::from_iter(ids).into_iter().collect())];
+    Query::And(sets.map(Query::InTraces).into())
+}
+
 /// What a request has found out about repeats.
 pub struct Repeats<'a> {
     snapshot: &'a Arc<Snapshot>,
@@ -140,8 +159,11 @@ pub struct Repeats<'a> {
     /// Each with whether it is one of a pair.
     judged: BTreeMap<(TraceId, SpanId), bool>,
     found: BTreeSet<(TraceId, SpanId)>,
-    /// Whether a call may still count twice: two spans are in doubt, or there were pairs and more spans than could be judged.
+    /// Whether a call may still count twice: two spans are in doubt, or there were more spans than could be judged.
     pub may_remain: bool,
+    /// How many hits have been judged, and how many spans were read for that.
+    hits: usize,
+    records: usize,
     /// How often the repeats stand in the query.
     uses: usize,
     room: Room<'a>,
@@ -161,8 +183,8 @@ impl<'a> Repeats<'a> {
         let named = query.fields().into_iter().chain(fields);
         let sides = named.filter_map(|it| Some(usize::from(it.base().call_field()? == CallField::Tool))).collect();
         let room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, 0);
-        let (judged, found, may_remain) = Default::default();
-        Repeats { snapshot, sides, judged, found, may_remain, uses: uses.get(), room }
+        let (judged, found, may_remain, hits, records) = Default::default();
+        Repeats { snapshot, sides, judged, found, may_remain, hits, records, uses: uses.get(), room }
     }
 
     /// Finds those that lose some `@call` fields among a query's matches. Returns the query for the other matches too.
@@ -187,9 +209,11 @@ impl<'a> Repeats<'a> {
     }
 
     async fn find_for(&mut self, search: &Search) -> Outcome<()> {
-        let passing = |leaf: &Query, is_negated| {
+        let passing = |leaf: &Query, is_negated: bool| {
             let is_slow = leaf.may_read_all() && leaf.fields().iter().all(|it| it.note().is_none());
-            is_slow.then(|| if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
+            // A repeat meets no condition on `@call` that its span does not.
+            let narrows = !is_negated && names_calls(leaf);
+            (is_slow && !narrows).then(|| if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
         };
         let mut scopes = vec![(replaced(&search.query, false, &passing), search.filter.clone())];
         if search.query.trace_conditions().into_iter().flat_map(Condition::queries).any(names_calls) {
@@ -206,7 +230,7 @@ impl<'a> Repeats<'a> {
             for kind in kinds {
                 let query = Query::And(vec![any_of([kind]), query.clone()]);
                 let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).await?;
-                self.may_remain |= !is_whole && !self.found.is_empty();
+                self.may_remain |= !is_whole;
             }
         }
         self.cover(0)
@@ -247,55 +271,133 @@ impl<'a> Repeats<'a> {
                 return Ok(true);
             }
             if !has_pairs && !are_few {
-                let (all, total) = (Search { after: None, ..search.clone() }, Breakdown::default());
-                let keyed = Keyed::new(self.snapshot, &total);
-                are_few =
-                    self.tally_among(Query::And(Vec::new()), &all, &total, &keyed).boxed().await? <= MOST_JUDGED as u64;
+                are_few = self.count(&search).await? <= MOST_JUDGED;
                 if !are_few {
                     return Ok(true);
                 }
+            }
+            if self.hits > MOST_JUDGED && !are_few {
+                return Ok(false);
             }
             (search.after, search.limit) = (hits.last().map(|(_, hit)| hit.key), PAGES.1);
         }
     }
 
-    /// Finds the repeats among the calls around some hits. Returns false if those were too many.
+    async fn count(&self, search: &Search) -> Outcome<usize> {
+        let (all, total) = (Search { after: None, ..search.clone() }, Breakdown::default());
+        let keyed = Keyed::new(self.snapshot, &total);
+        Ok(self.tally_among(Query::And(Vec::new()), &all, &total, &keyed).boxed().await? as usize)
+    }
+
+    /// Finds the repeats among some hits, for as many at a time as there is room for the calls around them. Returns false if those
+    /// were too many.
     async fn judge(&mut self, hits: &Hits) -> Outcome<bool> {
-        let new = Vec::from_iter(hits.iter().map(|(_, hit)| hit.key).filter(|key| !self.judged.contains_key(&id(key))));
-        let times = new.iter().map(|key| key.start).min().zip(new.iter().map(|key| key.start).max());
-        let Some((first, last)) = times else { return Ok(true) };
-        let filter = self.around(first, Some(last));
-        let traces = BTreeSet::from_iter(new.iter().map(|key| key.trace));
-        let traces = Query::InTraces(Traces::Among(traces.into_iter().collect()));
-        if !self.has_suspects(traces.clone(), &filter).await? {
-            return Ok(true);
-        }
-        let query = Query::And(vec![traces, any_of(self.sides.iter().map(|&side| RELATIVES[side]))]);
-        let (mut search, mut records) =
-            (Search { filter, ..Search::new(query, (8 * hits.len()).clamp(256, PAGES.1)) }, Vec::new());
-        let mut is_whole = false;
-        while !is_whole && self.judged.len() + records.len() <= MOST_JUDGED {
-            self.cover((hits.len() + search.limit) * HIT_MEMORY + (records.len() + search.limit) * Record::MEMORY)?;
-            let (page, values) = self.read(&search, &*pairs::FIELDS).await?;
-            records.extend(page.iter().zip(&values).map(|((_, hit), values)| Record::new(hit, values)));
-            is_whole = page.len() < search.limit;
-            (search.after, search.limit) = (page.last().map(|(_, hit)| hit.key), PAGES.1);
-        }
-        let most = self.snapshot.room_for_part() / REPEAT_BYTES / self.uses;
-        for (at, Verdict { original, is_in_doubt }) in pairs::verdicts(&mut records).await.into_iter().enumerate() {
-            let own = id(&records[at].key);
-            self.may_remain |= is_in_doubt;
-            // The other span of one at the edge may not have been read.
-            if original.is_some() || (first..=last).contains(&records[at].key.start) {
-                *self.judged.entry(own).or_default() |= original.is_some();
+        let mut new =
+            Vec::from_iter(hits.iter().map(|(_, hit)| hit.key).filter(|key| !self.judged.contains_key(&id(key))));
+        new.sort_unstable_by_key(|key| (key.trace, key.start));
+        let has_tools = self.sides.contains(&1);
+        let groups =
+            Vec::from_iter(new.chunk_by(|a, b| a.trace == b.trace && (has_tools || a.start / NEAR == b.start / NEAR)));
+        let (mut parts, mut is_whole) = (vec![&groups[..]], true);
+        while let Some(part) = parts.pop() {
+            let keys = part.concat();
+            let Some(mut search) = self.relatives(&keys).await? else { continue };
+            if self.records > MOST_READ {
+                return Ok(false);
             }
-            if let Some(original) = original {
-                self.judged.insert(id(&records[original].key), true);
-                is_whole &= self.found.len() < most;
-                self.found.extend((self.found.len() < most).then_some(own));
+            let mut records = Vec::new();
+            let mut is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
+            let mut total = if is_read { 0 } else { self.count(&search).await? };
+            if total > MOST_JUDGED
+                && let Some(named) = self.with_tools_of(&keys).await?
+            {
+                (search.query, search.after) = (Query::And(vec![search.query, named]), None);
+                records.clear();
+                total = self.count(&search).await?;
             }
+            if total > MOST_JUDGED && part.len() > 1 {
+                parts.extend(part.chunks(part.len().div_ceil(total.div_ceil(MOST_JUDGED / 2))));
+                continue;
+            }
+            while !is_read && records.len() <= MOST_JUDGED {
+                is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
+            }
+            is_whole &= self.compare(&keys, records).await && is_read;
         }
         self.cover(hits.len() * HIT_MEMORY).map(|()| is_whole)
+    }
+
+    /// A search for the calls around some spans, if there may be pairs among them.
+    async fn relatives(&self, keys: &[SpanKey]) -> Outcome<Option<Box<Search>>> {
+        let Some(starts) = starts(keys) else { return Ok(None) };
+        let filter = self.around(*starts.start(), Some(*starts.end()));
+        let traces = BTreeSet::from_iter(keys.iter().map(|key| key.trace));
+        let traces = Query::InTraces(Traces::Among(traces.into_iter().collect()));
+        if !self.has_suspects(traces.clone(), &filter).await? {
+            return Ok(None);
+        }
+        let query = Query::And(vec![traces, any_of(self.sides.iter().map(|&side| RELATIVES[side]))]);
+        Ok(Some(Box::new(Search { filter, ..Search::new(query, (8 * keys.len()).clamp(256, PAGES.1)) })))
+    }
+
+    /// A query that leaves out the tools that none of some spans ran, if their names are few and plain.
+    async fn with_tools_of(&self, keys: &[SpanKey]) -> Outcome<Option<Query>> {
+        if !self.sides.contains(&1) {
+            return Ok(None);
+        }
+        let search = Search::new(with_ids(keys.iter().map(id)), keys.len() + 1);
+        let (hits, values) = self.read(&search, &[Fields::unquoted("call.tool")]).await?;
+        let is_plain =
+            |name: &str| name.len() < 128 && name.chars().all(|it| it.is_alphanumeric() || "_-./: ".contains(it));
+        let condition = |value: &Scalar| match value {
+            Scalar::Text(name) if is_plain(name) && !name.is_empty() => Some(format!("@call.tool:=\"{name}\"")),
+            _ => None,
+        };
+        let named: Option<BTreeSet<_>> = values.iter().flatten().flatten().map(condition).collect();
+        let others = [BETWEEN_TOOLS].into_iter().chain(self.sides.contains(&0).then_some(RELATIVES[0]));
+        let named = named.filter(|named| named.len() <= MOST_NAMES && hits.len() < search.limit);
+        Ok(named.map(|named| any_of(named.iter().map(String::as_str).chain(others))))
+    }
+
+    /// Reads a search's next page into records, beside so many hits. Returns whether it was the last.
+    async fn read_on(&mut self, search: &mut Search, records: &mut Vec<Record>, hits: usize) -> Outcome<bool> {
+        self.cover((hits + search.limit) * HIT_MEMORY + (records.len() + search.limit) * Record::MEMORY)?;
+        let (page, values) = self.read(search, &*pairs::FIELDS).await?;
+        records.extend(page.iter().zip(&values).map(|((_, hit), values)| Record::new(hit, values)));
+        self.records += page.len();
+        let is_last = page.len() < search.limit;
+        (search.after, search.limit) = (page.last().map(|(_, hit)| hit.key), PAGES.1);
+        Ok(is_last)
+    }
+
+    /// Notes the verdicts on some hits. Returns false if they have more repeats than a query can list.
+    async fn compare(&mut self, keys: &[SpanKey], mut records: Vec<Record>) -> bool {
+        let (most, starts) = (self.snapshot.room_for_part() / REPEAT_BYTES / self.uses, starts(keys));
+        let (hits, verdicts) = (BTreeSet::from_iter(keys.iter().map(id)), pairs::verdicts(&mut records).await);
+        // Those on the other calls are kept while there is room, since later pages may have them.
+        let repeats = verdicts.iter().filter(|it| it.original.is_some()).count();
+        let keeps_all = self.judged.len() + records.len() <= MOST_JUDGED && self.found.len() + repeats <= most / 2;
+        let mut is_whole = true;
+        for (record, Verdict { original, is_in_doubt }) in records.iter().zip(verdicts) {
+            let (own, original) = (id(&record.key), original.map(|at| id(&records[at].key)));
+            let is_hit = hits.contains(&own);
+            (self.hits, self.may_remain) = (self.hits + usize::from(is_hit), self.may_remain || is_in_doubt);
+            match original {
+                Some(original) if is_hit || keeps_all || hits.contains(&original) => {
+                    self.judged.insert(own, true);
+                    // Its original may be a repeat of a third, and is then still to be judged.
+                    self.judged.extend((keeps_all || hits.contains(&original)).then_some((original, true)));
+                    is_whole &= self.found.len() < most;
+                    self.found.extend((self.found.len() < most).then_some(own));
+                }
+                // The other span of one at the edge may not have been read.
+                None if is_hit || keeps_all && starts.as_ref().is_some_and(|it| it.contains(&record.key.start)) => {
+                    self.judged.entry(own).or_default();
+                }
+                _ => {}
+            }
+        }
+        is_whole
     }
 
     /// Covers what it holds, and so many bytes more.
@@ -316,10 +418,7 @@ impl<'a> Repeats<'a> {
 
     /// A query for the repeats.
     fn query(&self) -> Query {
-        // Only a set of traces can rule segments out.
-        let traces = BTreeSet::from_iter(self.found.iter().map(|&(trace, _)| trace)).into_iter().collect();
-        let sets = [Traces::Among(traces), Traces::Spans(self.found.iter().copied().collect())];
-        Query::And(sets.map(Query::InTraces).into())
+        with_ids(self.found.iter().copied())
     }
 
     /// The search in which no repeat meets a condition on `@call`.
@@ -338,7 +437,7 @@ impl<'a> Repeats<'a> {
             };
             let known = on_page(&self.found);
             let is_whole = self.judge(&hits).boxed().await?;
-            self.may_remain |= !is_whole && !self.found.is_empty();
+            self.may_remain |= !is_whole;
             if on_page(&self.found) == known || !is_mended {
                 break;
             }

@@ -6,6 +6,8 @@ use tidewrack_index::{Hit, Scalar, Values, pause};
 use tidewrack_spans::{SpanId, SpanKey, Status, query::Fields};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::names::is_same_model;
+
 /// What is read of each span, in the order in which [`Record::new`] takes it.
 pub static FIELDS: LazyLock<[Fields; 7]> = LazyLock::new(|| {
     let [id, event, method] = ["gen_ai.response.id", "gcp.vertex.agent.event_id", "mcp.method.name"];
@@ -77,8 +79,12 @@ impl Record {
         self.parent == Some(other.key.span) && other.parent != Some(self.key.span)
     }
 
-    /// The name of the model that answered mostly has a date added.
     fn has_model_of(&self, other: &Record) -> bool {
+        self.model.as_ref().zip(other.model.as_ref()).is_some_and(|(a, b)| is_same_model(a, b))
+    }
+
+    /// An alias may stand for a name with any ending.
+    fn may_have_model_of(&self, other: &Record) -> bool {
         self.model.as_ref().zip(other.model.as_ref()).is_some_and(|(a, b)| a.contains(b) || b.contains(a))
     }
 
@@ -141,11 +147,13 @@ impl Record {
     /// Whether the two may well be one call, though no id can tell.
     fn resembles(&self, other: &Record) -> bool {
         let has_id = self.ids != [None; 2] || other.ids != [None; 2];
-        (self.is_clients != other.is_clients || has_id && self.is_nested_with(other))
+        let is_nested = self.is_nested_with(other);
+        let only_names_differ = is_nested && (self.is_empty() || other.is_empty()) && !self.has_model_of(other);
+        (self.is_clients != other.is_clients || has_id && is_nested)
             && self.overlaps(other)
             && self.has_id_of(other).is_none()
-            && self.tokens[1] == other.tokens[1]
-            && self.has_model_of(other)
+            && (self.tokens[1] == other.tokens[1] || only_names_differ)
+            && self.may_have_model_of(other)
     }
 }
 
