@@ -1,8 +1,12 @@
 //! `tidewrack search` and `tidewrack fields`.
 
-use std::time::Duration;
+use std::{
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Seek, Write},
+    time::Duration,
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use chrono::{DateTime, SecondsFormat};
 use tidewrack_index::Order;
 use tidewrack_spans::{Status, query::Query, text::first_match};
@@ -21,6 +25,7 @@ use crate::api::{
 const CONTEXT: usize = 70;
 /// Proxies often give up on a reply after 30 s.
 const WAIT_MS: u64 = 25_000;
+const NO_FILE: &str = "can't use a temporary file";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The shell removes one layer of quotes, so write a phrase as '\"connection reset\"'.")]
@@ -188,22 +193,45 @@ async fn follow(client: &Client, mut search: Search, mut left: usize, json: bool
     }
     (search.order, search.wait_ms) = (Some(Order::Oldest), Some(WAIT_MS));
     note(&format!("Waiting for spans after the snapshot {}.", search.after.as_deref().unwrap_or_default()));
+    let mut warnings = Warnings::default();
     while left > 0 {
         let mut pages = Pages::new(client, search.clone(), left);
         let mut is_first = search.cursor.take().is_none();
-        while !pages.are_all_read() {
+        // A slow reader of the output could outlast the cursor, so all pages are read first.
+        let mut earlier: Option<BufWriter<File>> = None;
+        let last = loop {
             let mut page = pages.next(|request| request).await?;
             left -= page.hits.len();
             // Only a line without a cursor says that its snapshot is done with.
             if json && left == 0 && page.next_cursor.is_some() && pages.is_nothing_left().await? {
                 page.next_cursor = None;
             }
-            match json && !(is_first && page.hits.is_empty()) {
-                true => terminal::print_text(&serde_json::to_string(&page)?)?,
-                false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?,
+            if pages.are_all_read() {
+                break page;
             }
-            (is_first, search.after) = (false, Some(page.snapshot));
+            let mut file =
+                earlier.take().map_or_else(|| tempfile::tempfile().map(BufWriter::new), Ok).context(NO_FILE)?;
+            writeln!(file, "{}", serde_json::to_string(&page)?).context(NO_FILE)?;
+            earlier = Some(file);
+        };
+        let mut print_page = |mut page: SearchResults| {
+            let is_idle = std::mem::take(&mut is_first) && page.hits.is_empty();
+            // That nothing has come yet needs no advice.
+            page.hint.take_if(|_| is_idle);
+            warnings.take(&page);
+            warnings.tell();
+            match json && !is_idle {
+                true => terminal::print_text(&serde_json::to_string(&page)?),
+                false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query)),
+            }
+        };
+        if let Some(earlier) = earlier {
+            let mut file = earlier.into_inner().context(NO_FILE)?;
+            file.rewind()?;
+            BufReader::new(file).lines().try_for_each(|page| print_page(serde_json::from_str(&page?)?))?;
         }
+        search.after = Some(last.snapshot.clone());
+        print_page(last)?;
     }
     Ok(())
 }
@@ -214,11 +242,10 @@ pub async fn show(client: &Client, search: Search, limit: usize, json: bool) -> 
     let noun = search.group_by.map_or("span", |_| "trace");
     let aggregate = search.aggregate.clone();
     let (mut pages, mut shown) = (Pages::new(client, search, limit), 0);
-    // Only the first page has these.
-    let mut warnings = None;
+    let mut warnings = Warnings::default();
     loop {
-        let mut page = pages.next(|request| request).await?;
-        let first = warnings.get_or_insert_with(|| (page.hint.clone(), page.unknown_fields.clone()));
+        let page = pages.next(|request| request).await?;
+        warnings.take(&page);
         shown += page.hits.len();
         if json {
             terminal::print_text(&serde_json::to_string(&page)?)?;
@@ -226,9 +253,8 @@ pub async fn show(client: &Client, search: Search, limit: usize, json: bool) -> 
             page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?;
         }
         if pages.are_all_read() {
-            (page.hint, page.unknown_fields) = std::mem::take(first);
             aggregate.iter().zip(&page.aggregate).filter(|_| !json).try_for_each(print_table)?;
-            return if json { Ok(()) } else { summarise(&page, shown, noun) };
+            return if json { Ok(()) } else { summarise(&page, warnings, shown, noun) };
         }
     }
 }
@@ -275,9 +301,26 @@ fn highlight(text: &str, query: &Query) -> String {
     line(&before) + &Style::Match.paint(&text[found]) + &line(&after)
 }
 
-pub fn note_unknown_fields(page: &SearchResults) {
-    for field in &page.unknown_fields {
-        note(&format!("No span of this team has the field {field}; `tidewrack fields` lists them."));
+/// What any of a search's pages warn of.
+#[derive(Default)]
+pub struct Warnings {
+    all: Vec<String>,
+    told: usize,
+}
+
+impl Warnings {
+    pub fn take(&mut self, page: &SearchResults) {
+        let unknown = |field| format!("No span of this team has the field {field}; `tidewrack fields` lists them.");
+        for warning in page.unknown_fields.iter().map(unknown).chain(page.hint.iter().map(|hint| line(&hint.message))) {
+            if !self.all.contains(&warning) {
+                self.all.push(warning);
+            }
+        }
+    }
+
+    /// Prints each once.
+    pub fn tell(&mut self) {
+        self.all[std::mem::replace(&mut self.told, self.all.len())..].iter().for_each(|warning| note(warning));
     }
 }
 
@@ -294,7 +337,7 @@ fn print_table((asked, table): (&Aggregate, &Table)) -> Result<()> {
     print("")
 }
 
-fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
+fn summarise(page: &SearchResults, mut warnings: Warnings, shown: usize, noun: &str) -> Result<()> {
     if let Some(buckets) = &page.histogram {
         let rows = buckets.iter().map(|bucket| [bucket.count.to_string(), instant(&bucket.start_time_unix_nano)]);
         terminal::table(["SPANS", "FROM"], rows)?;
@@ -318,8 +361,7 @@ fn summarise(page: &SearchResults, shown: usize, noun: &str) -> Result<()> {
         terminal::table(["SUM", "FIELD"], page.sums.iter().map(|(field, sum)| [sum.get().to_owned(), field.clone()]))?;
         print("")?;
     }
-    note_unknown_fields(page);
-    page.hint.iter().for_each(|hint| note(&line(&hint.message)));
+    warnings.tell();
     let found = match (page.total, &page.next_cursor) {
         (Some(total), _) => format!("{shown} of {}", count(total, noun)),
         (None, Some(_)) => format!("The first {}", count(shown as u64, noun)),

@@ -239,3 +239,30 @@ fn unsealed_spans_and_annotations_are_of_one_snapshot() {
     let exported = succeeds(run_through(&cluster, &["export", "--unsealed"], "HTTP/1.1", change).unwrap());
     assert!(!exported.contains("later") && exported.contains("earlier"), "{exported}");
 }
+
+#[test]
+fn a_table_and_a_follower_tell_what_their_pages_warn_of() {
+    let cluster = with_traces(1);
+    let before = cluster.json(&["search"]);
+    let call =
+        |id, name| request(id, name, "small").to_string().replace("output.value", "gen_ai.response.model") + "\n";
+    cluster.write("calls.jsonl", call(2, "ChatAnthropic") + &call(3, "anthropic.messages.create"));
+    succeeds(cluster.run(&["import", "calls.jsonl"]));
+    let (q, after) = ("@call.model:* OR @misspelt:*", before["snapshot"].as_str().unwrap());
+    for command in [&["export", q, "--table", "jsonl"][..], &["search", q, "--follow", "-n", "2", "--after", after]] {
+        let notes = String::from_utf8(cluster.run(command).stderr).unwrap();
+        assert!(notes.contains("may count twice") && notes.contains("has the field misspelt"), "{command:?}: {notes}");
+    }
+}
+
+#[test]
+fn a_follower_prints_a_burst_of_several_pages_in_order() {
+    let cluster = with_traces(1);
+    let before = cluster.json(&["search"]);
+    cluster.write("burst.jsonl", String::from_iter((2..10_102).map(|id| format!("{}\n", request(id, "step", "")))));
+    succeeds(cluster.run(&["import", "burst.jsonl"]));
+    let follow = ["search", "--follow", "--json", "-n", "10100", "--after", before["snapshot"].as_str().unwrap()];
+    let hits = |line: &str| line.parse::<Value>().unwrap()["hits"].as_array().unwrap().clone();
+    let ids = Vec::from_iter(succeeds(cluster.run(&follow)).lines().flat_map(hits).map(|hit| hit["span_id"].clone()));
+    assert!(ids == Vec::from_iter((2..10_102).map(|id| format!("{id:016x}"))));
+}

@@ -17,7 +17,7 @@ use super::{
     client::{AsTeam, Client, status_of},
     download,
     pages::Pages,
-    search::Filters,
+    search::{Filters, Warnings},
     terminal::{count, note},
 };
 use crate::api::{
@@ -136,11 +136,12 @@ async fn all_pages(
     limit: usize,
     mut take: impl FnMut(SearchResults) -> Result<()>,
 ) -> Result<usize> {
-    let mut pages = Pages::new(client, search, limit);
+    let (mut pages, mut warnings) = (Pages::new(client, search, limit), Warnings::default());
     loop {
         let page = pages.next(|request| request.header(EXPORT_HEADER, "1")).await?;
+        warnings.take(&page);
         if pages.are_all_read() {
-            super::search::note_unknown_fields(&page);
+            warnings.tell();
             let most = most_at_once(&page);
             return take(page).map(|()| most);
         }
