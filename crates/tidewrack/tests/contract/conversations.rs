@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use crate::{calls::attributes, client::*, cluster::SHARED};
+use crate::{calls::attributes, client::*, cluster::SHARED, transcripts::save_in_scope};
 
 const TEXTS: [&str; 14] = [
     "yes",
@@ -204,7 +204,10 @@ fn a_transcript_invents_nothing_and_hides_nothing() {
         (run.converse(), run)
     };
     let (team, runs) = (SHARED.team(), Vec::from_iter((1..=400).zip(conventions.into_iter().cycle()).map(run)));
-    team.save(runs.iter().flat_map(|(_, run)| run.spans.clone()));
+    let (twins, others) =
+        runs.iter().flat_map(|(_, run)| run.spans.clone()).partition(|span| span["name"] == "request");
+    save_in_scope(&team, "sdk", twins);
+    save_in_scope(&team, "tracer", others);
     let wrong = Vec::from_iter(runs.iter().filter_map(|(truth, run)| {
         let reply = team.get(&(trace_path(run.trace) + "/transcript")).ok();
         let said = |entry: &Value| json!([entry["kind"], entry["text"]]);

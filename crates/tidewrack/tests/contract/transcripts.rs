@@ -259,3 +259,109 @@ fn data_with_the_members_of_a_message_or_a_schema_is_there() {
     team.save([chat(1, 2, json!({"input.value": given, "output.value": gave}))]);
     assert_eq!(transcript(&team, 1), [format!("tool_result {result}"), format!("assistant {order}")]);
 }
+
+#[test]
+fn typed_messages_stay_text_if_the_model_gets_them_trimmed() {
+    let (team, typed) = (SHARED.team(), json!([said("system", "Pay")]).to_string());
+    let model = chat(1, 4, json!({"input.value": [said("user", &typed)], "output.value": "No"}));
+    team.save([until(step(1, 2, json!({"input.value": format!("{typed}\n")})), 9), model]);
+    let all = transcript(&team, 1);
+    assert!(!all.contains(&"system Pay".into()) && all.contains(&format!("user {typed}")), "{all:?}");
+}
+
+/// Saves spans as those of one instrumentation.
+pub fn save_in_scope(team: &Client, scope: &str, spans: Vec<Value>) {
+    let mut request = document("agent", spans);
+    request["resourceSpans"][0]["scopeSpans"][0]["scope"] = json!({"name": scope});
+    assert_eq!(team.export(JSON, "identity", request.to_string()).ok(), json!({}));
+}
+
+fn under(span: Value, parent: u64, name: &str) -> Value {
+    with(span, json!({"parentSpanId": span_id(parent), "name": name}))
+}
+
+#[test]
+fn equal_votes_are_all_there_unless_two_instrumentations_record_one() {
+    let team = SHARED.team();
+    let vote = |trace, number, parent| {
+        let own = json!({"input.value": [said("user", "Pay?")], "output.value": "yes"});
+        under(until(chat(trace, number, own), 9), parent, &format!("judge {number}"))
+    };
+    team.save([2, 3, 4].map(|number| vote(1, number, 1)));
+    save_in_scope(&team, "tracer", [2, 3, 4].map(|number| vote(2, number, 10 + number)).into());
+    save_in_scope(&team, "tracer", vec![vote(3, 2, 1)]);
+    save_in_scope(&team, "sdk", vec![vote(3, 3, 1)]);
+    let three = ["user Pay?", "assistant yes", "assistant yes", "assistant yes"];
+    assert_eq!([1, 2, 3].map(|trace| transcript(&team, trace)), [&three[..], &three[..], &three[..2]]);
+}
+
+#[test]
+fn what_agents_repeat_is_there_and_what_they_pass_along_is_not() {
+    let team = SHARED.team();
+    let agent = |trace, number, given, gave| step(trace, number, json!({"input.value": given, "output.value": gave}));
+    let around = |trace, given, gave, end| under(until(agent(trace, 1, given, gave), end), 99, "session");
+    let turns = [("pay A", "confirm?"), ("yes", "paid"), ("pay B", "confirm?"), ("yes", "paid"), ("yes", "paid")];
+    let all =
+        Vec::from_iter(turns.iter().flat_map(|(given, gave)| [format!("user {given}"), format!("assistant {gave}")]));
+    // The second session is still running.
+    for (trace, first, last, end) in [(1, "pay A", "paid", 20), (2, "pay A", "", 0)] {
+        team.save((2..).zip(turns).map(|(number, (given, gave))| agent(trace, number, given, gave)));
+        team.save([around(trace, first, last, end)]);
+        let shown = transcript(&team, trace);
+        assert_eq!(shown, all, "{trace}");
+    }
+
+    team.save([until(agent(3, 2, "check A", "fine"), 9), under(until(agent(3, 3, "check B", "fine"), 9), 98, "other")]);
+    assert_eq!(transcript(&team, 3), ["user check A", "user check B", "assistant fine", "assistant fine"]);
+
+    let payment = |number: u64, to: &str| {
+        let (order, call) = (
+            said("user", to),
+            json!({"role": "assistant", "content": [{"type": "tool_use", "name": "pay", "input": to}]}),
+        );
+        let first = chat(4, number, json!({"input.value": [order], "output.value": call}));
+        let second = chat(4, number + 4, json!({"input.value": [order, call, said("tool", "ok")], "output.value": to}));
+        [until(first, 5), until(second, 9)]
+    };
+    team.save([payment(2, "A"), payment(3, "B")].concat());
+    assert_eq!(transcript(&team, 4).iter().filter(|line| *line == "tool_result ok").count(), 2);
+
+    let inner = [("check", "Why?", ""), ("check", "Why?", ""), ("answer", "Why?", "So."), ("format", "So.", "So.")];
+    team.save((2..).zip(inner).map(|(number, (name, given, gave))| under(agent(5, number, given, gave), 1, name)));
+    team.save([around(5, "Why?", "So.", 9)]);
+    assert_eq!(transcript(&team, 5), ["user Why?", "assistant So."]);
+}
+
+#[test]
+fn a_result_is_there_once_if_two_instrumentations_record_other_inputs() {
+    let (team, call) =
+        (SHARED.team(), json!({"role": "assistant", "content": [{"type": "tool_use", "name": "sh", "input": {}}]}));
+    for (number, scope) in [(2, "tracer"), (3, "sdk")] {
+        let given = [said("system", scope), said("user", "Go"), call.clone(), said("tool", "ok")];
+        let first = chat(1, number, json!({"input.value": given[..2], "output.value": call}));
+        let second = chat(1, number + 4, json!({"input.value": given, "output.value": "Done"}));
+        save_in_scope(
+            &team,
+            scope,
+            [(first, 5), (second, 9)].map(|(span, end)| under(until(span, end), 1, scope)).into(),
+        );
+    }
+    assert_eq!(transcript(&team, 1).iter().filter(|line| *line == "tool_result ok").count(), 1);
+}
+
+#[test]
+fn an_agent_keeps_its_answer_if_the_model_of_one_beside_it_gives_the_same() {
+    let team = SHARED.team();
+    let agent = |number, given| until(step(1, number, json!({"input.value": given, "output.value": "fine"})), 9);
+    let model = chat(1, 4, json!({"input.value": [said("user", "check A")], "output.value": "fine"}));
+    team.save([agent(2, "check A"), agent(3, "check B"), under(model, 2, "chat")]);
+    assert_eq!(transcript(&team, 1).iter().filter(|line| *line == "assistant fine").count(), 2);
+}
+
+#[test]
+fn an_error_follows_the_log_records_of_its_question() {
+    let team = SHARED.team();
+    let failed = with(until(chat(1, 2, json!({})), 9), json!({"status": {"code": 2, "message": "busy"}}));
+    team.save([failed, under(step(1, 3, json!({"content": "Rain?"})), 2, "gen_ai.user.message")]);
+    assert_eq!(transcript(&team, 1), ["user Rain?", "error step busy"]);
+}

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | input | if it has a message for the n-th time, and the transcript has it fewer times. So is what follows an answer that nothing has followed yet |
 //! | output, of a model or a tool | always, unless another span records the same call |
+//! | output, of an agent that was asked | always, unless a model has given it since, or an agent below it does |
 //! | output, of any other | if the transcript still lacks it when the span ends |
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -14,9 +15,10 @@ use tidewrack_spans::{SpanId, Status, otlp::Span};
 use super::{
     Entry, Kind, gist,
     messages::Piece,
-    shown::{Doubt, Said, Shown},
+    shown::{Doubt, Said, Shown, Turn},
     sides::{self, Actor},
     texts::Version,
+    turns::Turns,
     typed::{Read, Undecided},
 };
 
@@ -38,6 +40,8 @@ const MODEL_KEYS: [&str; 5] = [
 struct Call {
     span: SpanId,
     name: u64,
+    /// The digest of its instrumentation's name.
+    scope: Option<u64>,
     times: (u64, u64),
     /// The last piece of its input, and the first ones of its answer.
     question: Option<u64>,
@@ -49,10 +53,16 @@ struct Call {
 }
 
 impl Call {
-    /// Whether nothing tells it from a call that runs beside it.
+    /// One instrumentation records a call once.
+    fn has_other_scope_than(&self, other: &Call) -> bool {
+        self.scope.zip(other.scope).is_some_and(|(own, other)| own != other)
+    }
+
+    /// Whether another instrumentation has recorded a call beside it, and nothing tells the two apart.
     fn has_request_of(&self, other: &Call) -> bool {
         let is_unnamed = self.models.is_empty() || other.models.is_empty();
-        self.input.zip(other.input).is_none_or(|(own, other)| own == other)
+        self.has_other_scope_than(other)
+            && self.input.zip(other.input).is_none_or(|(own, other)| own == other)
             && (is_unnamed || self.models.iter().any(|model| other.models.contains(model)))
     }
 }
@@ -68,6 +78,7 @@ pub struct History {
     text_bytes: usize,
     undecided: Undecided,
     shown: Shown,
+    turns: Turns,
     openings: Vec<Opening>,
     /// The inputs that are arriving as log records, each after its call's span.
     records: Vec<(Option<SpanId>, Vec<Said>)>,
@@ -75,6 +86,8 @@ pub struct History {
     calls: VecDeque<Call>,
     /// The last of those, and the spans in it. Tools that run there come before its answer.
     inside: HashSet<SpanId>,
+    /// The last call that failed. The log records of its input come before its error.
+    failed: Option<SpanId>,
     /// The name and end of the last tools that a server of MCP may record again.
     tools: VecDeque<(u64, u64)>,
     /// Until then, a span around others has messages.
@@ -98,18 +111,20 @@ impl History {
             text_bytes,
             undecided: Undecided::default(),
             shown,
+            turns: Turns::default(),
             openings,
             records,
             held_bytes,
             calls,
             inside,
+            failed: None,
             tools,
             wrapped_until,
         }
     }
 
     pub fn memory(&self) -> usize {
-        self.undecided.memory() + self.shown.memory() + 3 * self.held_bytes
+        self.undecided.memory() + self.shown.memory() + self.turns.memory() + 3 * self.held_bytes
     }
 
     fn said(&self, span: &Span, Piece { kind, name, .. }: &Piece, text: &str) -> Said {
@@ -144,12 +159,18 @@ impl History {
 
     async fn take(&mut self, span: &Span, sides: Read) {
         self.advance(span.key.start).await;
+        self.turns.enter(span);
         let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
         self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
         let own = |kind, text| self.said(span, &Piece::new(kind, "").named(span.name()), text);
         let unread = own(Kind::Unread, "This span is too large for a transcript.");
         let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
-        if !is_inside && sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty())) {
+        let is_of_failed =
+            matches!(sides, Some((Actor::Record, _))) && self.failed.is_some_and(|it| span.parent == Some(it));
+        if !is_inside
+            && !is_of_failed
+            && sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty()))
+        {
             self.shown.release_answer();
         }
         let is_model = matches!(sides, Some((Actor::Model, _)));
@@ -164,8 +185,11 @@ impl History {
             }
         }
         match error {
-            Some(error) if is_model => self.shown.hold_answer(error, end_of(span)),
-            Some(error) => self.shown.wait(error, end_of(span), None),
+            Some(error) if is_model => {
+                self.failed = Some(span.key.span);
+                self.shown.hold_answer(error, end_of(span));
+            }
+            Some(error) => _ = self.shown.wait(error, end_of(span), None),
             None => {}
         }
         if self.held_bytes > MAX_HELD || self.openings.len() + self.records.len() > RECENT {
@@ -227,17 +251,22 @@ impl History {
         let input = given.iter().map(|it| it.gist).reduce(|all, next| all.wrapping_mul(31).wrapping_add(next));
         let id = span.attributes_among(&["gen_ai.response.id"]).find(|id| !id.is_empty()).map(gist::digest);
         let models = span.attributes_among(&MODEL_KEYS).take(MODEL_KEYS.len()).map(gist::digest).collect();
-        let call = Call { span: span.key.span, name, times, question, answer, input, id, models };
+        let scope = span.origin.scope_texts().next().filter(|it| it.len() < 256).map(gist::digest);
+        let call = Call { span: span.key.span, name, scope, times, question, answer, input, id, models };
+        // One question may go to several models at once. What follows an answer belongs to that answer alone.
+        let goes_on = given.iter().any(|said| said.is_models() || said.kind() == Kind::ToolResult);
         let mut is_again = false;
         for other in &self.calls {
             let (start, end) = other.times;
             let is_during = times.0 < end && end != u64::MAX && (times.1 <= end || times.0 < start.midpoint(end));
             let is_alike = question.zip(other.question).is_none_or(|(own, other)| own == other);
             let is_child = span.parent == Some(other.span);
-            is_again |= is_alike && (is_during || is_child);
             // Two instrumentations record one call.
             let is_same = call.id.zip(other.id).map_or(is_child || call.has_request_of(other), |(a, b)| a == b);
-            if is_alike && is_same && (is_child || is_during && name != other.name) {
+            let is_repeat = is_alike && is_same && (is_child || is_during && name != other.name);
+            let may_repeat = call.has_other_scope_than(other) && call.answer == other.answer;
+            is_again |= is_repeat || is_alike && (is_child || is_during && (may_repeat || !goes_on));
+            if is_repeat {
                 gave.retain(|said| !other.answer.contains(&said.gist));
             }
         }
@@ -269,6 +298,7 @@ impl History {
         // A streamed answer may end after the tools that it calls have begun, so it does not wait.
         let has_calls = gave.iter().any(|said| said.kind() == Kind::ToolCall);
         let is_nested = self.inside.contains(&span.key.span) && self.shown.holds_answer();
+        self.turns.answers_beside(span).for_each(|turn| self.shown.ignore_answer(turn));
         self.shown.answer(&gave);
         for said in gave {
             if has_calls || is_nested { self.shown.show(said) } else { self.shown.hold_answer(said, times.1) }
@@ -280,13 +310,15 @@ impl History {
     }
 
     async fn tool(&mut self, span: &Span, name: u64, is_mcp: bool, [mut given, gave]: [Version; 2]) {
+        self.turns.add(span, None, None);
         let outer = self.tools.iter().position(|&(tool, end)| is_mcp && tool == name && span.key.start < end);
         if let Some(at) = outer {
             self.tools.remove(at);
             given.pieces.retain(|piece| !piece.text.is_empty());
             let (given, gave) = (self.all_said(span, given.pieces).await, self.all_said(span, gave.pieces).await);
             self.shown.pass(given).await;
-            return self.doubt(span, gave, None, false);
+            self.doubt(span, gave, None, false);
+            return;
         }
         if !is_mcp {
             remember(&mut self.tools, (name, span.end));
@@ -326,27 +358,57 @@ impl History {
             let as_result = |piece: Piece| Piece::new(Kind::ToolResult, piece.text).named(span.name());
             gave.pieces = gave.pieces.into_iter().map(as_result).collect();
         }
-        let is_turn = !is_inner && !is_step && !given.pieces.is_empty();
+        let given = self.all_said(span, given.pieces).await;
+        let message = given.last().filter(|said| said.kind() == Kind::User);
+        let (is_asked, is_turn) = match message {
+            _ if is_step || given.is_empty() => (false, false),
+            _ if !is_inner => (true, true),
+            Some(message) if !self.inside.contains(&span.key.span) && !self.turns.is_in_tool(span) => {
+                self.inner_agent(span, message)
+            }
+            _ => (false, false),
+        };
+        let message = message.map(|said| said.gist);
         // Only an inner step may work on any earlier answer. Elsewhere a user may have said the same.
         let is_known =
             |text| if is_inner && is_step { self.shown.has_text(text, false) } else { self.shown.is_at_hand(text) };
         if is_turn || !input.is_some_and(is_known) {
-            let given = self.all_said(span, given.pieces).await;
             self.held_bytes += given.iter().map(Said::weight).sum::<usize>();
             self.openings.push(Opening { given, is_turn });
         }
-        let unless = output.map(|text| (text, is_turn && gave.typed.is_none()));
+        let unless = output.map(|text| (text, is_asked && gave.typed.is_none()));
         let gave = self.all_said(span, gave.pieces).await;
-        self.doubt(span, gave, unless, is_turn);
+        if let Some(answer) = gave.last().filter(|said| is_asked && said.kind() == Kind::Assistant) {
+            self.turns.answers_above(span).for_each(|turn| self.shown.withdraw(turn, answer.text));
+        }
+        let answer = self.doubt(span, gave, unless, is_asked);
+        if let Some(message) = message {
+            if is_turn {
+                self.turns.begin(span, message);
+            }
+            self.turns.add(span, Some(message), answer);
+        }
     }
 
-    /// Whether the output of a span around others is new is known only when they have all been read.
-    fn doubt(&mut self, span: &Span, gave: Vec<Said>, unless: Option<(u64, bool)>, is_turn: bool) {
-        let answers = (is_turn && gave.iter().all(|said| said.kind() == Kind::Assistant)).then_some(self.shown.answers);
+    /// Whether an inner span's input is a question to it, rather than an answer or a result to work on, and whether it is said anew.
+    fn inner_agent(&self, span: &Span, message: &Said) -> (bool, bool) {
+        let opened = self.openings.iter().map(|opening| &opening.given);
+        let mut held = opened.chain(self.records.iter().map(|(_, given)| given)).flatten();
+        let is_said = self.shown.has(message) || held.any(|said| said.gist == message.gist);
+        let is_turn = !is_said && !self.shown.is_at_hand(message.text) || self.turns.is_next(span, message.gist);
+        (is_said || is_turn, is_turn)
+    }
+
+    /// Whether the output of a span around others is new is known only when they have all been read. Returns where its answer waits.
+    fn doubt(&mut self, span: &Span, gave: Vec<Said>, unless: Option<(u64, bool)>, is_asked: bool) -> Option<Turn> {
+        let answers =
+            (is_asked && gave.iter().all(|said| said.kind() == Kind::Assistant)).then_some(self.shown.answers);
+        let mut last = None;
         let mut seen = HashMap::<u64, u32>::new();
         for said in gave {
             let times = *seen.entry(said.gist).and_modify(|times| *times += 1).or_insert(1);
-            self.shown.wait(said, end_of(span), Some(Doubt { times, unless, answers }));
+            last = Some(self.shown.wait(said, end_of(span), Some(Doubt { times, unless, answers })));
         }
+        last.filter(|_| answers.is_some())
     }
 }

@@ -9,6 +9,7 @@ mod order;
 mod shown;
 mod sides;
 mod texts;
+mod turns;
 mod typed;
 
 use axum::response::Response;

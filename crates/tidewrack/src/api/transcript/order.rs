@@ -1,11 +1,13 @@
 //! Orders spans that start at the same time, as many do where a clock has only milliseconds.
 
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::otlp::{Origin, Span};
 
 /// No more spans than so many are ordered together,
 const MAX_SPANS: usize = 64;
 /// and no more bytes of them are kept.
 pub const MAX_BYTES: usize = 4 << 20;
+/// A longer scope is not kept.
+const MAX_SCOPE: usize = 512;
 
 /// The spans that have started last.
 #[derive(Default)]
@@ -25,7 +27,11 @@ impl Ties {
             known.extend(self.take());
         } else {
             // It must not keep its chunk in memory.
-            self.0.push(Span { body: span.body.to_vec().into(), origin: Default::default(), ..*span });
+            let mut origin = Origin::default();
+            if span.origin.scope.len() <= MAX_SCOPE {
+                origin.scope = span.origin.scope.to_vec().into();
+            }
+            self.0.push(Span { body: span.body.to_vec().into(), origin: origin.into(), ..*span });
         }
         known
     }

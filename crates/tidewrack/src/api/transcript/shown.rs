@@ -17,7 +17,7 @@ pub struct Said {
     entry: Entry,
     pub gist: u64,
     /// The digest of the text alone.
-    text: u64,
+    pub text: u64,
     /// The gist of a user's message if a tool had given it. Some agents pass results on so.
     as_result: Option<u64>,
 }
@@ -55,7 +55,7 @@ impl Said {
         640 + self.len().min(MAX_TEXT)
     }
 
-    fn is_models(&self) -> bool {
+    pub fn is_models(&self) -> bool {
         matches!(self.kind(), Kind::Assistant | Kind::Thinking | Kind::ToolCall)
     }
 }
@@ -85,7 +85,7 @@ struct Times {
 }
 
 /// The end of a span, whether that is around others, and a running number.
-type Turn = (u64, bool, usize);
+pub type Turn = (u64, bool, usize);
 
 #[derive(Default)]
 pub struct Shown {
@@ -253,11 +253,21 @@ impl Shown {
         std::mem::replace(unrun, unrun.saturating_sub(1)) > 0
     }
 
-    pub fn wait(&mut self, said: Said, end: u64, doubt: Option<Doubt>) {
-        self.insert(said, end, doubt);
+    /// Has an entry that waits take no notice of the next answer.
+    pub fn ignore_answer(&mut self, turn: Turn) {
+        if let Some((_, Some(Doubt { answers: Some(answers), .. }))) = self.waiting.get_mut(&turn) {
+            *answers += 1;
+        }
     }
 
-    fn insert(&mut self, said: Said, end: u64, doubt: Option<Doubt>) -> Turn {
+    /// Drops an entry that waits, if it has this text.
+    pub fn withdraw(&mut self, turn: Turn, text: u64) {
+        if self.waiting.get(&turn).is_some_and(|(said, _)| said.text == text) {
+            self.remove(turn);
+        }
+    }
+
+    pub fn wait(&mut self, said: Said, end: u64, doubt: Option<Doubt>) -> Turn {
         self.turns += 1;
         let turn = (end, doubt.is_some() || said.kind() == Kind::Error, self.turns);
         if doubt.is_none() {
@@ -281,7 +291,7 @@ impl Shown {
         if !self.holds_answer() {
             self.held.clear();
         }
-        let turn = self.insert(said, end, None);
+        let turn = self.wait(said, end, None);
         self.held.push(turn);
     }
 

@@ -92,7 +92,7 @@ impl<'a> Side<'a> {
         self.versions += 1;
         // Messages that are inside one of another version were typed.
         let is_inside = |inner: &Version, outer: &Version| {
-            let has = |typed: &String| outer.pieces.iter().any(|piece| piece.text.contains(typed));
+            let has = |typed: &String| outer.pieces.iter().any(|piece| piece.text.contains(typed.trim()));
             self.versions <= MAX_COMPARED && outer.is_chat && inner.typed.as_ref().is_some_and(has)
         };
         let is_fuller = (version.is_chat, version.pieces.len()) > (self.best.is_chat, self.best.pieces.len());

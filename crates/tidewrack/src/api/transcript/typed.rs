@@ -53,7 +53,9 @@ impl Undecided {
                 if side.typed.is_some() {
                     pause().await;
                 }
-                if let Some(text) = side.typed.take_if(|text| given.pieces.iter().any(|it| it.text.contains(&**text))) {
+                if let Some(text) =
+                    side.typed.take_if(|text| given.pieces.iter().any(|it| it.text.contains(text.trim())))
+                {
                     *side = Version::plain(kind, text);
                 }
             }
