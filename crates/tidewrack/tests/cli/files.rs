@@ -110,6 +110,11 @@ fn import_fails_for_what_is_out_of_place() {
     let spans = &request(2, "lost", "")["resourceSpans"][0]["scopeSpans"][0]["spans"];
     let sound = &request(1, "good", "")["resourceSpans"][0];
     let logs = json!([{"scopeLogs": [{"logRecords": [{"traceId": TRACE, "body": {"stringValue": "good"}}]}]}]);
+    let inside = |member: &str| {
+        let mut outer = sound.clone();
+        outer["scopeSpans"][0]["spans"][0][member] = spans.clone();
+        outer
+    };
     let slips = [
         json!({"scopespans": [{"spans": spans}]}),
         json!({"spans": spans}),
@@ -117,15 +122,45 @@ fn import_fails_for_what_is_out_of_place() {
         json!({"resource": spans}),
         json!({"scopeSpans": [{"scope": {"spans": spans}}]}),
         logs[0].clone(),
+        inside("children"),
+        inside("events"),
+        inside("attributes"),
+        inside("links"),
     ];
     let mut lines = Vec::from(slips.map(|slip| json!({"resourceSpans": [sound, slip]}).to_string()));
     lines.push(format!(r#"{{"resourceSpans": [{sound}], "annotations": [{{"trace_id": "{TRACE}"}}]}}"#));
+    lines.push(json!({"resourceSpans": [sound], "parent": spans[0]}).to_string());
     for line in lines {
         cluster.write("slip", &line);
         assert!(fails(cluster.run(&["import", "slip"])).contains("line 1: 1 rejected"), "{line}");
     }
     cluster.write("both", json!({"resourceSpans": [sound], "resourceLogs": logs}).to_string());
     assert!(succeeds(cluster.run(&["import", "both"])).starts_with("Imported 2 spans"));
+}
+
+#[test]
+fn a_label_beside_the_spans_is_no_span() {
+    let (cluster, ids) = (Cluster::new("1"), json!({"trace_id": TRACE, "span_id": "0000000000000001"}));
+    let labelled = |path: &str, member: &str, label: &serde_json::Value| {
+        let mut line = request(1, "good", "");
+        line.pointer_mut(path).unwrap()[member] = label.clone();
+        format!("{line}\n")
+    };
+    let run = json!({"trace_id": TRACE, "attributes": {"env": "prod"}});
+    let lines = [
+        labelled("", "metadata", &run),
+        labelled("", "runs", &json!([run])),
+        labelled("", "metadata", &json!({"body": "nightly", "attributes": {}})),
+        labelled("", "span_id", &ids["span_id"]),
+        labelled("", "parent", &ids),
+        labelled("/resourceSpans/0", "span_id", &ids["span_id"]),
+        labelled("/resourceSpans/0", "resource", &json!({"trace_id": TRACE, "attributes": []})),
+        labelled("/resourceSpans/0/scopeSpans/0", "context", &ids),
+        labelled("/resourceSpans/0/scopeSpans/0/spans/0", "context", &ids),
+        labelled("/resourceSpans/0/scopeSpans/0/spans/0", "links", &json!([ids])),
+    ];
+    cluster.write("labelled", lines.concat());
+    assert!(succeeds(cluster.run(&["import", "labelled"])).starts_with("Imported 10 spans"));
 }
 
 #[test]

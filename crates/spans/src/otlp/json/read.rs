@@ -14,7 +14,7 @@ use super::{
     UNKNOWN_FIELDS,
     buffer::Buffer,
     scalar::{Number, base64_in_place, double, id_in_place},
-    strays::Strays,
+    strays::{Place, Strays},
 };
 use crate::otlp::{
     Invalid, Losses, Rejection, Signal,
@@ -65,8 +65,8 @@ pub struct JsonReader {
     has_items: bool,
     /// Whether the request or a group has an unknown list of objects.
     has_unknown_list: bool,
-    /// Whether a span or log record is open.
-    is_in_item: bool,
+    /// The span or log record that is open.
+    item: Option<Message>,
     strays: Strays,
 }
 
@@ -115,7 +115,7 @@ impl JsonReader {
             has_other_signal: false,
             has_items: false,
             has_unknown_list: false,
-            is_in_item: false,
+            item: None,
             strays: Strays::default(),
         })
     }
@@ -163,8 +163,8 @@ impl JsonReader {
                 Err(self.buffer.error(format!("it has no spans or log records, and {}", self.losses)))
             }
             None => {
-                if self.strays.count > 0 {
-                    self.losses.reject(self.strays.count, Rejection::Unreadable, ASTRAY);
+                if self.strays.count() > 0 {
+                    self.losses.reject(self.strays.count(), Rejection::Unreadable, ASTRAY);
                 }
                 Ok(Some((self.buffer.take_output(), std::mem::take(&mut self.losses))))
             }
@@ -185,7 +185,7 @@ impl JsonReader {
         self.strays.leave(self.frames.len());
         self.frames.pop();
         let Frame::Object { message, start, .. } = frame else { return };
-        self.is_in_item &= !message.is_item();
+        self.item.take_if(|item| *item == message);
         let from = self.units.last().map_or(0, |unit| unit.from);
         if (message.is_group() || message.is_item()) && !self.close_unit() {
             return;
@@ -219,11 +219,14 @@ impl JsonReader {
 
     fn member(&mut self, message: Option<Message>) -> Result<(), Invalid> {
         let (key, depth) = (self.buffer.scratch_string()?, self.frames.len());
-        if !self.is_in_item {
-            self.strays.meet(depth, self.buffer.slice(key.clone()));
-        }
         let among = |fields| find(fields, self.buffer.slice(key.clone()));
         let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
+        self.strays.next_member(depth);
+        if self.item.is_none() && spec.is_some_and(is_list_of_units) {
+            self.strays.meet_list(depth);
+        } else if self.item.is_none() || spec.is_none() || message == Some(Message::Link) {
+            self.strays.meet(depth, self.buffer.slice(key.clone()), || place(&self.frames, self.item));
+        }
         if let (Some(message), None) = (message, spec) {
             if !self.units.is_empty() && self.buffer.slice(key.clone()) == UNKNOWN_FIELDS.as_bytes() {
                 self.buffer.expect(b':')?;
@@ -233,6 +236,7 @@ impl JsonReader {
             let is_signal = || [Message::Request, Message::LogsRequest].iter().any(|it| among(it.fields()).is_some());
             if self.is_file && self.frames.len() == 1 && is_signal() {
                 self.has_other_signal = true;
+                self.strays.meet_list(depth);
                 self.strays.excuse(depth);
             } else {
                 self.losses.ignore(self.buffer.slice(key.clone()));
@@ -240,7 +244,9 @@ impl JsonReader {
         }
         let names_items = spec.is_none()
             && match self.buffer.slice(key) {
-                b"spans" | b"logRecords" | b"log_records" => !self.is_in_item || message.is_some_and(Message::is_item),
+                b"spans" | b"logRecords" | b"log_records" => {
+                    self.item.is_none() || message.is_some_and(Message::is_item)
+                }
                 b"annotations" => self.is_file && depth == 1,
                 _ => false,
             };
@@ -257,9 +263,7 @@ impl JsonReader {
         match spec {
             Some(spec) if self.buffer.peek() != Some(b'n') => match spec.repeated {
                 true if self.buffer.eat(b'[') => self.open(Frame::Array(spec)),
-                true if matches!(spec.kind, Kind::Message(inner) if inner.is_group() || inner.is_item()) => {
-                    Err(self.misshapen(spec, "an array"))
-                }
+                true if is_list_of_units(spec) => Err(self.misshapen(spec, "an array")),
                 true => self.skip_unreadable(spec, "an array"),
                 false => {
                     let replaces = self.replaces(spec);
@@ -349,7 +353,7 @@ impl JsonReader {
         }
         if message.is_group() || message.is_item() {
             self.has_items |= message.is_item();
-            self.is_in_item = message.is_item();
+            self.item = message.is_item().then_some(message);
             self.units.push(Unit { from: self.buffer.written(), spans: message.is_item().into(), flaw: None });
         }
         self.header(spec);
@@ -448,6 +452,23 @@ impl JsonReader {
     #[cold]
     fn misshapen(&self, spec: &Spec, expected: &str) -> Invalid {
         self.buffer.error(format!("expected {expected} for {}", spec.name))
+    }
+}
+
+fn is_list_of_units(spec: &Spec) -> bool {
+    matches!(spec.kind, Kind::Message(inner) if inner.is_group() || inner.is_item())
+}
+
+/// Where the innermost object stands.
+fn place(frames: &[Frame], item: Option<Message>) -> Place {
+    let mut around = frames.iter().rev().take(4).skip_while(|frame| matches!(frame, Frame::UnknownObject));
+    match (frames.last(), item) {
+        (Some(Frame::Object { message, .. }), _) if message.is_item() => Place::Item,
+        (_, Some(Message::LogRecord)) => Place::InRecord,
+        (_, Some(_)) => Place::InSpan,
+        (Some(Frame::Object { message, .. }), None) if message.is_group() => Place::Listed,
+        _ if matches!(around.next(), Some(Frame::UnknownArray)) => Place::Listed,
+        _ => Place::Alone,
     }
 }
 

@@ -1,16 +1,31 @@
-//! Counts the spans and log records that are in no list of them, and so can only be known by their members.
+//! Counts the spans and log records that are in no list of them, and so can only be known by their members. A label may have some
+//! of those too, so it takes more of them where a label is likelier.
 
-/// How much a member's name says that its object is one, whatever its case and underscores. A metric's data point has the last two.
-const CLUES: [(&str, u8); 9] = [
-    ("spanid", PROOF),
-    ("traceid", 2),
-    ("body", 2),
-    ("severitynumber", 2),
-    ("severitytext", 2),
-    ("observedtimeunixnano", 2),
-    ("eventname", 2),
-    ("timeunixnano", 1),
-    ("attributes", 1),
+const SPAN_ID: u8 = 1;
+const TRACE_ID: u8 = 2;
+const BODY: u8 = 4;
+/// Any other that only a log record has.
+const OF_RECORD: u8 = 8;
+const ATTRIBUTES: u8 = 16;
+const START: u8 = 32;
+const TIME: u8 = 64;
+/// It has the list that its place calls for, and so is a request or a group.
+const LIST: u8 = 128;
+
+/// What a member's name says of its object, whatever its case and underscores, and with what weight.
+const CLUES: [(&str, u8, u8); 11] = [
+    ("spanid", SPAN_ID, PROOF),
+    ("traceid", TRACE_ID, 2),
+    ("body", BODY, 2),
+    ("severitynumber", OF_RECORD, 2),
+    ("severitytext", OF_RECORD, 2),
+    ("observedtimeunixnano", OF_RECORD | TIME, 2),
+    ("eventname", OF_RECORD, 2),
+    // A metric's data point has these.
+    ("timeunixnano", TIME, 1),
+    ("attributes", ATTRIBUTES, 1),
+    ("starttimeunixnano", START | TIME, 0),
+    ("endtimeunixnano", TIME, 0),
 ];
 const PROOF: u8 = 3;
 /// The ids under these only refer to spans.
@@ -20,32 +35,94 @@ fn is_spelt(name: &[u8], plain: &str) -> bool {
     name.iter().filter(|&&byte| byte != b'_').map(u8::to_ascii_lowercase).eq(plain.bytes())
 }
 
+/// Where an object stands.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// It is a span or log record in its list.
+    Item,
+    InSpan,
+    InRecord,
+    /// It is in some other list, or in an object that is.
+    Listed,
+    Alone,
+}
+
+/// An open object that has shown clues.
+struct Suspect {
+    depth: usize,
+    place: Place,
+    clues: u8,
+    weight: u8,
+}
+
+impl Suspect {
+    /// Whether it is one, wherever it stands.
+    fn is_complete(&self) -> bool {
+        let has = |clues| self.clues & clues == clues;
+        match self.place {
+            Place::Item => false,
+            // Links and events have some of the members.
+            Place::InSpan => has(SPAN_ID | START),
+            Place::InRecord => has(SPAN_ID | START) || has(BODY | TIME),
+            Place::Listed | Place::Alone => self.weight >= PROOF && has(TIME),
+        }
+    }
+}
+
 /// A depth is the number of open objects and arrays.
 #[derive(Default)]
 pub(super) struct Strays {
-    pub count: u64,
-    /// The open objects that have shown clues: the depth of each, and their weight.
-    suspects: Vec<(usize, u8)>,
+    certain: u64,
+    /// Those that are labels if the document is a request,
+    doubtful: u64,
+    /// as its list of either signal shows.
+    is_request: bool,
+    suspects: Vec<Suspect>,
     /// The depth of the object that has been counted, while it is open.
     counted: Option<usize>,
     /// That of the object whose present member holds nothing to count.
     excused: Option<usize>,
+    /// Whether the document's present member is a reference.
+    is_in_reference: bool,
 }
 
 impl Strays {
-    /// Comes for each member of an object that is outside any known span or log record.
-    pub fn meet(&mut self, depth: usize, name: &[u8]) {
+    pub fn count(&self) -> u64 {
+        self.certain + if self.is_request { 0 } else { self.doubtful }
+    }
+
+    /// Comes first for each member of an object.
+    pub fn next_member(&mut self, depth: usize) {
         self.excused.take_if(|excused| *excused == depth);
+        self.is_in_reference &= depth > 1;
+    }
+
+    /// Comes for each member that may be a clue.
+    pub fn meet(&mut self, depth: usize, name: &[u8], place: impl FnOnce() -> Place) {
         if self.counted.is_some() || self.is_excused() {
             return;
         }
-        if let Some(&(_, weight)) = CLUES.iter().find(|(clue, _)| is_spelt(name, clue)) {
-            match weight + self.suspects.pop_if(|(at, _)| *at == depth).map_or(0, |(_, earlier)| earlier) {
-                PROOF.. => (self.count, self.counted) = (self.count + 1, Some(depth)),
-                weight => self.suspects.push((depth, weight)),
-            }
+        if let Some(&(_, clues, weight)) = CLUES.iter().find(|(clue, ..)| is_spelt(name, clue)) {
+            self.note(depth, if self.is_in_reference { Place::InSpan } else { place() }, clues, weight);
         } else if REFERENCES.iter().any(|reference| is_spelt(name, reference)) {
-            self.excuse(depth);
+            // A whole span there is in no other that refers to it.
+            if depth == 1 { self.is_in_reference = true } else { self.excuse(depth) }
+        }
+    }
+
+    /// The member just met is a list of resources, scopes, spans or log records, in its right place.
+    pub fn meet_list(&mut self, depth: usize) {
+        self.is_request = true;
+        self.note(depth, Place::Alone, LIST, 0);
+    }
+
+    fn note(&mut self, depth: usize, place: Place, clues: u8, weight: u8) {
+        let earlier = self.suspects.pop_if(|it| it.depth == depth).map_or((0, 0), |it| (it.clues, it.weight));
+        let suspect = Suspect { depth, place, clues: earlier.0 | clues, weight: earlier.1.saturating_add(weight) };
+        if suspect.is_complete() {
+            (self.certain, self.counted) = (self.certain + 1, Some(depth));
+        } else {
+            self.suspects.push(suspect);
         }
     }
 
@@ -60,7 +137,14 @@ impl Strays {
 
     /// The object at this depth has ended.
     pub fn leave(&mut self, depth: usize) {
-        self.suspects.pop_if(|(at, _)| *at == depth);
+        let suspect = self.suspects.pop_if(|it| it.depth == depth);
+        if let Some(Suspect { place, clues, .. }) = suspect.filter(|it| it.weight >= PROOF && it.clues & LIST == 0) {
+            match place {
+                Place::Listed if clues != TRACE_ID | ATTRIBUTES => self.certain += 1,
+                Place::Listed | Place::Alone => self.doubtful += 1,
+                Place::Item | Place::InSpan | Place::InRecord => {}
+            }
+        }
         self.counted.take_if(|counted| *counted == depth);
         self.excused.take_if(|excused| *excused == depth);
     }
