@@ -132,7 +132,7 @@ export class Work extends AbortController {
  * @returns {Promise<unknown>}
  */
 export async function call(path, signal, body, team = currentRoute().team) {
-  if (team && path.startsWith("v1/traces/"))
+  if (team && (path.startsWith("v1/traces/") || path === ANNOTATE))
     path += `${path.includes("?") ? "&" : "?"}${new URLSearchParams({ team })}`;
   for (;;) {
     const turn = (await works.get(signal)?.turn()) ?? signal;
@@ -175,7 +175,7 @@ async function persist(path, signal, body) {
       const reason = passingTrouble(response, reply?.error);
       const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
       // A key that may not annotate is good for all the rest.
-      if (response?.status === 401 && path !== ANNOTATE)
+      if (response?.status === 401 && !path.startsWith(ANNOTATE))
         apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
       if (response?.status === 410) throw new Expired(message);
       if (!reason) throw new Error(message);

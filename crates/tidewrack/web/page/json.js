@@ -18,6 +18,10 @@ const ESCAPE = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
 const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
 /** In valid JSON: a string; a number or a name; or a bracket. */
 const LEXEME = /"[^"\\]*(?:\\.[^"\\]*)*"|[\w.+-]+|[[\]{}]/g;
+/** A string, which the end of the text may cut. */
+const OPEN_STRING = /"[^"\\]*(?:\\.?[^"\\]*)*("|$)/gs;
+/** The letters that JSON and Python's notation have outside strings, and those of a word that was cut. */
+const NAMES = /\b(true|false|null|none|nan|infinity)\b|\de|\b[a-z]{1,4}$/gi;
 
 /**
  * The structure in a text, or the text as one string if it has none.
@@ -64,6 +68,10 @@ function structureOf(valid) {
   }
 }
 
+/** @type {(text: string) => boolean} whether it starts like JSON, and has no prose between its strings */
+const isCutJson = (text) =>
+  STARTS_LIKE_JSON.test(text) && !/\p{L}/u.test(text.replace(OPEN_STRING, "").replace(NAMES, ""));
+
 /** @type {(text: string) => string} */
 const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));
 
@@ -77,7 +85,7 @@ export function readable(raw, depth = 0) {
   const value = typeof raw === "string" ? parsed(raw) : raw.text === undefined ? raw : parsed(raw.text);
   const { text = "null", elements, members } = value;
   const items = elements ?? members;
-  if (!items) return (STARTS_LIKE_JSON.test(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
+  if (!items) return (isCutJson(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
   if (depth === MAX_DEPTH) return "… (nested deeper; see the raw view)";
   const lines = items.map((item) => {
     const text = readable(item, depth + 1);

@@ -26,21 +26,23 @@ export const endEra = () => sessionStorage.setItem(REVOKED, String(Date.now()));
 
 export function savedKey() {
   if (sessionStorage.getItem(FORGOTTEN) !== localStorage.getItem(FORGOTTEN)) sessionStorage.removeItem(KEY);
-  return sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY);
+  return (sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY)) || null;
 }
 
 /** @type {(key: string, remember: boolean) => void} */
 export function saveKey(key, remember) {
+  sessionStorage.removeItem(KEY);
   const forgotten = localStorage.getItem(FORGOTTEN);
   if (forgotten === null) sessionStorage.removeItem(FORGOTTEN);
   else sessionStorage.setItem(FORGOTTEN, forgotten);
   (remember ? localStorage : sessionStorage).setItem(KEY, key);
 }
 
-/** Drops the key that this tab uses. */
+/** Drops the key that this tab uses. An empty one keeps the browser's, which may be another team's, from taking its place. */
 export function dropKey() {
-  const key = savedKey();
-  for (const storage of [sessionStorage, localStorage]) if (storage.getItem(KEY) === key) storage.removeItem(KEY);
+  if (localStorage.getItem(KEY) === savedKey()) localStorage.removeItem(KEY);
+  sessionStorage.removeItem(KEY);
+  if (savedKey() !== null) saveKey("", false);
 }
 
 /** Drops the keys of all tabs. */

@@ -3,7 +3,7 @@
 import { apiEvents, checkKey, Work } from "./api.js";
 import { clip, find, moveFocus } from "./dom.js";
 import { dropKey, endEra, endKeySignal, era, forgetKeys, savedKey, saveKey } from "./key.js";
-import { currentRoute, linkTo } from "./route.js";
+import { currentRoute, isQueryTyped, linkTo, routeOf, withClause } from "./route.js";
 import { searchResults } from "./search.js";
 import { dropUnsaved } from "./unsaved.js";
 import { showTrace } from "./waterfall.js";
@@ -46,6 +46,7 @@ function fillForm(route) {
     q = q.replaceAll(lineBreak, String.fromCodePoint(code));
   }
   for (const name of CONTROLS) form[name].value = name === "q" ? q : route[name];
+  form.q.defaultValue = q;
 }
 
 /** What the form and the boxes beside the counts say. A menu says nothing while the address has a value that is not among its choices. */
@@ -143,6 +144,17 @@ form.onsubmit = (event) => {
 };
 form.onchange = ({ target }) => {
   if (target instanceof HTMLSelectElement) submit(target.name === "since" ? { start: "", end: "" } : {});
+};
+// A link that narrows or widens the results does so for the query that is typed.
+view.onclick = (event) => {
+  const link = /** @type {Element} */ (event.target).closest(".results a[href]");
+  const isPlain = !(event.defaultPrevented || event.ctrlKey || event.metaKey || event.shiftKey);
+  if (!(link instanceof HTMLAnchorElement && isPlain && isQueryTyped())) return;
+  const [now, next, { clause }] = [currentRoute(), routeOf(link.hash), link.dataset];
+  if (next.trace || (next.q !== now.q && !clause)) return;
+  event.preventDefault();
+  const changes = Object.entries(next).filter(([name, value]) => value !== now[/** @type {keyof typeof now} */ (name)]);
+  submit({ ...Object.fromEntries(changes), ...(clause && { q: withClause(formValues().q, clause) }) });
 };
 document.onkeydown = (event) => {
   moveFocus(event, [form.q, ...view.querySelectorAll(".hit > .head a")], "ArrowUp", "ArrowDown");

@@ -16,6 +16,9 @@ import { drafts, save, saves } from "./unsaved.js";
  * @property {string} [time_unix_nano]
  */
 
+/** Stands for the id of the span that is open. */
+const CHOSEN = "chosen";
+
 /**
  * The list, and the button that opens its form.
  * @param {import("./route.js").Route} route
@@ -61,7 +64,10 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
   const box = (label, required) =>
     make("input", { className: "stretches", placeholder: label, ariaLabel: label, required });
   const [name, value, comment] = [box("Name", true), box("Value", true), box("Comment", false)];
-  const choices = ["The whole trace", "The chosen span"].map((label) => make("option", {}, label));
+  const choices = [
+    make("option", { value: "" }, "The whole trace"),
+    make("option", { value: CHOSEN }, "The chosen span"),
+  ];
   const subject = make("select", { ariaLabel: "About" }, ...choices);
   const automatic = make("option", { value: "" });
   const type = make("select", { ariaLabel: "Type" }, automatic, ...TYPES.map((name) => make("option", {}, name)));
@@ -79,7 +85,7 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
     subject,
     make("button", { className: "primary" }, "Save"),
   );
-  const boxes = [name, value, comment, subject, type];
+  const boxes = [subject, name, value, comment, type];
   const keepDraft = () => {
     const draft = boxes.map((box) => box.value);
     if (name.value || value.value || comment.value) drafts.set(trace_id, draft);
@@ -90,7 +96,7 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
   value.oninput = showType;
   form.onsubmit = (event) => {
     event.preventDefault();
-    const about = { span_id: subject.selectedIndex ? spans.chosen : null, name: name.value.trim() };
+    const about = { span_id: subject.value === CHOSEN ? spans.chosen : subject.value || null, name: name.value.trim() };
     attempt(failure, signal, async () => {
       const typed = typedValue(value.value.trim(), type.value);
       change({ ...about, value: typed, comment: comment.value || null }, keepDraft());
@@ -114,7 +120,13 @@ export function annotations({ trace: trace_id, team }, spans, signal) {
   });
   // The waterfall says what is wrong with an id.
   if (/^[0-9a-f]{32}$/i.test(trace_id)) attempt(list, signal, load);
+  // The reader may come back by another span.
+  signal.addEventListener("abort", () => {
+    const left = drafts.get(trace_id);
+    if (left?.[0] === CHOSEN) left[0] = spans.chosen || CHOSEN;
+  });
   const draft = drafts.get(trace_id);
+  if (draft?.[0] && draft[0] !== CHOSEN) subject.append(make("option", { value: draft[0] }, `Span ${draft[0]}`));
   for (const [at, box] of boxes.entries()) box.value = draft?.[at] ?? box.value;
   showType();
   return { open, list: div("notes", failure, draft && form, list) };

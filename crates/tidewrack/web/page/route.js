@@ -1,5 +1,7 @@
 /** What is on screen, kept after the # of the address so that it can be shared. The API key is never part of it. */
 
+import { find } from "./dom.js";
+
 const NAMES = /** @type {const} */ ([
   "q",
   "since",
@@ -25,9 +27,11 @@ const NAMES = /** @type {const} */ ([
  * @typedef {Record<(typeof NAMES)[number], string>} Route
  */
 
-/** @returns {Route} */
-export function currentRoute() {
-  const parts = new URLSearchParams(location.hash.slice(1));
+export const currentRoute = () => routeOf(location.hash);
+
+/** @type {(link: string) => Route} */
+export function routeOf(link) {
+  const parts = new URLSearchParams(link.slice(1));
   const route = /** @type {Route} */ (Object.fromEntries(NAMES.map((name) => [name, parts.get(name) ?? ""])));
   return { ...route, start: inNanos(route.start), end: inNanos(route.end) };
 }
@@ -77,6 +81,15 @@ export function linkTo(changes, route = currentRoute()) {
  * @param {Partial<Route>} detail
  */
 export const searchWith = (detail) => dispatchEvent(new CustomEvent("search-with", { detail }));
+
+/** Whether the box has a query that has not been searched for. */
+export function isQueryTyped() {
+  const { q } = find("search", HTMLFormElement);
+  return q.value !== q.defaultValue;
+}
+
+/** @type {(q: string, clause: string) => string} */
+export const withClause = (q, clause) => `${/\bOR\b/.test(q) ? `(${q})` : q} ${clause}`.trim();
 
 /**
  * The members of a search that decide which spans match.

@@ -10,7 +10,7 @@ import { histogram, intervalFor } from "./histogram.js";
 import { liveSwitch, liveView } from "./live.js";
 import { measuresForm, measuresView } from "./measures.js";
 import { INEXACT, inQuery, LONGEST_VALUE, parse, quoted } from "./query.js";
-import { filtersOf, linkTo, rfc3339, searchWith } from "./route.js";
+import { filtersOf, linkTo, rfc3339, searchWith, withClause } from "./route.js";
 
 /** @import { Counts, Hit } from "./api.js" */
 /** @import { Route } from "./route.js" */
@@ -326,9 +326,13 @@ function hitCard(hit, evidence, route) {
  * @param {Route} route
  */
 function facet(dimension, { values, other }, route) {
-  /** @type {(label: string, n: string, changes?: Partial<Route>) => Node} */
-  const row = (label, n, changes) =>
-    make("a", changes ? { href: linkTo(changes, route), title: label } : {}, span("value", label), span("faint", n));
+  /** @type {(label: string, n: string, narrower?: Partial<Route> | string) => Node} A string is a clause of the query. */
+  const row = (label, n, narrower) => {
+    const link = make("a", {}, span("value", label), span("faint", n));
+    if (typeof narrower === "string") link.dataset.clause = narrower;
+    const changes = typeof narrower === "string" ? { q: withClause(route.q, narrower) } : narrower;
+    return Object.assign(link, changes && { href: linkTo(changes, route), title: label });
+  };
   /** @param {string} value */
   const narrowedTo = (value) => {
     if (dimension === "status") return { status: value };
@@ -336,8 +340,7 @@ function facet(dimension, { values, other }, route) {
     if (!dimension.startsWith("@")) return { [dimension]: value };
     if (INEXACT.test(value)) return undefined;
     const clause = `@${inQuery(dimension.slice(1))}:=${quoted(value)}`;
-    if (route.q.endsWith(clause) && values.length === 1) return undefined;
-    return { q: `${/\bOR\b/.test(route.q) ? `(${route.q})` : route.q} ${clause}`.trim() };
+    return route.q.endsWith(clause) && values.length === 1 ? undefined : clause;
   };
   return div(
     "facet",
@@ -345,7 +348,7 @@ function facet(dimension, { values, other }, route) {
     paged(values, FACET_ROWS, ({ value, count: spans, traces }) => {
       const size =
         traces === undefined ? spans.toLocaleString("en") : `${count(spans, "span")} in ${count(traces, "trace")}`;
-      return row(clip(value) || "(none)", size, narrowedTo(value));
+      return row(clip(value) || (dimension.startsWith("@") ? "(empty)" : "(none)"), size, narrowedTo(value));
     }),
     other > 0 && row("(rarer values)", route.group ? count(other, "span") : other.toLocaleString("en")),
   );

@@ -17,12 +17,14 @@ const SHOWN = 500;
  */
 export function showTranscript(place, trace, go, signal) {
   /** @param {Entry} entry */
-  const bubble = ({ span_id, kind, name = "", text, size_bytes }) =>
-    div(
-      `message ${kind.split("_")[0]}`,
+  const bubble = ({ span_id, kind, name = "", text, size_bytes }) => {
+    // Such an entry has a name only if its role is none of the usual ones.
+    const isOtherRole = name && ["user", "assistant"].includes(kind);
+    return div(
+      `message ${isOtherRole ? "" : kind.split("_")[0]}`,
       div(
         "head",
-        span("role", kind.replace("_", " ")),
+        span("role", isOtherRole ? "other role" : kind.replace("_", " ")),
         span("field", clip(name)),
         make("button", { className: "link when", onclick: () => go(span_id) }, "Open its span"),
       ),
@@ -31,6 +33,7 @@ export function showTranscript(place, trace, go, signal) {
         div("text", readable(text), !!size_bytes && span("faint", `… [${size_bytes} bytes]`)),
       ),
     );
+  };
   place.replaceChildren(div("tools", "The transcript leaves out the history that each call repeats."));
   attempt(place, signal, async () => {
     for (let cursor = ""; ; ) {

@@ -28,10 +28,11 @@ export function typedValue(text, chosen) {
   if (!chosen && !usual) throw new Error(`${text} would lose its spelling as a number. Choose its type.`);
   if (chosen && chosen !== (usual || "number")) throw new Error(`${text} is not a ${chosen}.`);
   if (usual === "text") return unquoted(text);
-  if (!/^-?\d+$/.test(text) || Number.isSafeInteger(Number(text))) return JSON.parse(text);
   const { rawJSON } = /** @type {{rawJSON?: (digits: string) => number}} */ (/** @type {unknown} */ (JSON));
-  if (!rawJSON) throw new Error(`This browser would round ${text}. Save it as text.`);
-  return rawJSON(text);
+  // JavaScript would make an integer of 1.0.
+  if (rawJSON) return rawJSON(text);
+  if (!/^-?\d+$/.test(text) || Number.isSafeInteger(Number(text))) return JSON.parse(text);
+  throw new Error(`This browser would round ${text}. Save it as text.`);
 }
 
 /** @param {string} text */

@@ -28,7 +28,7 @@ function showProgress() {
 }
 
 /**
- * A failure is thrown while `shown` lasts, and told in the banner after that.
+ * A failure is thrown while `shown` lasts and the form has its draft. Otherwise the banner tells it, with all that was typed.
  * @param {string} trace_id
  * @param {import("./notes.js").Annotation} annotation
  * @param {{team: string, shown: AbortSignal, draft?: string[]}} origin
@@ -42,9 +42,10 @@ export function save(trace_id, annotation, { team, shown, draft }) {
       const isDone = draft !== undefined && drafts.get(trace_id) === draft && drafts.delete(trace_id);
       saves.dispatchEvent(new CustomEvent("saved", { detail: { trace_id, isDone } }));
     } catch (error) {
-      if (!shown.aborted) throw error;
-      const { message } = /** @type {Error} */ (error);
-      if (!signal.aborted) tell(`The annotation ${annotation.name} of trace ${trace_id} was not changed: ${message}`);
+      if (!shown.aborted && (!draft || drafts.get(trace_id) === draft)) throw error;
+      const [{ message }, { name, value, comment }] = [/** @type {Error} */ (error), annotation];
+      const typed = value === null ? name : `${name} = ${JSON.stringify(value)}${comment ? ` (${comment})` : ""}`;
+      if (!signal.aborted) tell(`The annotation ${typed} of trace ${trace_id} was not changed: ${message}`);
     } finally {
       waiting--;
       showProgress();

@@ -16,6 +16,7 @@ const SEARCHED = ["stringValue", "intValue", "doubleValue", "boolValue"];
  * @param {AnyValue} value
  */
 function scalar(value) {
+  if (Object.is(value.doubleValue, -0)) return "-0.0";
   if (value.doubleValue !== undefined) return String(value.doubleValue).replace(/^-?\d+$/, "$&.0");
   return String(Object.values(value)[0] ?? null);
 }

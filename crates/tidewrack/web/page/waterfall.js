@@ -9,6 +9,7 @@ import { filterChips } from "./search.js";
 import { showSpan } from "./span.js";
 import { showTranscript } from "./transcript.js";
 import { treeOrder } from "./tree.js";
+import { saves } from "./unsaved.js";
 
 /** @import { Hit } from "./api.js" */
 /** @import { Row } from "./tree.js" */
@@ -75,20 +76,24 @@ export function showTrace(view, route, signal) {
   );
   view.replaceChildren(div("trace", bar, waterfall.element, detail));
 
-  attempt(matches, signal, async () => {
+  let markings = 0;
+  const mark = async () => {
+    const own = ++markings;
     try {
       const found = await matchingSpans(route, MAX_SPANS, signal);
-      if (!found) return;
+      if (!found || own !== markings) return;
       const { ids, isCut } = found;
       queriesOf = found.queriesOf;
       waterfall.mark(ids);
       const next = button("Next match", () => waterfall.next((row) => ids.has(row.hit.span_id)));
-      matches.append(next, ` ${count(ids.size, "matching span")}${isCut ? " or more" : ""}`);
+      matches.replaceChildren(next, ` ${count(ids.size, "matching span")}${isCut ? " or more" : ""}`);
     } finally {
       queriesOf ??= () => [];
       if (waterfall.chosen) open();
     }
-  });
+  };
+  attempt(matches, signal, mark);
+  if (route.q.includes("@note.")) saves.addEventListener("saved", () => attempt(matches, signal, mark), { signal });
   attempt(about, signal, async () => {
     for await (const { hits, state } of outline(route.trace, signal)) {
       waterfall.show(treeOrder(hits));
@@ -127,6 +132,8 @@ class Waterfall {
   #listed = [];
   /** @type {Set<Hit>} */
   #folded = new Set();
+  /** @type {Hit | undefined} which of the spans with the chosen id the reader is at */
+  #current;
   #revealed = false;
   #rows = div("rows");
   #sheet = div("sheet", this.#rows);
@@ -170,7 +177,7 @@ class Waterfall {
    * @param {(row: Row) => boolean} test
    */
   next(test) {
-    const from = this.#all.findLastIndex((row) => row.hit.span_id === this.chosen);
+    const from = this.#placeIn(this.#all);
     this.#choose(this.#all.find((row, i) => i > from && test(row)) ?? this.#all.find(test));
   }
 
@@ -183,11 +190,10 @@ class Waterfall {
   press(event) {
     const isForControl = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
     if (isForControl || event.altKey || event.ctrlKey || event.metaKey || event.shiftKey) return;
-    const at = this.#listed.findIndex((row) => row.hit.span_id === this.chosen);
+    const at = this.#placeIn(this.#listed);
     const row = this.#listed[at];
     if (event.key === "ArrowUp") this.#choose(this.#listed[at - 1]);
-    else if (event.key === "ArrowDown")
-      this.#choose(this.#listed[this.#listed.findLastIndex((other) => other.hit.span_id === this.chosen) + 1]);
+    else if (event.key === "ArrowDown") this.#choose(this.#listed[at + 1]);
     else if (row && event.key === "ArrowLeft" && (!row.children.length || this.#folded.has(row.hit)))
       this.#choose(row.parent);
     else if (row && (event.key === "ArrowLeft" || event.key === "ArrowRight"))
@@ -196,10 +202,16 @@ class Waterfall {
     event.preventDefault();
   }
 
+  /** @param {Row[]} rows */
+  #placeIn(rows) {
+    const at = rows.findIndex(({ hit }) => hit === this.#current);
+    return at >= 0 ? at : rows.findIndex(({ hit }) => hit.span_id === this.chosen);
+  }
+
   /** @param {Row | undefined} row */
   #choose(row, isAsked = true) {
     if (!row) return;
-    this.chosen = row.hit.span_id;
+    [this.chosen, this.#current] = [row.hit.span_id, row.hit];
     this.#reveal(row);
     this.#onChoose(isAsked);
   }

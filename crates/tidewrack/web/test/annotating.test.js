@@ -101,3 +101,46 @@ pageTest("a save that is refused out of sight, or goes with its key, is told of"
   await page.getByRole("link", { name: "other = " }).waitFor();
   assert.deepEqual(await stored(4), ["of the new key"]);
 });
+
+pageTest("a draft stays with its span when the reader comes back by another", async (page, open) => {
+  await demo.send([span(5, 2, 1, "step")]);
+  await openNew(open, 5);
+  await press(page, "Annotate");
+  await page.getByLabel("Name").fill("verdict");
+  await page.getByLabel("Value").fill("bad");
+  await page.getByLabel("About").selectOption({ label: "The chosen span" });
+  await page.getByRole("link", { name: "Results" }).click();
+  await page.locator(".hit").first().waitFor();
+  await page.goto(`${demo.url}#trace=${hex(5, 32)}&span=${hex(2, 16)}`);
+  await press(page, "Save");
+  assert.equal(await page.locator(".note button", { hasText: "Span" }).textContent(), `Span ${hex(1, 16)}`);
+});
+
+pageTest("an annotation for another team's trace is refused", async (page, open) => {
+  await demo.admin("teams", { name: "globex" });
+  await demo.send([span(6, 1, 0, "agent")]);
+  await open(`#trace=${hex(6, 32)}&team=globex`);
+  const answered = page.waitForResponse((reply) => reply.url().includes("v1/annotations") && reply.status() !== 412);
+  await save(page, "verdict", "bad");
+  assert.deepEqual([(await answered).status(), await stored(6)], [400, []]);
+});
+
+pageTest("a refusal gives back what was typed, if the form has gone on to the next", async (page, open) => {
+  await openNew(open, 7);
+  await page.route(SAVING, (route) => route.abort());
+  await save(page, "no name", "much thought");
+  await save(page, "verdict", "good");
+  await page.unroute(SAVING);
+  await page.getByRole("link", { name: "verdict = good" }).waitFor();
+  assert.match((await page.getByRole("alert").textContent()) ?? "", /no name = "much thought"/);
+});
+
+pageTest("a span is no longer marked once its annotation is removed", async (page, open) => {
+  await openNew(open, 8);
+  await save(page, "mark", "set");
+  await page.getByRole("link", { name: "mark = set" }).waitFor();
+  await page.goto(`${demo.url}#q=@note.mark:*&trace=${hex(8, 32)}`);
+  await page.locator(".row.matched").waitFor();
+  await press(page, "Remove");
+  await page.locator(".row.matched").waitFor({ state: "detached" });
+});

@@ -179,3 +179,93 @@ shows("a long transcript stays open, and has one way on", [1, 500], async (page,
   await page.waitForTimeout(500);
   return [await page.getByRole("button", { name: /more/ }).count(), await page.locator(".message").count()];
 });
+
+shows("a revoked key does not give way to one that the browser remembers", 0, async (page, open) => {
+  const { api_key } = await demo.admin("teams", { name: "left" });
+  await page.goto(demo.url);
+  await page.getByLabel("API key").fill(api_key);
+  await page.keyboard.press("Enter");
+  await page.getByText("No spans").waitFor();
+  const other = await page.context().newPage();
+  await other.goto(demo.url);
+  await other.getByLabel("API key").fill(demo.key);
+  await other.getByLabel("Remember").check();
+  await other.getByRole("button", { name: "Open" }).click();
+  await other.locator(".hit").first().waitFor();
+  await demo.remove("teams/left");
+  await page.reload();
+  await page.locator("#sign-in:not([hidden]) #refusal:not(:empty), .hit").first().waitFor();
+  const hits = await page.locator(".hit").count();
+  if (!hits) await open("#q=a").then(() => page.locator(".summary strong").waitFor());
+  return hits;
+});
+
+shows("a download's rows have the same columns, and it tells of a doubt", [1, 1], async (page, open) => {
+  const call = (/** @type {number} */ id, /** @type {string} */ name, /** @type {unknown} */ doubleValue) => {
+    const model = { key: "gen_ai.response.model", value: { stringValue: "turnstone" } };
+    return { ...span(20, id, 0, name), attributes: [model, { key: "score", value: { doubleValue } }] };
+  };
+  await demo.send([call(1, "ChatAnthropic", "NaN"), call(2, "anthropic.messages.create", 0.5)]);
+  await open("#q=@call.model:turnstone&field=score");
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "Download" }).click(),
+  ]);
+  const rows = readFileSync(await download.path(), "utf8")
+    .trim()
+    .split("\n");
+  const columns = new Set(rows.map((row) => Object.keys(JSON.parse(row)).join()));
+  return [columns.size, await page.locator(".facets .hint", { hasText: "count twice" }).count()];
+});
+
+shows("a count and a download keep the query that is typed", 'tern @"sex":="f"', async (page, open) => {
+  await demo.send([span(21, 1, 0, "skua", { sex: "f" }), span(21, 2, 0, "tern", { sex: "f" })]);
+  await open("#q=skua&field=sex");
+  await page.getByText("Spans by @sex").waitFor();
+  await page.locator("[name=q]").fill("tern");
+  await page.getByRole("button", { name: "Download" }).click();
+  await page.getByText("Search for it first").waitFor();
+  await page.locator(".facet", { hasText: "Spans by @sex" }).locator("a").click();
+  await page.locator(".hit", { hasText: "tern" }).waitFor();
+  return page.locator("[name=q]").inputValue();
+});
+
+shows("counts tell an empty value and two spaces", ["(empty)", "a  b", "a b"], async (page, open) => {
+  await demo.send(["", "a  b", "a b"].map((band, n) => span(22, n + 1, 0, "gannet", { band })));
+  await open("#q=gannet&field=band");
+  const values = page.locator(".facet", { hasText: "Spans by @band" }).locator(".value");
+  await values.first().waitFor();
+  return (await values.allInnerTexts()).sort();
+});
+
+const MISSING = String.raw`["C:\new\table" is missing]`;
+
+shows("a span shows a negative zero, and prose that starts like JSON", ["-0.0", MISSING], async (page, open) => {
+  const attributes = [
+    { key: "drift", value: { doubleValue: "-0.0" } },
+    { key: "fault", value: { stringValue: MISSING } },
+  ];
+  await demo.send([{ ...span(23, 1, 0, "fulmar"), attributes }]);
+  await open(`#trace=${hex(23, 32)}`);
+  return (await texts(page, ".attribute .text")).slice(0, 2);
+});
+
+shows("the arrow keys stop between two spans with one id", "between", async (page, open) => {
+  await demo.send([
+    span(24, 1, 0, "first"),
+    span(24, 2, 0, "between"),
+    { ...span(24, 3, 0, "again"), spanId: hex(1, 16) },
+  ]);
+  await open(`#trace=${hex(24, 32)}`);
+  await page.locator(".row").nth(2).waitFor();
+  await page.locator(".waterfall").press("ArrowDown");
+  return (await texts(page, ".row[aria-selected=true] .name"))[0];
+});
+
+shows("a transcript does not take another role for the user", ["other role", "critic"], async (page, open) => {
+  const messages = JSON.stringify(["critic", "user"].map((role) => ({ role, content: "Why?" })));
+  await demo.send([span(25, 1, 0, "shag", { "gen_ai.response.model": "m", "gen_ai.input.messages": messages })]);
+  await open(`#trace=${hex(25, 32)}`);
+  await page.getByRole("button", { name: "Transcript" }).click();
+  return (await texts(page, ".message .head span")).slice(0, 2);
+});

@@ -27,4 +27,5 @@ pageTest("a typed value is saved as the command would, or refused", async (page,
     assert.equal(annotations.find((note) => note.name === name)?.value ?? null, saved, text);
   }
   assert.match(await list(), /"value":9007199254740993/);
+  assert.match(await list(), /"value":1\.0\b/);
 });
