@@ -336,6 +336,22 @@ impl Bucket {
         }
     }
 
+    /// Gives up a part of a round once another node's spares it. The retries of all nodes would otherwise keep a store that throttles
+    /// from serving the leader's next round in time.
+    async fn unless_relieved<T>(&self, part: impl Future<Output = Result<T, StoreError>>) -> Option<T> {
+        let mut relieved = self.relieved.subscribe();
+        let is_spared = || self.is_relieved() && self.doubts.load(Ordering::Relaxed) == 0;
+        let spared = async { while relieved.changed().await.is_ok() && !is_spared() {} };
+        tokio::select! {
+            biased;
+            outcome = part => outcome.ok(),
+            () = spared => {
+                self.is_unanswered.store(false, Ordering::Relaxed);
+                None
+            }
+        }
+    }
+
     async fn repeat<F: Future<Output = bool>>(&self, is_done: impl Fn() -> F) {
         while !is_done().await {
             sleep(LOOK_EVERY).await;
@@ -350,7 +366,8 @@ impl Bucket {
         let answer = async {
             loop {
                 let began = Instant::now();
-                if let Ok(was_called) = roll_call::answer(&self.store, &self.charter, &me).await {
+                if let Some(was_called) = self.unless_relieved(roll_call::answer(&self.store, &self.charter, &me)).await
+                {
                     answered.send_replace(Some((began, was_called)));
                 }
                 sleep_until(began + LOOK_EVERY).await;
@@ -365,7 +382,7 @@ impl Bucket {
                     continue;
                 }
                 let round = *rounds.borrow_and_update();
-                if let (Ok(_), Some((began, was_called))) = (self.look().await, round) {
+                if let (Some(_), Some((began, was_called))) = (self.unless_relieved(self.look()).await, round) {
                     self.note_round(began, was_called);
                 }
             }
