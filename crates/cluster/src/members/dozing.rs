@@ -26,6 +26,6 @@ impl Members {
             && placement.weight(me) == FULL_WEIGHT
             && !placement.roster.voters.iter().flatten().any(|voter| voter == me)
             && !(0..ledger.group_count).any(hosts)
-            && self.readiness().is_ok()
+            && (self.readiness().is_ok() || (self.is_cut_off() && self.starting.lock().is_none()))
     }
 }

@@ -17,23 +17,35 @@ const UNANSWERED: Duration = Duration::from_secs(2);
 const CUT_OFF: Duration = Duration::from_secs(5);
 /// How many team groups it tries while the root group does not answer.
 const GROUPS_TRIED: u32 = 3;
-/// After a query in vain, a node rests this long for each member. A large cluster would swamp a root group that is in trouble.
-const REST: Duration = Duration::from_millis(10);
+/// After a query in vain, a node rests this long for each member, up to the second. A large cluster would swamp groups that are in trouble.
+const REST: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(30));
 
 pub async fn keep(members: Arc<Members>) {
     let (tasks, ledger) = (&members.cx.tasks, &members.ledger);
     let has_started = || members.starting.lock().is_none();
+    let leads = || (0..ledger.group_count).any(|group| ledger.groups.leads(group));
+    let rest = || sleep(REST.1.min(REST.0 * members.placement().roster.members.len() as u32));
+    // The heartbeats of a node that was paused, or is short of CPU, are late and not lost. Queries would only make them later.
+    let next_turn = async || loop {
+        let began = Instant::now();
+        tasks.tick(HEARTBEAT).await;
+        if began.elapsed() > UNANSWERED {
+            sleep(UNANSWERED).await;
+        }
+        if !members.is_short_of_cpu() || leads() {
+            return;
+        }
+    };
     let root = async {
         loop {
-            tasks.tick(HEARTBEAT).await;
-            let leads = || (0..ledger.group_count).any(|group| ledger.groups.leads(group));
+            next_turn().await;
             if members.answered.lock().elapsed() <= UNANSWERED || !(has_started() || leads()) {
                 continue;
             }
             if members.refresh_roster().await.is_ok() {
                 *members.reached.lock() = Instant::now();
             } else if !leads() {
-                sleep(REST * members.placement().roster.members.len() as u32).await;
+                rest().await;
             }
         }
     };
@@ -41,7 +53,7 @@ pub async fn keep(members: Arc<Members>) {
     let teams = async {
         let first = (members.boot % u64::from(ledger.group_count)) as u32;
         loop {
-            tasks.tick(HEARTBEAT).await;
+            next_turn().await;
             if members.out_of_touch_for() > UNANSWERED && has_started() {
                 let groups = (first..).take(GROUPS_TRIED.min(ledger.group_count) as usize);
                 let asks = Vec::from_iter(
@@ -49,6 +61,8 @@ pub async fn keep(members: Arc<Members>) {
                 );
                 if select_ok(asks).await.is_ok() {
                     *members.reached.lock() = Instant::now();
+                } else {
+                    rest().await;
                 }
             }
         }
@@ -57,6 +71,10 @@ pub async fn keep(members: Arc<Members>) {
 }
 
 impl Members {
+    pub(super) fn is_short_of_cpu(&self) -> bool {
+        !self.cx.network.allowance(false).is_zero()
+    }
+
     fn out_of_touch_for(&self) -> Duration {
         let answered = *self.answered.lock();
         answered.max(*self.reached.lock()).elapsed()

@@ -343,7 +343,9 @@ impl Peer {
         let ticks = if state.suspect { state.ticks } else { state.silence };
         let was_just_pinged =
             !state.suspect && ticks == TICKS_PER_PING && state.link_silence[Lane::Call as usize] == TICKS_PER_PING;
-        if ticks.is_multiple_of(if state.suspect { backoff } else { TICKS_PER_PING })
+        // Where CPU is short, a late peer has many callers, and is no quicker for being asked again.
+        let late = if state.allowance > 0 { (ticks / TICKS_PER_PING).next_power_of_two() } else { 1 };
+        if ticks.is_multiple_of(if state.suspect { backoff } else { late * TICKS_PER_PING })
             && !was_just_pinged
             && self.may_ping(state)
         {

@@ -62,7 +62,8 @@ impl Echoes {
 impl Members {
     /// How much too long this node's messages take to any peer, beyond what its own work is late by.
     pub(in crate::members) fn link_delay(&self) -> Duration {
-        self.health.echoes.quickest().saturating_sub(PROMPT + self.cx.engine.pace().delay)
+        let own = self.cx.engine.pace().delay + self.cx.network.allowance(false);
+        self.health.echoes.quickest().saturating_sub(PROMPT + own)
     }
 
     /// A pace as the peers feel it. Work is as late behind slow or full links as on a slow CPU.
@@ -112,7 +113,7 @@ impl Members {
     }
 
     pub(super) fn is_overloaded(&self) -> bool {
-        self.cx.engine.pace().delay > ROUND / 4
+        self.cx.engine.pace().delay > ROUND / 4 || self.is_short_of_cpu()
     }
 
     /// Ends a test of the links that has not shown this node to be the odd one out. It makes dozens of handshakes a second, and
