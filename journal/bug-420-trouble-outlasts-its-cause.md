@@ -43,6 +43,8 @@ Such a node now dozes, makes no such query while it is short of CPU or has just 
 
 ## What is left
 
+A store that is smaller still stays throttled ([bug 560](bug-560-looks-keep-a-tiny-store-throttled.md)).
+
 openraft takes a command only within 300 ms of a heartbeat that a majority has answered, and that can't be stretched while it runs. Starved voters keep their leader, but it still turns commands back while their round trips are that long.
 
 ## Tests
