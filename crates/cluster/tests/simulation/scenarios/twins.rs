@@ -86,15 +86,16 @@ fn a_second_machine_that_the_name_does_not_lead_to_stands_down() {
 /// The simulated network, like a node of release 0.3.0, does not check whom an address has led to.
 #[test]
 fn a_node_that_is_reached_at_a_dead_ones_address_does_not_vote_for_both() {
-    play(5, calm(), async |world| {
-        let machines = world.machines();
-        world.save(TEAM, &[span(1)]).await;
-        machines[2..].iter().for_each(|machine| world.sim.crash(&machine.addr));
-        for (caller, reached) in [(0, 1), (1, 0)] {
-            world.sim.resolve(&machines[caller].addr, &machines[2].addr, &machines[reached].addr);
-        }
-        for via in machines[..2].iter().cycle().take(6) {
-            assert_eq!(world.spans_via(via).await, None, "two of five answer");
-        }
-    });
+    for (first, dead) in (0..5).flat_map(|first| (2..5).map(move |dead| (first, dead))) {
+        play(5, calm(), async |world| {
+            let mut machines = world.machines();
+            machines.rotate_left(first);
+            world.save(TEAM, &[span(1)]).await;
+            machines[2..].iter().for_each(|machine| world.sim.crash(&machine.addr));
+            world.sim.resolve(&machines[0].addr, &machines[dead].addr, &machines[1].addr);
+            for via in machines[..2].iter().cycle().take(3) {
+                assert_eq!(world.spans_via(via).await, None, "two of five answer");
+            }
+        });
+    }
 }

@@ -1,7 +1,7 @@
 //! A node is ready exactly when it serves, and the cluster bears the failures that it promises with that node.
 
 use super::*;
-use crate::bucket::Access;
+use crate::bucket::{Access, Verb};
 
 fn in_three_zones(at: usize, machine: &Machine) {
     machine.zone.replace((at % 3).to_string());
@@ -91,8 +91,16 @@ fn a_node_that_returns_in_another_zone_is_ready_only_once_that_zone_may_fail() {
         world.sim.power_loss(&machines[0].addr);
         world.sim.disk(&machines[0].addr).wipe();
         machines[0].zone.replace("1".into());
-        world.start_all().await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.contains("voters"));
+        world.boot(&machines[0]);
+        wait(10_000).await;
+        assert!(world.bucket.is_holding(), "no vote has to move");
+        if !world.all_pass_the_probe().await {
+            world.bucket.release();
+            world.start_all().await;
+        }
         [0, 1, 4].into_iter().for_each(|at| world.switch_off(&machines[at]));
+        wait(2_000).await;
         world.start_all().await;
     });
 }
