@@ -37,7 +37,7 @@ A deletion that names another team's revision gets a 404. After a 412, a command
 | Setting a retention | It was set, or the name went to another team |
 | Creating a key | The name went to another team |
 | Deleting a team | Only for 0. If the name went to another team, it gets a 404 |
-| `drain`, and cancelling a stop | A node joined, left, stopped or started, a stop was reserved or cancelled, or ledger groups moved |
+| `drain`, cancelling a stop, and since [bug 392](bug-392-two-scripts-both-may-stop.md) reserving one | A node joined, left, stopped or started, a stop was reserved or cancelled, or ledger groups moved |
 | `accept-loss` with `confirm` | Another `accept-loss` or a restore has begun |
 | Importing or discarding from a lost and found | Another loss was accepted, or the name went to another team |
 | `POST /v1/annotations` | One of them would replace another that was, or may have been, saved since |

@@ -6,4 +6,10 @@
 
 **Cause.** A dialer of 0.3.0 neither says whom it means nor checks whom it has reached.
 
-**Not changed.** Its handshake gives the listener nothing to compare. It ends once every node is upgraded, which the changelog says. No test in CI shows it.
+**Fix.** Its handshake gives the listener nothing to compare, but each of Raft's requests names the tenure of the voter that it is for. An upgraded node refuses one that names a tenure which it knows to be another address's (`mesh/src/raft/serve.rs`).
+
+**Cost.** A look at the group's few tenures for each request.
+
+**Left.** It can't tell if it never heard of the dead node's last start. That ends once every node is upgraded.
+
+**Test.** `a_node_that_is_reached_at_a_dead_ones_address_…` in the simulation's `twins.rs`. The simulated network checks no names, like 0.3.0.

@@ -41,6 +41,9 @@ use crate::{
 const QUIET: Duration = Duration::from_secs(1);
 /// A node that is relieved of watching the bucket, and whose reads have all been answered, pings one endpoint in this time.
 const RARELY: Duration = Duration::from_secs(20);
+/// But once a client or a probe has come within the first of these, it pings each at the next tick after the second. Probes of
+/// `/readyz` are usually 10 s apart at most.
+const IN_USE: (Duration, Duration) = (Duration::from_secs(12), Duration::from_millis(1_500));
 /// The other tests are run this often.
 const EVERY: Duration = Duration::from_millis(500);
 /// A disk is suspected once a write has taken this long. A witness's may take a third of it.
@@ -222,7 +225,10 @@ impl Members {
 
     /// Requests to the bucket are billed, so those tests need a reason.
     fn is_called_for(&self, test: Test) -> bool {
-        let rarely = RARELY * self.cx.engine.store().each_endpoint().len() as u32;
+        let rarely = match self.lease.was_used_within(IN_USE.0) {
+            true => IN_USE.1,
+            false => RARELY * self.cx.engine.store().each_endpoint().len() as u32,
+        };
         let is_well =
             |it: Store| it.last_answer().is_some_and(|at| Some(at) >= it.last_read() && at.elapsed() < rarely);
         match test {

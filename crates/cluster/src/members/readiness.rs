@@ -5,14 +5,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, timeout};
 
 use super::{Members, Placement, founding::other_setting, health::Echo};
 use crate::{
     base::{
         fault::Outcome,
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     ledger::{
         Query,
@@ -85,12 +85,15 @@ impl Members {
             voters.extend(&self.cx.config.seeds);
         }
         voters.remove(&self.cx.me);
-        let answers = join_all(voters.iter().map(|voter| timeout(PATIENCE, self.cx.call(voter, &Echo)))).await;
+        // Not on the lane of an `Echo`, which would make a handshake with each voter for each probe.
+        let service = Echo::SERVICE.number(self.cx.cluster);
+        let echo = |voter| self.cx.network.call(voter, service, Lane::Control, frame(&Echo, Vec::new()));
+        let answers = join_all(voters.iter().map(|voter| timeout(PATIENCE, echo(voter)))).await;
         if let Some(cause) = answers.iter().flatten().filter_map(|answer| answer.as_ref().err()).find_map(other_setting)
         {
             return Some(cause);
         }
-        let silent = voters.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(()))));
+        let silent = voters.into_iter().zip(answers).filter(|(_, answer)| !matches!(answer, Ok(Ok(_))));
         let silent = Vec::from_iter(silent.map(|(voter, _)| voter.as_str()));
         let is_spared = |voters: &Vec<Addr>| {
             2 * voters.iter().filter(|voter| silent.contains(&voter.as_str())).count() < voters.len()

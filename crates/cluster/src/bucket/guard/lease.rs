@@ -52,6 +52,8 @@ pub struct Lease {
     cx: Arc<Context>,
     bucket: Arc<Bucket>,
     clocks: Mutex<Clocks>,
+    /// When a client or a monitor last relied on this node.
+    used: Mutex<Option<Instant>>,
 }
 
 /// The steady clock stands still while a machine is suspended. That shows as a leap of the wall clock.
@@ -91,7 +93,7 @@ impl Call for Sees {
 impl Lease {
     pub fn new(cx: Arc<Context>, bucket: Arc<Bucket>) -> Self {
         let clocks = Mutex::new(Clocks { steady: Instant::now(), wall: (cx.wall_clock)(), woke: None });
-        Self { cx, bucket, clocks }
+        Self { cx, bucket, clocks, used: Mutex::default() }
     }
 
     /// Succeeds if what was committed before the call may be acknowledged.
@@ -145,6 +147,14 @@ impl Lease {
         }
     }
 
+    pub fn note_use(&self) {
+        *self.used.lock() = Some(Instant::now());
+    }
+
+    pub fn was_used_within(&self, time: Duration) -> bool {
+        self.used.lock().is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn is_relieved(&self) -> bool {
         self.bucket.is_relieved()
     }
@@ -155,6 +165,7 @@ impl Lease {
     }
 
     async fn renewed(&self) {
+        self.note_use();
         self.bucket.vouched.subscribe().wait_for(|&round| self.is_within(round, TIME_TO_ANSWER)).await.ok();
     }
 
