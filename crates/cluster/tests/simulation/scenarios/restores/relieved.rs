@@ -30,7 +30,7 @@ fn it_reads_the_bucket_less_than_once_in_ten_seconds_and_still_notices_that_it_c
 
 #[test]
 fn while_it_has_clients_or_is_probed_it_notices_that_within_four_seconds() {
-    for is_probed in [true, false] {
+    for is_probed in [false, true] {
         play_relieved(async |world, node| {
             let in_use = async {
                 for id in 2.. {
