@@ -1,9 +1,7 @@
 """The commands finish what the API can answer, also while one node fails."""
 
 import json
-import random
 import time
-from concurrent.futures import wait as wait_for
 from contextlib import closing
 from pathlib import Path
 
@@ -12,7 +10,7 @@ import pytest
 from rig import background, expect, missed, now, side_by_side, takes, wait
 from rig.api import PATIENCE
 from rig.otlp import prose, span
-from rig.proxies import LostDeletion, Tripwire
+from rig.proxies import LostDeletion, StoreProxy, Tripwire
 
 
 def start_export(site, key, nodes, *more):
@@ -81,31 +79,53 @@ def test_a_command_asks_another_node_when_a_reply_is_cut(rig, command):
     expect(code == 0, f"{command[0]} exited with {code}")
 
 
-@takes(280)
+class PausedRotation(StoreProxy):
+    """Stands before a node. It pauses the others `delay` into the first rotation, until that has its reply."""
+
+    def __init__(self, site, node, key, delay):
+        self.site, self.node, self.key, self.delay = site, node, key, delay
+        self.first = None
+        self.was_committed = False
+        super().__init__(site.spare_port, site.port(node))
+
+    def _pass_on(self, request):
+        if self.first is not None or not request[1].endswith("/rotate"):
+            return self._send(*request)
+        self.first, others = 0, {0, 1, 2} - {self.node}
+        reply = background(self._send, *request)
+        time.sleep(self.delay)
+        self.site.pause(*others)
+        self.first = reply.result()[0]
+        self.site.resume(*others)
+        if self.first == 503:
+            self.was_committed = wait(lambda: self.site.search(self.key).status == 401, 2)
+        return reply.result()
+
+
+@takes(90)
 def test_a_rotation_that_fails_leaves_the_old_key_working(rig):
-    """The majority pauses for 5 s between the key's look-up and its change, which commits after the 503."""
-    site = rig.site(flags=["--ledger-groups", 1])
+    """The majority pauses after the key's look-up, so the change commits though it gets a 503."""
+    site = rig.site(flags=["--ledger-groups", 1], latency="0", fail=0)
     site.serve(0, 1, 2)
-    end = now() + 300
-    for node in range(3):  # One of them leads the group.
-        site.team(f"t{node}")
-        others = {0, 1, 2} - {node}
-        for _ in range(40):
-            old = site.at(node).admin("POST", f"/teams/t{node}/keys", {"scope": "full"})
-            rotation = background(site.cli, "key", "rotate", f"t{node}", old["id"], "--url", site.urls(node))
-            time.sleep(random.uniform(0.004, 0.03))
-            site.pause(*others)
-            wait_for([rotation], 5.3)
-            site.resume(*others)
-            if rotation.result().returncode:
-                got = site.at(node).count(old["api_key"])
-                expect(got == 0, f"the rotation failed, and the old key gets: {got}")
-            else:
-                got = site.at(node).count(rotation.result().stdout.decode().strip())
-                expect(got == 0, f"the rotation succeeded, and the new key gets: {got}")
-            assert site.ready(0, 1, 2)
-            if now() > end:
-                missed("no pause fell between the two steps in five minutes")
+    site.team("acme")
+    end, left, delay = now() + 300, [0, 1, 2], 0.01
+    while left and now() < end:  # One of them leads the group.
+        node = left[0]
+        old = site.admin("POST", "/teams/acme/keys", {"scope": "full"})
+        with closing(PausedRotation(site, node, old["api_key"], delay)) as proxy:
+            rotation = site.cli("key", "rotate", "acme", old["id"], "--url", proxy.url())
+        if rotation.returncode:
+            got = site.at(node).count(old["api_key"])
+            expect(got == 0, f"the rotation failed, and the old key gets: {got}")
+        else:
+            got = site.at(node).count(rotation.stdout.decode().strip())
+            expect(got == 0, f"the rotation succeeded, and the new key gets: {got}")
+        assert site.ready(0, 1, 2)
+        # The pause came too late if the rotation was answered, and else too early.
+        delay *= 0.8 if proxy.first == 200 else 2
+        left = left[proxy.was_committed :]
+    if left:
+        missed(f"no rotation through {left} was committed after a 503 in five minutes")
 
 
 @pytest.mark.parametrize("kind", ["key", "team"])

@@ -6,7 +6,7 @@ saved or listed.
 
 import time
 
-from rig import background, expect, missed, takes
+from rig import background, expect, missed, takes, wait
 from rig.files import holding
 from rig.otlp import DAY, NOW, span
 from rig.timing import now, sleep_until
@@ -138,7 +138,8 @@ def test_an_acknowledged_request_survives_though_its_gateway_took_a_holder_for_d
     time.sleep(0.1)
     began = now()
     sent = background(gateway.post, key, [second, span(100, 100, {"text": "fresh"}, start=NOW + DAY)])
-    time.sleep(0.25)
+    is_held = wait(lambda: all(holding(site.folder(node) / "journal", CANARY[8:]) for node in (3, 4, 5)), 3, 0.02)
+    sleep_until(began + 0.25)
     site.pause(3, 4, 5)
     site.resume(0, 1, 2)
     time.sleep(0.15)
@@ -148,7 +149,7 @@ def test_an_acknowledged_request_survives_though_its_gateway_took_a_holder_for_d
     sleep_until(began + 4.45)
     site.resume(6)
     sent.result()
-    if not all(holding(site.folder(node), CANARY[8:]) for node in (3, 4, 5)):
+    if not is_held:
         missed("a holder crashed before it had the request")
     site.start(3, 4, 5, flags=HOLDING)
     site.ready(3, 4, 5, seconds=10)

@@ -108,7 +108,7 @@ def test_annotations_and_a_lost_and_found_of_format_5_open_whole(network, rig):
     expect(texts(site, key) == ["sealed", "refused", "unsealed"], "the listed version was not imported")
 
 
-@bug(461)
+@bug(461, strict=True)
 @takes(20)
 def test_a_second_rescue_in_format_5_replaces_what_the_first_has_moved(network, rig):
     site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])

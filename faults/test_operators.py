@@ -167,3 +167,15 @@ def test_an_upgrade_shuts_the_earlier_release_out_and_its_backup_restores(rig: R
     expect(site.count(across, "hello") == 20, "the restored cluster has the spans and the key across teams")
     expect(site.status("acme")["ingest_bytes_per_s"] == 10**9, "it has the limit")
     expect(wait(lambda: site.count(ops, "@tidewrack.query:=hello") != 0, 60), "and it still logs")
+
+
+@takes(30)
+def test_mcp_keeps_its_budget_beside_the_cursor_of_very_many_teams(rig: Rig) -> None:
+    site = rig.single(latency="0", fail=0)
+    side_by_side(8, lambda first: [site.put(site.team(f"t{n}"), batch(1, 2)) for n in range(first, 800, 8)])
+    key = site.admin("POST", "/keys", {"name": "all", "teams": "*"})["api_key"]
+    whole = site.tool(key, "search", limit=1, max_bytes=60_000)
+    assert len(whole["next_cursor"] + whole["snapshot"]) > 4096
+    result = site.mcp(key, "tools/call", name="search", arguments={"limit": 1, "max_bytes": 4096}).json["result"]
+    text = result["content"][0]["text"]
+    expect(result.get("isError") and "doesn't fit max_bytes" in text, f"{len(text)} bytes: {text[:200]}")

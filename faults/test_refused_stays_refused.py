@@ -74,6 +74,30 @@ def test_an_import_of_all_leaves_out_what_got_a_412_or_a_401(rig):
     expect((code, texts(site, key)) == (1, ["right"] * 2), f"it exited with {code}, and {texts(site, key)} stand")
 
 
+@takes(20)
+def test_listed_spans_are_backed_up_and_can_be_imported_or_discarded_after_a_restore(rig):
+    site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)
+    key, backup = site.team("acme"), site.store_url("backup")
+    site.flush()
+    site.outage(True)
+    site.put(key, [version(1, "right"), version(2, "right")])
+    assert site.ask("POST", "/v1/traces", key, REFUSED, STALE).status == 412
+    lose_the_ledger(site)
+    site.must("backup", "--store-url", site.bucket, "--to", backup, node=0)
+    site.kill(0)
+    site.wipe(0)
+    site.empty_bucket()
+    site.must("restore", "--store-url", backup, "--yes")
+    site.serve(0, bucket=backup)
+    expect(texts(site, key) == ["right"] * 2, f"the restored team has {texts(site, key)}")
+    expect(listed(site, "acme") == [(number, "refused") for number in (1, 2, 3)], f"it lists {listed(site, 'acme')}")
+    site.must("lost-and-found", "discard", "acme", "--trace", f"{2:032x}", "--yes", node=0)
+    site.must("lost-and-found", "import", "acme", "--trace", f"{1:032x}", "--span", f"{1:016x}", node=0)
+    site.must("lost-and-found", "import", "acme", "--reason", "refused", node=0)
+    got = texts(site, key), listed(site, "acme")
+    expect(got == (["refused", "right", "refused"], []), f"{got} stand and are listed")
+
+
 def lose_the_ledger(site):
     site.kill(0)
     shutil.rmtree(site.folder(0) / "ledger")

@@ -65,6 +65,25 @@ def test_up_forgets_a_store_url_that_it_refused(rig):
     expect(serves(), f"a plain `up` then says: {site.log('up').splitlines()[-1]}")
 
 
+def test_up_that_ends_before_it_serves_remembers_the_bucket_that_its_node_took(rig):
+    """The bucket fails as soon as the node has its charter."""
+    site = rig.site(latency="0", fail=0)
+    folder, proxy = site.dir / "up", rig.enter_context(closing(StoreProxy(site.spare_port, site.store_port())))
+    charter = folder / "node-0/charter"
+    proxy.rule = lambda *_: (503, b"") if charter.exists() else None
+    site.start_up("--store-url", proxy.url("/live"))
+    assert wait(charter.exists, PATIENCE)
+    site.stop("up")
+    if (folder / "cluster.json").exists():
+        missed("it served")
+    proxy.rule = lambda *_: None
+    site.start_up()
+    assert wait(lambda: site.has_exited("up") or (folder / "cluster.json").exists(), PATIENCE)
+    expect(not site.has_exited("up"), f"a plain `up` then says: {site.log('up').splitlines()[-1]}")
+    site.stop("up")
+    expect(not (folder / "store").exists(), "it has started a store of its own")
+
+
 @takes(80)
 def test_a_node_restarts_without_its_seed_while_the_bucket_is_down(rig):
     """The seed was drained, as the documents allow, and the node has no vote in the root group."""

@@ -24,9 +24,11 @@ import pytest
 
 from .lane import PORTS, Lane
 from .timing import now
+from .verdict import MISSED
 
 FOLDER = Path(__file__).parent.parent
 LIMIT_SECONDS = 1200
+TRIES_TO_FIRE = 3
 
 
 @dataclass
@@ -36,6 +38,7 @@ class Job:
     cores: int = 0
     load_cores: int = 1
     ports: int = PORTS
+    misses: int = 0
 
     @property
     def kind(self) -> str:
@@ -115,6 +118,7 @@ class Schedule:
         self.shared = self.cores[: max(4, len(self.cores) * quarters // 4)]
         self.tally: Counter[str] = Counter()
         self.failed: list[str] = []
+        self.missed: list[str] = []
 
     def free_lane(self, job: Job) -> Lane | None:
         args, ports = self.args, {each.lane.port + n for each in self.running for n in range(0, each.job.ports, PORTS)}
@@ -138,6 +142,17 @@ class Schedule:
             self.failed.append(job.test)
         print(f"{word:8}{job.test} ({detail})", flush=True)
 
+    def judge_miss(self, job: Job) -> str:
+        """A test that reached no verdict may start again, or fail."""
+        job.misses += 1
+        if not self.args.must_fire:
+            self.missed.append(job.test)
+            return "skipped"
+        if job.misses == TRIES_TO_FIRE:
+            return "failed"
+        self.waiting.append(job)
+        return "again"
+
     def step(self) -> None:
         for job in list(self.waiting):
             if job.cores > len(self.cores):
@@ -148,6 +163,8 @@ class Schedule:
                 self.running.append(Running(job, lane))
         for each in [each for each in self.running if each.is_over()]:
             word, reason = each.outcome()
+            if word == "skipped" and MISSED in reason:
+                word = self.judge_miss(each.job)
             self.note(each.job, word, f"{now() - each.began:.0f} s{reason and ', '}{reason}")
             if word == "failed" or self.args.verbose:
                 print(each.output.read_text(errors="replace"), flush=True)
@@ -179,6 +196,9 @@ def main() -> int:
     parser.add_argument("--beside", type=int, metavar="PID", help="timed tests keep off its cores while it lives")
     parser.add_argument("--jobs", type=int, help="how many tests share cores at a time (two for each core)")
     parser.add_argument("--port", type=int, default=12000, help=f"each running test takes {PORTS} or more from here on")
+    parser.add_argument(
+        "--must-fire", action="store_true", help=f"a test fails if its trigger does not fire in {TRIES_TO_FIRE} tries"
+    )
     parser.add_argument("-v", "--verbose", action="store_true", help="show each test's output")
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -186,6 +206,8 @@ def main() -> int:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     schedule, began = Schedule(args), now()
     schedule.run()
+    for test in schedule.missed:
+        print(f"MISSED  {test}")
     for test in schedule.failed:
         print(f"FAILED  {test}")
     counts = ", ".join(f"{schedule.tally[word]} {word}" for word in ("passed", "failed", "xfailed", "skipped"))

@@ -6,6 +6,7 @@ import pytest
 
 bug = pytest.mark.bug
 takes = pytest.mark.takes
+MISSED = "the trigger did not fire: "
 
 
 class Fault(Exception):
@@ -20,4 +21,4 @@ def expect(kept: object, figure: str) -> None:
 
 def missed(why: str) -> NoReturn:
     """Ends a test whose trigger depends on a race or on the machine's speed, and did not fire."""
-    pytest.skip(f"the trigger did not fire: {why}")
+    pytest.skip(MISSED + why)
