@@ -1,7 +1,7 @@
 //! The history check: records every request and reply while processes fail, and holds the record against the promises.
 //!
 //! `load` makes the requests, `faults` the failures, and `record` is what they leave. `check` judges that, and `report`
-//! takes the figures from it. Times are figures only: a slow machine can't fail the check.
+//! takes the figures from it. Only refusals are timed, and without the machine's lags: a slow one can't fail the check.
 
 pub mod check;
 pub mod faults;
@@ -20,7 +20,7 @@ use clap::ValueEnum;
 use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
-use faults::{Kind, Saboteur, Stage};
+use faults::{Kind, Saboteur, Stage, watch_lags};
 use load::Load;
 use record::History;
 use report::Report;
@@ -111,6 +111,7 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
     let kinds = if options.faults.is_empty() { &usual } else { &options.faults };
     let mut stage = Stage::open(&options.setup, &dir, kinds).await?;
     let load = Load::new(&stage.cluster, options.teams.into()).await?;
+    let stop_watching = watch_lags(&stage, load.clone(), &dir)?;
     let clients = load.start(options.seed, options.rate.into());
 
     let (mut order, mut round) = (Rng::new(&[options.seed, 1]), Vec::new());
@@ -135,7 +136,10 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
             break;
         }
     }
-    Ok(finish(&stage.cluster, &load, clients).await)
+    let mut history = finish(&stage.cluster, &load, clients).await;
+    block_in_place(stop_watching);
+    history.lags.append(&mut load.history.lock().lags);
+    Ok(history)
 }
 
 /// Stops the clients, and reads everything: as it is, and again from the bucket.

@@ -272,6 +272,17 @@ pub struct Fault {
     pub recovered: Time,
 }
 
+/// The longest that any thread of the nodes or the clients waited for a core in some period, or a write for the disk.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Lag {
+    /// The start of the period.
+    pub start: Time,
+    /// Its end.
+    pub end: Time,
+    /// The wait.
+    pub length: Time,
+}
+
 /// A whole run.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct History {
@@ -303,6 +314,9 @@ pub struct History {
     pub waits: Vec<Wait>,
     /// Faults, unless they were made from outside.
     pub faults: Vec<Fault>,
+    /// What the machine took from the run, if that made its own faults.
+    #[serde(default)]
+    pub lags: Vec<Lag>,
     /// Nodes that died by themselves or did not recover, and final reads that got no answer.
     pub breakdowns: Vec<String>,
 }

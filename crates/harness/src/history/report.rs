@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::check::{Violation, attempts};
+use super::check::{Violation, attempts, small_attempts};
 use super::faults::Kind;
 use super::record::{Attempt, Fault, History, NEVER, Probe, SECOND, Time, Wait, acknowledged};
 use crate::figures::percentile;
@@ -12,9 +12,6 @@ const WRITE_GOAL: f64 = 3.0;
 const REFUSAL_GOAL: f64 = 5.0;
 /// From this long after a node falls sick, it should cost the others nothing.
 const SICKNESS_GOAL: Time = 3 * SECOND;
-/// Requests above this are promised more time.
-const SMALL_SPANS: usize = 200;
-const SMALL_BYTES: usize = 1 << 20;
 
 fn seconds(time: Time) -> f64 {
     time as f64 / SECOND as f64
@@ -52,17 +49,6 @@ impl Outage {
         let overlaps = |wait: &Wait| wait.end > fault.began && (previous_end..fault.recovered).contains(&wait.start);
         Outage::of(history.waits.iter().filter(|wait| spared(wait.node) && overlaps(wait)))
     }
-}
-
-/// Small requests, which a node must answer or refuse in time.
-fn small_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
-    let small = history.batches.iter().filter(|batch| {
-        batch.drafts.len() <= SMALL_SPANS && batch.drafts.iter().map(|draft| draft.size).sum::<usize>() <= SMALL_BYTES
-    });
-    // A follower may have asked to wait.
-    let reads = history.reads.iter().filter(|read| read.after.is_none());
-    let reads = reads.flat_map(|read| &read.pages).map(|page| &page.attempt);
-    small.flat_map(|batch| &batch.attempts).chain(reads)
 }
 
 /// What one kind of sickness cost the nodes that it spared.
@@ -122,6 +108,8 @@ pub struct Report {
     /// The same for every small request to a node that a fault spared, whatever its answer.
     replies: Vec<f64>,
     sicknesses: BTreeMap<Kind, Sickness>,
+    /// The sum of the machine's lags, and the time in which they were measured.
+    lags: (Time, Time),
 }
 
 impl Report {
@@ -144,6 +132,8 @@ impl Report {
             self.special.iter_mut().zip(kinds).for_each(|(count, is)| *count += usize::from(is));
         }
         self.special[3] += history.annotated.iter().map(|of| of.searches.len()).sum::<usize>();
+        self.lags.0 += history.lags.iter().map(|lag| lag.length).sum::<Time>();
+        self.lags.1 += history.lags.last().map_or(0, |lag| lag.end);
         let mut previous_end = 0;
         for fault in &history.faults {
             let outage = Outage::during(history, fault, previous_end);
@@ -211,6 +201,8 @@ impl Report {
             let slowest = times.iter().copied().fold(0.0, f64::max);
             println!("{name}: {} requests, the longest kept {slowest:.2} s, {late} over 5 s", times.len());
         }
+        let (lags, of) = (seconds(self.lags.0), seconds(self.lags.1));
+        println!("the machine lagged for {lags:.1} s in {of:.1} s, which no refusal is blamed for");
         self.sicknesses.iter().for_each(|(&kind, sickness)| sickness.print(kind));
     }
 }

@@ -13,6 +13,7 @@ use crate::{
 fn each_request_of_a_known_key_is_logged_while_the_log_is_on() {
     let cluster = Cluster::start(&[]);
     let (admin, (ops_name, ops), (name, team)) = (cluster.admin(), cluster.named_team(), cluster.named_team());
+    let (third, _) = cluster.named_team();
     let across = admin.post("/v1/admin/keys", json!({"name": "all", "teams": "*"})).ok();
     team.search(json!({"q": "before"}));
     team.save([span(1, 1, "text"), span(2, 2, "text")]);
@@ -37,13 +38,14 @@ fn each_request_of_a_known_key_is_logged_while_the_log_is_on() {
         &format!("@http.request.method:=DELETE {}", trace_id(2)),
         "@http.route:=\"/v1/admin/status\" @http.response.status_code:=401",
         "@tidewrack.query:=asked @tidewrack.tool:=count",
-        &format!("@tidewrack.query:=everywhere @tidewrack.key_id:=\"{key_id}\""),
+        &format!("@tidewrack.query:=everywhere @tidewrack.key_id:=\"{key_id}\" @tidewrack.team:={third}"),
         &format!("@tidewrack.key_id:=admin @tidewrack.action:{}", made["id"].as_str().unwrap()),
         "@name:=usage @spans:>0 @ingested_bytes:>0",
     ];
     for entry in expected {
         eventually(entry, || (ops.count(&format!("{own} {entry}")) > 0).then_some(()));
     }
+    assert_eq!(ops.count(&format!("@tidewrack.query:=everywhere @tidewrack.team:={ops_name}")), 0);
 
     admin.put("/v1/admin/log", json!({"team": null})).ok();
     team.on(0).search(json!({"q": "afterwards"}));

@@ -1,4 +1,4 @@
-//! Holds a history against the promises. It uses nothing but the record, and no limit on how long anything takes.
+//! Holds a history against the promises. It uses nothing but the record, and times nothing but refusals.
 //!
 //! Each batch is saved at one instant after it was first sent, and each snapshot is taken at one instant during its
 //! request. A read proves that some batches were saved before its snapshot and others were not. The promises hold if
@@ -10,6 +10,7 @@ mod expiry;
 mod inquiries;
 #[cfg(test)]
 mod tests;
+mod timely;
 
 use std::collections::HashMap;
 
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 use evidence::{Evidence, Index, Trace};
 use expiry::Cutoffs;
 use inquiries::Finding;
+pub use timely::small_attempts;
 
 use super::record::{Attempt, History, NEVER, Time, acknowledged, first_sent};
 
@@ -58,6 +60,8 @@ pub enum Promise {
     Majority,
     /// A valid request succeeds or gets a retry hint. Cursors don't expire early.
     Status,
+    /// A small request that can't be served is refused in time.
+    Timely,
     /// No node dies by itself, and the cluster recovers without an operator.
     Recovers,
 }
@@ -98,6 +102,7 @@ pub fn check(history: &History) -> Verdict {
     annotations::check(&index, &bounds, &reads, &mut blame);
     check_keys(history, &mut blame);
     check_replies(history, &mut blame);
+    timely::check(history, &mut blame);
     history.breakdowns.iter().for_each(|what| blame(Promise::Recovers, NEVER, what.clone()));
     found.sort_by_key(|violation| violation.time);
     Verdict { violations: found, unjudged }
@@ -257,18 +262,18 @@ fn check_keys(history: &History, blame: &mut impl Blame) {
 pub fn attempts(history: &History) -> impl Iterator<Item = &Attempt> {
     let writes = history.batches.iter().filter(|batch| !batch.forbidden).flat_map(|batch| &batch.attempts);
     let reads = history.reads.iter().flat_map(|read| &read.pages).map(|page| &page.attempt);
+    writes.chain(reads).chain(other_attempts(history))
+}
+
+/// Those that are neither in a batch nor in a read.
+fn other_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
     let deletions = history.deletions.iter().flat_map(|deletion| &deletion.attempts);
     let inquiries = history.inquiries.iter().map(|inquiry| &inquiry.page.attempt);
     let annotations = history.annotated.iter().flat_map(|of| {
         let (requests, listings) = (of.requests.iter().map(|it| &it.attempt), of.listings.iter().map(|it| &it.attempt));
         requests.chain(listings).chain(of.searches.iter().map(|it| &it.matching.attempt))
     });
-    writes
-        .chain(reads)
-        .chain(annotations)
-        .chain(inquiries)
-        .chain(deletions)
-        .chain(history.counts.iter().map(|count| &count.attempt))
+    annotations.chain(inquiries).chain(deletions).chain(history.counts.iter().map(|count| &count.attempt))
 }
 
 fn check_replies(history: &History, blame: &mut impl Blame) {

@@ -5,8 +5,8 @@ use super::*;
 use crate::history::faults::Kind;
 use crate::history::questions::{Condition, Question, Sign, Tallies};
 use crate::history::record::{
-    Annotated, Annotating, Batch, CopyId, Count, Deletion, Fault, Inquiry, KeyLife, Labelled, Listing, Page, Read,
-    Retention, Target,
+    Annotated, Annotating, Batch, CopyId, Count, Deletion, Fault, Inquiry, KeyLife, Labelled, Lag, Listing, Page, Read,
+    Retention, SECOND, Target,
 };
 use crate::history::spans::{Draft, Identity, Quote, Scope};
 
@@ -413,4 +413,126 @@ fn a_span_has_its_own_annotation_or_else_its_traces_in_the_same_snapshot() {
     let own = || first().annotate((6, 7), 200, &[(ON_SPAN, Some(1))]);
     own().label((8, 9), Some(1)).breaks(&[]);
     own().label((8, 9), Some(0)).breaks(&[Promise::Annotated]);
+}
+
+#[test]
+fn the_replies_about_annotations_are_exact() {
+    let saved = || new().write((1, 2), 200, &[(0, 0)]).annotate((3, 4), 200, &[(ON_TRACE, Some(0))]);
+    let read = || saved().list((5, 6), &[(None, 0)]).label((5, 6), Some(0));
+    read().breaks(&[]);
+    let flaws: [fn(&mut Annotated); 9] = [
+        |it| it.requests[0].counts = None,
+        |it| it.requests[0].counts = Some((0, 1)),
+        |it| it.requests[0].counts = Some((2, 0)),
+        |it| it.listings[0].notes = None,
+        |it| it.listings[0].notes = Some(vec![(None, 0); 2]),
+        |it| it.searches[0].values[0].push(0.into()),
+        |it| it.searches[0].matching.total = Some(2),
+        |it| it.searches[0].matching.garbled.push("another text".into()),
+        |it| it.searches[0].matching = Page { attempt: attempt((5, 6), 200), total: Some(0), ..Page::default() },
+    ];
+    for flaw in flaws {
+        read().with(|history| flaw(&mut history.annotated[0])).breaks(&[Promise::Annotated]);
+    }
+    let later = |history: &mut History| history.annotated[0].searches[0].matching.attempt = attempt((9, 10), 200);
+    read().delete((7, 11)).with(later).breaks(&[]);
+    read().delete((7, 8)).with(later).breaks(&[Promise::Annotated]);
+}
+
+#[test]
+fn no_annotation_is_seen_before_it_is_sent_or_without_a_span_that_was_saved_before_it() {
+    let noted = || new().write((1, 2), 200, &[(0, 0)]).annotate((6, 7), 200, &[(ON_TRACE, Some(0))]);
+    noted().list((3, 5), &[(None, 0)]).breaks(&[Promise::Annotated]);
+    noted().write((4, 8), 200, &[(2, 0)]).label((3, 9), Some(0)).breaks(&[]);
+    noted().write((4, 5), 200, &[(2, 0)]).label((3, 9), Some(0)).breaks(&[Promise::Annotated]);
+}
+
+#[test]
+fn a_key_across_teams_gets_all_of_each_team_that_it_covers_and_nothing_else() {
+    let paged = |second: &[(usize, usize)]| {
+        let history = new().write((1, 2), 200, &[(0, 0)]);
+        let pages = vec![Page { more: true, ..history.page((3, 4), &[]) }, history.page((5, 6), second)];
+        history.with(|history| history.reads.push(Read { scope: CHAPTER, pages, is_across: true, ..Read::default() }))
+    };
+    paged(&[(0, 0)]).breaks(&[]);
+    paged(&[]).breaks(&[Durable]);
+    paged(&[(0, 0)]).with(|history| history.batches[0].team = 1).breaks(&[OwnTeam]);
+    paged(&[(0, 0)]).with(|history| history.reads[0].pages[0].garbled.push("out of order".into())).breaks(&[Exact]);
+}
+
+#[test]
+fn a_follower_gets_no_deleted_trace_and_no_outdated_copy() {
+    let follow = |history: &mut History| history.reads[1].after = Some(0);
+    let first = || new().write((1, 2), 200, &[(0, 1)]).read((3, 4), &[(0, 0)]);
+    let deleted = || first().write((5, 6), 200, &[(2, 1)]).delete((7, 8));
+    deleted().read((9, 10), &[]).with(follow).breaks(&[]);
+    deleted().read((9, 10), &[(1, 0)]).with(follow).breaks(&[Deleted]);
+    let late_retry = || first().write((5, 6), 200, &[(0, 0)]);
+    late_retry().read((7, 8), &[]).with(follow).breaks(&[]);
+    late_retry().read((7, 8), &[(1, 0)]).with(follow).breaks(&[Whole]);
+}
+
+#[test]
+fn disorder_foreign_answers_and_breakdowns_are_blamed() {
+    let saved = || new().write((1, 2), 200, &[(0, 1), (2, 1)]);
+    saved().read((3, 4), &[(0, 0), (0, 1)]).with(|history| history.reads[0].pages[0].hits.reverse()).breaks(&[Exact]);
+    let asked = || saved().ask((3, 4), &[], 2);
+    asked().breaks(&[]);
+    asked().with(|history| history.inquiries[0].page.garbled.push("another text".into())).breaks(&[Scan]);
+    new().with(|history| history.breakdowns.push("a node died".into())).breaks(&[Recovers]);
+}
+
+const MILLI: Time = SECOND / 1_000;
+
+/// Node 0 gets a write 2 s into the run, in a fault that lasts from 1 s to `lifted` ms, and keeps it for `kept` ms.
+fn kept_in(kind: Kind, victim: usize, lifted: Time, (kept, status): (Time, u16)) -> History {
+    let (victims, lifted) = (vec![victim], lifted * MILLI);
+    let cut_off = Vec::from_iter(matches!(kind, Kind::Isolate | Kind::PauseMajority).then_some(0));
+    let fault =
+        Fault { kind, victims, cut_off, began: SECOND, in_force: SECOND, unready: None, lifted, recovered: lifted };
+    new().write((2 * SECOND, 2 * SECOND + kept * MILLI), status, &[(0, 1)]).with(|history| {
+        history.batches[0].attempts[0].retry_after_ms = (status == 503).then_some(100);
+        history.faults.push(fault);
+    })
+}
+
+#[test]
+fn a_node_without_a_majority_refuses_within_five_seconds() {
+    let isolated = |lifted, reply| kept_in(Kind::Isolate, 0, lifted, reply);
+    isolated(20_000, (5_000, 503)).breaks(&[]);
+    isolated(20_000, (5_001, 503)).breaks(&[Timely]);
+    isolated(20_000, (12_000, 0)).breaks(&[Timely]);
+    isolated(7_000, (6_000, 200)).breaks(&[]);
+    isolated(7_001, (6_000, 200)).breaks(&[Timely]);
+    kept_in(Kind::PauseMajority, 1, 20_000, (5_001, 503)).breaks(&[Timely]);
+    isolated(20_000, (6_000, 503)).with(|history| history.faults[0].in_force = 3 * SECOND).breaks(&[]);
+    isolated(20_000, (6_000, 503)).with(|history| history.batches[0].drafts[0].size = 2 << 20).breaks(&[]);
+    let as_a_deletion = |history: &mut History| {
+        let attempts = history.batches.remove(0).attempts;
+        history.deletions.push(Deletion { team: 0, trace: (0, 0), attempts });
+    };
+    isolated(20_000, (5_001, 503)).with(as_a_deletion).breaks(&[Timely]);
+}
+
+#[test]
+fn any_other_node_refuses_within_eight_unless_it_is_paused_or_slowed() {
+    kept_in(Kind::StoreOutage, 1, 20_000, (8_000, 503)).breaks(&[]);
+    kept_in(Kind::StoreOutage, 1, 20_000, (8_001, 503)).breaks(&[Timely]);
+    kept_in(Kind::StoreOutage, 1, 20_000, (9_000, 200)).breaks(&[]);
+    kept_in(Kind::Pause, 1, 20_000, (9_000, 503)).breaks(&[Timely]);
+    kept_in(Kind::Pause, 0, 20_000, (9_000, 503)).breaks(&[]);
+    kept_in(Kind::Pause, 0, 1_500, (9_000, 503)).breaks(&[Timely]);
+    kept_in(Kind::StarveCpu, 0, 20_000, (9_000, 503)).breaks(&[]);
+}
+
+#[test]
+fn only_the_lags_that_a_request_met_excuse_it() {
+    let lagging = |start: Time, length: Time| {
+        let lag = Lag { start: start * MILLI, end: (start + length) * MILLI, length: length * MILLI };
+        kept_in(Kind::Isolate, 0, 20_000, (6_000, 503)).with(|history| history.lags.push(lag))
+    };
+    lagging(3_000, 1_000).breaks(&[]);
+    lagging(3_000, 999).breaks(&[Timely]);
+    lagging(0, 2_000).breaks(&[Timely]);
+    lagging(8_000, 2_000).breaks(&[Timely]);
 }

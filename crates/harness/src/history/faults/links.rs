@@ -87,6 +87,12 @@ impl Links {
         self.state.lock().pids = pids;
     }
 
+    /// A function that tells which they are whenever it is called.
+    pub fn pids(&self) -> impl Fn() -> Vec<Option<u32>> + Send + use<> {
+        let state = self.state.clone();
+        move || state.lock().pids.clone()
+    }
+
     /// Damages the way from one node to another.
     pub fn damage(&self, from: usize, to: usize, damage: Damage) {
         self.state.lock().damage.insert((from, to), damage);

@@ -2,6 +2,7 @@
 
 mod disks;
 mod drag;
+mod lags;
 mod links;
 mod sieve;
 mod sockets;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
 
+pub use lags::watch_lags;
 use links::Damage;
 pub use stage::Stage;
 

@@ -110,6 +110,25 @@ fn a_failed_version_yields_to_a_first_copy_that_a_lagging_gateway_saved_in_anoth
 }
 
 #[test]
+fn a_listed_version_replaces_a_committed_one_only_if_the_operator_names_it() {
+    play_with_ledger_nodes(async |world, machines| {
+        let (via, failed) = (&machines[3], renamed(span(2), 70));
+        world.save_via(via, &[span(2)]).await;
+        world.checkpoint_no_more().await;
+        world.fail_via(via, &[failed]).await;
+        world.go_on_without_a_replay(&machines).await;
+        world.let_everything_pass();
+        assert_eq!(world.spans().await, [1, 2].map(span));
+        assert_eq!(world.import(Selection::default()).await, Handled { cleared: 0, left: 1, next_cursor: None });
+        assert_eq!(world.spans().await, [1, 2].map(span));
+        assert_eq!(world.listed().await, [(failed, Reason::Conflict)]);
+        assert_eq!(world.import(named(failed)).await.cleared, 1);
+        assert_eq!((world.spans().await, world.listed().await), (vec![span(1), failed], Vec::new()));
+        world.forget_reads();
+    });
+}
+
+#[test]
 fn a_failed_version_yields_to_a_later_one_whatever_the_clocks_say() {
     // The later one is the first copy in the same extent, or else an update or an exact resend in another.
     for later in [None, Some(renamed(span(2), 71)), Some(span(2))] {
