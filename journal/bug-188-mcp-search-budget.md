@@ -13,7 +13,7 @@ A long snippet kept its start, and its match is in the middle. The cursor held 5
 ## Fix
 
 The query's conditions are found again in a snippet that is too long, and it is cut around the match (`api/mcp/clip.rs`). Such cursors have been short since
-[bug 166](bug-166-broad-trace-cursors.md). The subtraction is now checked too, though no test has a cursor that is long enough to reach that.
+[bug 166](bug-166-broad-trace-cursors.md). The subtraction is now checked too. `test_mcp_keeps_its_budget_beside_the_cursor_of_very_many_teams` reaches that check, and was not run without it.
 
 ## Cost
 

@@ -23,4 +23,4 @@ Founding takes one more write and one more listing.
 
 ## A regression
 
-A new cluster's `up --store-url`, stopped before it served, forgot the URL though its nodes had taken the bucket. Until a node has a charter, the URL is now saved at once and ignored by the next start. No test covers that.
+A new cluster's `up --store-url`, stopped before it served, forgot the URL though its nodes had taken the bucket. Until a node has a charter, the URL is now saved at once and ignored by the next start. `up_that_ends_before_it_serves_remembers_the_bucket_that_its_node_took` covers that. It was written later, and not seen to fail.

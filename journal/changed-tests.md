@@ -148,3 +148,46 @@ The same tester read these.
 | The history check | It also reads transcripts, and checks fields of hits | Stricter. Each other kind of read is a tenth rarer |
 | `index`: `paths`; `exact.rs`; `deploy/check` | More cases | Stricter |
 | `stability backlog` | Its last full rate is measured with teams of unequal sizes, and can be at most 1.2 times the first | It asserts no rate. Shares of that rate can't be compared with earlier ones |
+
+## Since `c1d3b2bc`
+
+A model tester that wrote none of these changes read each hunk that deleted a line of a test, and the later changes to tests that were new.
+
+### Weaker, and made strict again
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `request_log.rs` | That a search with `"*"` is logged for several teams | It must name a third team, and not the log's |
+| `test_lost_and_found.py`, after a restore | A listing, an import and a discard. Its spans are now replayed by themselves | `test_listed_spans_are_backed_up_and_…` does all three with refused spans |
+| `losses/listed.rs` | That a plain import leaves a conflict listed | `a_listed_version_replaces_…` is back, in `losses/versions.rs` |
+| `test_left_behind.py`, bug 438 | That a raw record expires. Its annotations are no longer kept raw | `a_raw_record_expires` in the simulation |
+
+### Justified
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_refused_stays_refused.py`, `losses/repairs.rs` | A removal in an outage must get a 503 | As strict, for bug 379's rule. The key must still be out of use |
+| `calls.rs`, "one id, side by side" | Two calls, where it was one | Follows the manual's new rule, and a new test requires the hint. Such a call now counts twice |
+| `test_erasure_waits.py` | It kills a real upload in parts, and the text must be gone once nothing is pending | Stricter: the old one had no parts, and was expected to fail. |
+| `an_object_that_cannot_be_deleted_…` | At its end the locked objects must be gone, and not all | Right: the checker's markers stay, in a new segment. Each object from before the last deletion is still checked |
+| `random.rs`, `damage.rs` | A restore is told to pass over a checkpoint that arrived damaged | Follows a change in the product. It must first refuse, and name exactly the groups that the store damaged. Bug 491 is the price |
+| The simulation's `check.rs` | Of too many undecided writes it tries the earliest so many | It blames the same reads as before, and leaves fewer unjudged |
+| `losses/listed.rs`, `test_lost_and_found.py` | Unchecked spans are replayed without an import, and searches are refused until then. A plain import leaves refused spans | Stricter |
+| `losses/versions.rs` | Nothing may be listed after a damaged record | Stricter. The same spans must stand |
+| `mesh/tests/journal.rs` | Records behind a gap stay until their stream is removed | Follows bug 330. Their erasure is still required |
+| `api/log/secrets.rs` | More spellings. A span's id and a trace's with only a space between them no longer count as harmless | Stricter for secrets, and looser for that one text (bug 540) |
+| `cli/plaintext.rs` | The test of trusted networks is gone | So is that rule |
+| `test_rescue.py`, `test_slips.py`, `test_restore_damage.py`, `test_mixed_lists.py`, `test_backups.py`, `samples.rs` | More cases | Stricter |
+| `release.rs`, `test_operators.py`, `sieve.rs` | The next format's number, and the new handshake | The same. `hold-barriers` still fails if it holds nothing |
+| `tcp.rs`, `jobs.rs`, `ledger/tests.rs`, `spill.rs` | Other constructors and helpers; two tests have moved | The same |
+
+### Tests that always skipped
+
+The same tester changed these, and nobody else has read that yet.
+
+| Test | Why it skipped | Now |
+|---|---|---|
+| `test_a_rotation_that_fails_…` | It never looked whether its race had happened, and its 120 rounds outlasted its five minutes | It moves the pause until a rotation through each node has been committed after a 503, which takes about 20 s. It fails if a proxy takes the `Idempotency-Key` away |
+| The last of `test_fill_ins.py` | It gave the holders 0.25 s to get the request, and they needed 0.3 | It waits until they have it |
+
+The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machine hides it. CI still leaves out the two tests that need a build of `751130b`.

@@ -32,7 +32,7 @@ A name in the second column is a rule of the history checker. Each rule but `Rec
 | Without a majority there is no 200 | `Majority` |
 | A passing failure is a 429 or 503 with a retry hint | `Status` |
 | Crashes, pauses, partitions, old or damaged disks and store outages need no operator | `Recovers`: no node dies by itself, and all are ready within 2 minutes |
-| A refusal comes within 5 s; service resumes; an SDK drops nothing | The simulation and the engine's tests assert the 5 s. On real processes these are only [figures](history-check.md#before-release-020). A request that has worked for seconds [may be refused later](../docs/failures.md#how-soon-a-request-is-refused) |
+| A refusal comes within 5 s; service resumes; an SDK drops nothing | The simulation and the engine's tests assert the 5 s. On real processes [`Timely`](late-refusals.md) does, and the other two are only [figures](history-check.md#before-release-020). A request that has worked for seconds [may be refused later](../docs/failures.md#how-soon-a-request-is-refused) |
 | Memory stays within its limit; overload is refused | `overload` fails if a node passes its limit, and so do the API's memory tests. See [Overload](../docs/overload.md). `Recovers` checks memory under faults, at this light load only |
 | A span expires no sooner than its time, stays hidden, and is counted as rejected if it comes too late | `Durable` and `Expired`; `Recovers`, if it never expires. The retention does not change during a run |
 | Deleted and expired spans leave the bucket, and are pending until then; garbage is collected | The simulation, also with slow listings, and a scan of every file of a real cluster after faults (`faults/test_erasure.py`). The history check does not look into the bucket |
