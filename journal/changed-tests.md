@@ -176,6 +176,11 @@ A model tester that wrote none of these changes read each hunk that deleted a li
 | `losses/versions.rs` | Nothing may be listed after a damaged record | Stricter. The same spans must stand |
 | `mesh/tests/journal.rs` | Records behind a gap stay until their stream is removed | Follows bug 330. Their erasure is still required |
 | `api/log/secrets.rs` | More spellings. A span's id and a trace's with only a space between them no longer count as harmless | Stricter for secrets, and looser for that one text (bug 540) |
+| The engine's `…_is_not_read_back` | Up to two GETs, where it allowed none | Each of its two uploads in parts now tries a listing (bug 386), so a read-back would be a third. It counts them, and does not look at what they ask |
+| `sickness.rs`, a small store after an outage | The store takes four times what the nodes need, and not twice | Weaker. The old case stays, and is expected to fail for bug 560 |
+| `placement/readiness.rs`, a node in another zone | It holds up the move of a vote, and waits 2 s before the restart | Stricter in the first. The wait steps round what is left of bug 504 |
+| `conversations.rs`; `calls.rs`, the repeat's model | Twins are in two scopes; the wrapper's model is `ai.small`, and not `sm` | Follow the new rules for pairs, which have their own tests. The expected answers are the same |
+| The script of bug 538; `administration/access.rs` | It also goes back, and raises the format; a creation is broken off by held messages | Stricter; the same |
 | `cli/plaintext.rs` | The test of trusted networks is gone | So is that rule |
 | `test_rescue.py`, `test_slips.py`, `test_restore_damage.py`, `test_mixed_lists.py`, `test_backups.py`, `samples.rs` | More cases | Stricter |
 | `release.rs`, `test_operators.py`, `sieve.rs` | The next format's number, and the new handshake | The same. `hold-barriers` still fails if it holds nothing |
