@@ -7,7 +7,7 @@ from http.client import HTTPResponse
 
 import pytest
 
-from rig import expect, wait
+from rig import bug, expect, wait
 from rig.client import raw_post
 from rig.otlp import request, span
 from rig.proxies import Link
@@ -102,3 +102,19 @@ def test_a_slow_write_replaces_what_was_saved_before_it_and_nothing_later(rig, v
     expect(site.count(key, f"{field}:slow") == 1, "the slow write does not stand")
     status = send_slowly("abandoned", lambda: save(site.at(other_node), key, *version("later")))
     expect((status, site.count(key, f"{field}:later")) == (503, 1), f"the slow write got {status}")
+
+
+@bug(469)
+def test_a_write_that_is_given_up_at_once_undoes_no_later_version(rig):
+    site = rig.quick_cluster()
+    key = site.team("acme")
+    save(site.at(2), key, *a_span("first"))
+    path, body = a_span("abandoned")
+    whole = raw_post(path, key, body)
+    connection = rig.enter_context(socket.create_connection(("127.0.0.1", site.port(2)), timeout=60))
+    connection.sendall(whole[:-1])
+    time.sleep(0.1)
+    save(site.at(0), key, *a_span("later"))
+    connection.sendall(whole[-1:])
+    HTTPResponse(connection).begin()
+    expect(site.count(key, "later") == 1, "the abandoned write stands")

@@ -1,6 +1,7 @@
 //! All that the ledger knows of one team: its view, and the state that only commits need.
 
 mod bulk;
+mod progress;
 mod resends;
 mod turns;
 
@@ -13,8 +14,8 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-pub use self::resends::Resends;
-use self::{bulk::Bulk, turns::Turns};
+use self::{bulk::Bulk, progress::LastResends, turns::Turns};
+pub use self::{progress::Progress, resends::Resends};
 use super::{
     Change, Done, Part, Refusal, Settings, TeamId, Tick, Update, View,
     epoch::{self, Epoch},
@@ -112,6 +113,8 @@ pub struct Account {
     /// It only shortens answers, so snapshots leave it out.
     #[serde(skip)]
     pub(super) history: History,
+    #[serde(skip)]
+    pub(super) last_resends: LastResends,
     /// The sequence number when the retention last changed, unless to its first one. It only asks for receipts.
     #[serde(skip)]
     pub(super) retention_changed: Option<u64>,
@@ -304,6 +307,7 @@ impl Account {
         }
         self.turns.tick(now);
         self.repeated_in_bulk.tick();
+        self.last_resends.tick(tick.from, now);
         self.raise_floor(now);
         self.let_go_of_originals();
         self.age_found();

@@ -317,9 +317,9 @@ impl Ledger {
             TeamCommand::Commit { request, key, parts, staged, seen: None, .. } => {
                 account.commit(request, &key, (parts, staged), None, context)
             }
-            TeamCommand::Commit { request, key, parts, staged, seen: Some(seen), .. } => {
+            TeamCommand::Commit { request, key, parts, staged, seen: Some(seen), print, .. } => {
                 account.note_inherited();
-                account.in_turn((request, seen), parts.clone(), context.clock, |account| {
+                account.in_turn((request, seen, print), parts.clone(), context.clock, |account| {
                     account.commit(request, &key, (parts, staged), Some(seen), context)
                 })
             }

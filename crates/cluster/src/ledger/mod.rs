@@ -54,7 +54,7 @@ pub mod scale;
 #[cfg(test)]
 mod tests;
 
-pub use account::{Applied, Deleted, MAX_PURGING, Revoked};
+pub use account::{Applied, Deleted, MAX_PURGING, Progress, Revoked};
 pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use history::Update;
 pub use holdings::Holdings;

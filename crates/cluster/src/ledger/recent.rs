@@ -58,7 +58,7 @@ impl Filter {
     }
 }
 
-fn probe(key: &SpanKey) -> Probe {
+pub fn probe(key: &SpanKey) -> Probe {
     xxh3_64_with_seed(&key.span.0, xxh3_64_with_seed(&key.trace.0, key.start))
 }
 

@@ -138,6 +138,9 @@ pub enum TeamCommand {
         counts_dropped: bool,
         #[serde(with = "tidewrack_index::stored::since_6")]
         sender: super::Sender,
+        /// For a single note whose client names a revision: a hash that all its tries have in common.
+        #[serde(with = "tidewrack_index::stored::since_6")]
+        print: Option<[u8; 16]>,
     },
     Delete {
         key: [u8; 32],

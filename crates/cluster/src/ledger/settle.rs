@@ -141,6 +141,7 @@ impl Account {
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {
+        self.last_resends.note(saved, part, repeats);
         match repeats.iter().filter(|&&repeats| repeats).count() {
             0 => {}
             1..=NAMED_REPEATS => self.repeats.add(saved, part.clone(), repeats),

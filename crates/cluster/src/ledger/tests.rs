@@ -94,6 +94,7 @@ impl Team {
             seen,
             counts_dropped: !self.is_replayed,
             sender: if self.is_replayed { Sender::Unnamed } else { Sender::Client },
+            print: None,
         })
     }
 
@@ -182,6 +183,7 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
             seen,
             counts_dropped: true,
             sender: Sender::Client,
+            print: None,
         };
         let is_overtaken = |outcome| matches!(outcome, Ok(Done::Overtaken(_)));
         // Its place is no leave to replace what it has not seen, however often that try arrives.
@@ -195,6 +197,7 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
             seen,
             counts_dropped: true,
             sender: Sender::Client,
+            print: None,
         };
         assert!(is_overtaken(team.run(quick(Some(1)))));
         assert!(!is_overtaken(team.save(extent, 2, version(5, 1))), "other spans don't wait");
@@ -224,6 +227,7 @@ fn the_next_try_of_a_single_span_takes_its_place_in_line() {
             seen: Some(seen),
             counts_dropped: true,
             sender: Sender::Client,
+            print: None,
         };
         matches!(team.run(commit), Ok(Done::Saved { .. }))
     };
@@ -356,6 +360,7 @@ fn the_floor_does_not_pass_an_unsealed_batch_or_a_staged_request() {
         seen: Some(0),
         counts_dropped: true,
         sender: Sender::Client,
+        print: None,
     })
     .unwrap();
     assert_eq!(team.marks(), [(1, 3), (2, 4)]);
@@ -386,6 +391,7 @@ fn staged_requests_that_overlap_let_the_floor_rise() {
             seen,
             counts_dropped: true,
             sender: Sender::Client,
+            print: None,
         })
         .unwrap();
         team.seal(extent);
@@ -409,6 +415,7 @@ fn a_request_commits_whole_and_once() {
         seen: Some(0),
         counts_dropped: true,
         sender: Sender::Client,
+        print: None,
     };
     assert_eq!(team.run(commit(1, &parts, 0)), Err(Refusal::Gone));
     assert_eq!(team.run(commit(2, &parts[..1], 1)), Err(Refusal::Gone), "its staged part has expired");
@@ -687,6 +694,7 @@ fn a_commit_that_is_retried_is_told_the_cutoff_that_judged_it() {
         seen: Some(0),
         counts_dropped: true,
         sender: Sender::Client,
+        print: None,
     };
     for nonce in [101, 102] {
         assert!(matches!(

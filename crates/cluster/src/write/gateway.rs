@@ -21,6 +21,7 @@ use tokio::{
     sync::{RwLock, Semaphore},
     time::{Instant, sleep, timeout},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Packed, Writing,
@@ -28,6 +29,7 @@ use super::{
     limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, TICK},
     receipt::Receipt,
     split::{self, PartPlan, Slot},
+    timeline::Timeline,
     wire::Content,
     writer::{Write, Written},
 };
@@ -51,6 +53,8 @@ const OLDEST_RECEIVED: Duration = Duration::from_millis(2_500);
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 /// How long a 401 waits for its refusal to be logged.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(500);
+/// How often a request that is committed is written again, for a receipt that its writer has failed to log.
+const MOST_REWRITES: usize = 2;
 
 /// While the usual part waits this long at its writer, the cluster is full, and a second writer is no help.
 const CROWDED: Duration = Duration::from_millis(100);
@@ -110,7 +114,10 @@ struct Attempt {
     work: Work,
     gate: Arc<Gate>,
     request: found::Request,
-    horizon: Option<Horizon>,
+    /// The sequence number of the last try that was committed, and has no receipt.
+    committed: Option<u64>,
+    /// See [`TeamCommand::Commit`].
+    print: Option<[u8; 16]>,
     /// Whether the ledger may hold a stage for it.
     staged: bool,
     /// As far as the floor may rise while it is staged.
@@ -223,12 +230,11 @@ impl Writing {
         if gate.closed_until.lock().is_some_and(|until| Instant::now() < until) {
             return Err(Refusal::Backlog.into());
         }
-        let horizon = Horizon::of(caller, gate.advice.lock().sequence);
         if !gate.advised.swap(true, Ordering::Relaxed) || gate.advice.lock().width == 0 {
             let advice = self.ask_advice(caller.team).await?;
             *gate.advice.lock() = advice;
         }
-        let (mut again, mut tries) = (false, Vec::new());
+        let (mut again, mut tries, mut committed, mut rewrites) = (false, Vec::new(), None, 0);
         loop {
             // The retry of a write that keeps the team's copies counts on what an earlier try has saved.
             let is_guarded = caller.seen.is_some() && caller.keeps.is_none();
@@ -242,7 +248,8 @@ impl Writing {
                 work: work.clone(),
                 gate: gate.clone(),
                 request,
-                horizon,
+                committed,
+                print: print_of(content).filter(|_| caller.seen.is_some() && tidewrack_format::current() >= 6),
                 staged: false,
                 floor: 0,
                 is_in_line: false,
@@ -253,6 +260,11 @@ impl Writing {
                 company: RwLock::default(),
             };
             match Box::pin(attempt.run(content, length)).await {
+                // A copy in another extent gets a receipt there. No refusal may name the tries so far.
+                Err(_) if attempt.committed != committed && rewrites < MOST_REWRITES => {
+                    (again, committed, rewrites) = (true, attempt.committed, rewrites + 1);
+                    tries.clear();
+                }
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
                 Err(Fault::Ledger(cause @ (Refusal::Gone | Refusal::Stale))) => {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
@@ -261,6 +273,10 @@ impl Writing {
                 // A writer is being drained, which this node had not heard.
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
                     self.members.compare_rules(self.ledger.group_of(caller.team), rule).await?
+                }
+                // It is saved, so its client must not hear that nothing was.
+                Err(fault) if attempt.committed.is_some() => {
+                    return Err(Fault::unavailable(format!("the request's outcome could not be logged: {fault}")));
                 }
                 Err(Fault::Ledger(Refusal::Backlog)) => {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
@@ -375,7 +391,9 @@ impl Attempt {
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
         // Few requests replace a copy with an equal end, so only those have their horizon looked at.
-        let mut seen = self.caller.seen.unwrap_or(if self.horizon.is_some() { 0 } else { self.request.seen });
+        let (mut horizon, is_committed) = (Horizon::of(&self.caller), self.committed.is_some());
+        let unnamed = if horizon.is_some() { 0 } else { self.request.seen };
+        let mut seen = self.committed.or(self.caller.seen).unwrap_or(unnamed);
         let applied @ Applied { saved, has_rival, .. } = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit {
@@ -386,6 +404,7 @@ impl Attempt {
                 seen: Some(seen),
                 counts_dropped: true,
                 sender: if self.caller.keeps == Some(Keep::SinceRestore) { Sender::Rescue } else { Sender::Client },
+                print: self.print,
             };
             let done = self.writing.ledger.propose(self.caller.team, commit).await;
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {
@@ -397,18 +416,27 @@ impl Attempt {
                     *self.gate.advice.lock() = advice;
                     break applied;
                 }
+                // Searches may have shown it, and then what has replaced it. So it can't be saved after that.
+                Done::Overtaken(_) if is_committed => {
+                    self.is_in_line = true;
+                    return Err(Fault::elsewhere("its writer has failed, and another request updates its spans"));
+                }
                 // An open connection doesn't show that this client is still waiting. Sending it again does.
                 Done::Overtaken(_) if self.caller.seen.is_some() => {
                     // A single span leaves its place in line to the client's next try. That of a note has a new time,
-                    // so it would be taken for another request, and wait behind this one.
+                    // so without a print it would be taken for another request, and wait behind this one.
                     let first = Vec::from_iter(parts.iter().flat_map(|part| part.spans.iter().copied()).take(2));
-                    self.is_in_line = !matches!(first[..], [(key, version)] if !is_note(&key, version.end));
+                    let is_span = matches!(first[..], [(key, version)] if !is_note(&key, version.end));
+                    self.is_in_line = !is_span && self.print.is_none();
                     self.withdraw();
                     self.write_refusal().await?;
                     // Others have committed meanwhile, and would overtake a next try that did not name their revision.
                     return Err(Error::Stale(self.writing.ask_advice(self.caller.team).await?.sequence).into());
                 }
-                Done::Overtaken(Advice { sequence, .. }) => seen = Box::pin(self.overtaken(seen, sequence)).await?,
+                Done::Overtaken(Advice { sequence, .. }) => {
+                    let asked = Timeline { team: self.caller.team, request, parts: parts.clone(), staged };
+                    seen = Box::pin(self.overtaken(horizon.as_mut(), &asked, seen, sequence)).await?;
+                }
                 _ => return Err(Fault::garbled()),
             }
         };
@@ -421,19 +449,26 @@ impl Attempt {
             let last = self.written_at.get_mut().last().cloned().ok_or_else(Fault::garbled)?;
             let terms = Box::pin(self.terms(applied, last.1)).await?;
             let receipt = (Note::Receipt { request: self.request.id, saved }, Some(&terms));
-            match self.caller.seen {
-                Some(_) => self.write_everywhere(receipt).await?,
-                None => self.write_outcome(&last, receipt).await?,
-            }
+            let logged = match self.caller.seen {
+                Some(_) => self.write_everywhere(receipt).await,
+                None => self.write_outcome(&last, receipt).await,
+            };
+            logged.inspect_err(|_| self.committed = Some(saved))?;
         }
         Ok(applied)
     }
 
     /// Returns what the next proposal has seen, unless the request may not come after what has overtaken it.
-    async fn overtaken(&mut self, seen: u64, latest: u64) -> Outcome<u64> {
+    async fn overtaken(
+        &mut self,
+        horizon: Option<&mut Horizon>,
+        asked: &Timeline,
+        seen: u64,
+        latest: u64,
+    ) -> Outcome<u64> {
         self.is_in_line = true;
-        let Some(horizon) = &mut self.horizon else { return Ok(latest) };
-        if let Some(seen) = horizon.advance(&self.writing, seen, latest).await {
+        let Some(horizon) = horizon else { return Ok(latest) };
+        if let Some(seen) = horizon.advance(&self.writing, asked, seen, latest).await {
             return Ok(seen);
         }
         self.withdraw();
@@ -462,7 +497,8 @@ impl Attempt {
     /// Logs that nothing of the request is saved, by any of its tries.
     async fn write_refusal(&self) -> Outcome<()> {
         let write = |&request| self.write_everywhere((Note::Refusal { request }, None));
-        try_join_all(self.tries.iter().map(write)).await.map(drop)
+        let written = try_join_all(self.tries.iter().map(write)).await.map(drop);
+        written.map_err(|fault| Fault::unavailable(format!("the request's refusal could not be logged: {fault}")))
     }
 
     /// In each extent with a part, since the others may be lost, or sealed and let go before a loss.
@@ -478,13 +514,7 @@ impl Attempt {
         (note, terms): (Note, Option<&Terms>),
     ) -> Outcome<()> {
         let call = Receipt { stream: tails::stream(self.caller.team, *extent), note };
-        let written = self
-            .writing
-            .cx
-            .send::<Receipt>(writer, frame(&call, terms.map_or(Vec::new(), Terms::encode)))
-            .await
-            .map(drop);
-        written.map_err(|fault| Fault::unavailable(format!("the request's outcome could not be logged: {fault}")))
+        self.writing.cx.send::<Receipt>(writer, frame(&call, terms.map_or(Vec::new(), Terms::encode))).await.map(drop)
     }
 
     /// Returns the floor that its parts must be checked through.
@@ -620,6 +650,13 @@ impl Attempt {
         }
         Ok(written)
     }
+}
+
+/// A single note's value, which unlike its time is the same in each try.
+fn print_of(content: &Content) -> Option<[u8; 16]> {
+    let Content::Spans(spans) = content else { return None };
+    let [note] = &spans[..] else { return None };
+    note.is_note().then(|| xxh3_128(note.name().as_bytes()).to_le_bytes())
 }
 
 fn is_refused<T>(outcome: &Outcome<T>) -> bool {

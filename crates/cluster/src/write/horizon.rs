@@ -1,49 +1,56 @@
 //! Decides which copies with an equal end a request may replace, if its client has named no revision.
 //!
 //! The client may have given up and saved a later version elsewhere, and behind a proxy the connection does not show that. So a
-//! request replaces only what was saved until shortly after it arrived, and what goes ahead of it while it keeps its place in line.
+//! request has a *horizon*, shortly after it arrived, which never moves:
+//!
+//! **A request replaces a copy with the same end only if that copy, and each exact resend of it, had reached the ledger by then.**
+//!
+//! The ledger lets a proposal replace only what it says that it has seen. That is nothing at first, and rises in just two ways: to a
+//! sequence number that was heard of before the horizon, or to one up to which a voter has found nothing later for its spans.
 
 use std::time::Duration;
 
+use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
-use super::Writing;
-use crate::{Arrival, Caller, ledger::TeamId};
+use super::{
+    Writing,
+    timeline::{Judgment, Timeline},
+};
+use crate::{Arrival, Caller};
 
-/// A client is taken to wait at least this long. A request keeps its place in line for longer.
+/// A client is taken to wait at least this long.
 const GRACE: Duration = Duration::from_millis(800);
 
-#[derive(Clone, Copy)]
 pub struct Horizon {
-    team: TeamId,
     arrival: Arrival,
-    /// Until then, what others commit counts as earlier than the request.
-    until: Instant,
-    /// A sequence number that was reached by then.
-    reached: u64,
+    /// The voter that was up to date the last time.
+    voter: Option<Addr>,
 }
 
 impl Horizon {
-    /// `known` is the last sequence number that this node has heard of. Its own requests have no horizon.
-    pub fn of(caller: &Caller, known: u64) -> Option<Self> {
-        let arrival = caller.arrived?;
-        let until = arrival.at + GRACE;
-        Some(Self { team: caller.team, arrival, until, reached: if Instant::now() <= until { known } else { 0 } })
+    /// The node's own requests have none.
+    pub fn of(caller: &Caller) -> Option<Self> {
+        Some(Self { arrival: caller.arrived?, voter: None })
     }
 
-    /// What the next proposal may say that it has seen, after one that had `seen` less was overtaken by the `latest` commit.
-    pub async fn advance(&mut self, writing: &Writing, seen: u64, latest: u64) -> Option<u64> {
-        let heard = Instant::now();
-        if heard <= self.until {
-            (self.reached, self.until) = (latest, heard + GRACE);
-        } else {
-            // Voters of release 0.3.0 can't tell.
-            let untold = if tidewrack_format::current() < 6 { latest } else { 0 };
-            self.reached = self.reached.max(writing.sequence_by(self.team, self.until).await.unwrap_or(untold));
-            if self.reached <= seen {
-                return None;
-            }
+    /// What a request's next proposal may say that it has seen, after one with `seen` was overtaken when the team was at `latest`.
+    /// `None` means that it must not be saved.
+    pub async fn advance(&mut self, writing: &Writing, request: &Timeline, seen: u64, latest: u64) -> Option<u64> {
+        if latest <= seen {
+            // It only waits for its turn.
+            return Some(seen);
         }
-        (!writing.may_have_held(self.arrival).await).then_some(self.reached)
+        let horizon = self.arrival.at + GRACE;
+        let through = match Instant::now() <= horizon {
+            true => latest,
+            false => match writing.judge(request, horizon, latest, &mut self.voter).await {
+                Judgment::Clear(through) if through > seen => through,
+                Judgment::Late => return None,
+                Judgment::Clear(_) | Judgment::Unknown => return Some(seen),
+            },
+        };
+        // Both ways go by this node's clock, so this comes last.
+        (!writing.may_have_held(self.arrival).await).then_some(through)
     }
 }

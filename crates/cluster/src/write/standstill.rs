@@ -1,6 +1,7 @@
 //! Tells which requests may have waited while this node stood still, as in a pause of its process or its machine.
 //!
 //! Nothing tells how old those are. The node's clocks may have stood still too, which only those of other nodes show.
+//! A standstill shows against every such *witness*, so one that has counted no more than this node overrules the others.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -30,6 +31,8 @@ const LONGEST_WAKE: Duration = Duration::from_secs(2);
 const COMPARING: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(1));
 /// Sound clocks drift apart by less than one part in so many.
 const DRIFT: u32 = 1_000;
+/// While clocks are slewed apart by more than one part in so many, they are compared so often that this adds up to no standstill.
+const SLEW: (u32, Duration) = (100, Duration::from_secs(2));
 
 pub struct Standstills {
     cx: Arc<Context>,
@@ -44,9 +47,11 @@ struct State {
     pulse: (Instant, u64),
     /// A request that arrived until then may be from before the end of a standstill.
     doubted_until: Option<Instant>,
-    /// Each witness's last answer, and when it was asked.
-    witnesses: BTreeMap<Addr, (Run, Instant)>,
+    witnesses: Readings,
 }
+
+/// Witnesses' answers, each with when it was asked.
+type Readings = BTreeMap<Addr, (Run, Instant)>;
 
 /// Asks a node how long it has run.
 #[derive(Serialize, Deserialize)]
@@ -69,13 +74,33 @@ impl Call for Uptime {
     }
 }
 
+impl Run {
+    /// How much more the witness has counted since an earlier reading than this node has, beyond a drift of one in so many parts.
+    fn lead(self, earlier: Option<&(Run, Instant)>, parts: u32) -> Option<Duration> {
+        let (before, then) = earlier.filter(|(before, _)| before.boot == self.boot)?;
+        Some(self.length.saturating_sub(before.length + then.elapsed() + then.elapsed() / parts))
+    }
+}
+
 impl State {
-    /// Returns whether the time that this node has missed was a standstill.
-    fn note_gap(&mut self, gap: Duration) -> bool {
+    fn note_gap(&mut self, gap: Duration) {
         if gap >= SHORTEST {
             self.doubted_until = self.doubted_until.max(Some(Instant::now() + LONGEST_WAKE.min(2 * gap)));
         }
-        gap >= SHORTEST
+    }
+
+    /// Takes in a comparison's readings, with the gaps of those that had an earlier one.
+    fn note_readings(&mut self, mut readings: Readings, gaps: &BTreeMap<Addr, Duration>) {
+        match gaps.values().min() {
+            Some(&gap) if gap >= SHORTEST => {
+                self.note_gap(gap);
+                // The others would tell of the same one later.
+                self.witnesses.clear();
+            }
+            // A witness that is overruled may have been the first to answer after a standstill, and must go on showing it.
+            _ => readings.retain(|witness, _| gaps.get(witness).is_none_or(|&gap| gap < SHORTEST)),
+        }
+        self.witnesses.extend(readings);
     }
 }
 
@@ -94,20 +119,28 @@ impl Standstills {
         state.doubted_until
     }
 
-    /// Returns whether the witness has answered.
-    async fn compare_with(&self, witness: &Addr) -> bool {
-        let asked = Instant::now();
-        let Ok(Ok(run)) = timeout(COMPARING.1, self.cx.call(witness, &Uptime)).await else { return false };
-        let mut state = self.state.lock();
-        if let Some(&(before, then)) = state.witnesses.get(witness)
-            && before.boot == run.boot
-            && state.note_gap(run.length.saturating_sub(before.length + then.elapsed() + then.elapsed() / DRIFT))
-        {
-            // The others would tell of the same one later.
-            state.witnesses.clear();
+    /// Asks the witnesses, until `is_enough` says so of an answer and its gap. Returns the answers.
+    async fn compare(
+        &self,
+        witnesses: &[Addr],
+        mut is_enough: impl FnMut(&Addr, Run, Option<Duration>) -> bool,
+    ) -> Readings {
+        let (asked, mut readings, mut gaps) = (Instant::now(), Readings::new(), BTreeMap::new());
+        let mut answers = FuturesUnordered::new();
+        for witness in witnesses {
+            answers.push(async move { (witness, timeout(COMPARING.1, self.cx.call(witness, &Uptime)).await) });
         }
-        state.witnesses.insert(witness.clone(), (run, asked));
-        true
+        while let Some((witness, answer)) = answers.next().await {
+            let Ok(Ok(run)) = answer else { continue };
+            let gap = run.lead(self.state.lock().witnesses.get(witness), DRIFT);
+            readings.insert(witness.clone(), (run, asked));
+            gaps.extend(gap.map(|gap| (witness.clone(), gap)));
+            if is_enough(witness, run, gap) {
+                break;
+            }
+        }
+        self.state.lock().note_readings(readings.clone(), &gaps);
+        readings
     }
 }
 
@@ -127,20 +160,9 @@ impl Writing {
         let mut compared = standstills.compared.lock().await;
         if *compared < Some(called) {
             let (began, witnesses) = (Instant::now(), self.witnesses());
-            let ask = async |witness| {
-                let is_known = standstills.state.lock().witnesses.contains_key(witness);
-                (standstills.compare_with(witness).await, is_known)
-            };
-            let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(ask));
+            let readings = standstills.compare(&witnesses, |_, _, gap| gap.is_some_and(|gap| gap < SHORTEST)).await;
             // Nodes of release 0.3.0 don't answer.
-            let mut is_witnessed = witnesses.is_empty() || tidewrack_format::current() < 6;
-            while let Some((has_answered, is_known)) = answers.next().await {
-                is_witnessed |= has_answered;
-                if has_answered && is_known {
-                    break;
-                }
-            }
-            if !is_witnessed {
+            if readings.is_empty() && !witnesses.is_empty() && tidewrack_format::current() >= 6 {
                 return true;
             }
             *compared = Some(began);
@@ -158,7 +180,7 @@ pub async fn watch(writing: Arc<Writing>) {
 
 /// Sees that there is a reading of each witness's clock from before the next standstill.
 pub async fn keep_witnesses(writing: Arc<Writing>) {
-    let (mut pause, mut version) = (PULSE, Vec::new());
+    let (mut pause, mut version, mut last) = (PULSE, Vec::new(), Readings::new());
     loop {
         let due = Instant::now() + pause;
         // A witness that is new or has restarted changes the roster.
@@ -174,7 +196,12 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
             writing.cx.tasks.pause(SHORTEST).await;
         }
         (version, pause) = (last_change(), COMPARING.0.min(2 * pause));
-        let witnesses = writing.witnesses();
-        futures::future::join_all(witnesses.iter().map(|witness| writing.standstills.compare_with(witness))).await;
+        let note_slew = |witness: &Addr, run: Run, _| {
+            if run.lead(last.get(witness), SLEW.0).is_some_and(|lead| !lead.is_zero()) {
+                pause = pause.min(SLEW.1);
+            }
+            false
+        };
+        last = writing.standstills.compare(&writing.witnesses(), note_slew).await;
     }
 }

@@ -1,97 +1,157 @@
-//! Remembers how far each team's commits had come in the last seconds, as this voter applied them.
+//! Remembers when each team's requests reached the ledger, as this voter saw them. That is no part of the replicated state.
 //!
-//! A gateway asks that for a request which has been slow, to tell the copies from before it from those that were saved since.
+//! A gateway asks for a request which has been slow, to tell the copies from before its [horizon](super::horizon) from later ones.
+//! A voter that lacks a fact takes the copy for later, so any one voter's leave is enough.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+mod line;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, future::join_all};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_mesh::Lane;
-use tokio::time::{Instant, timeout};
+use tidewrack_mesh::Addr;
+use tokio::{
+    task::yield_now,
+    time::{Instant, timeout},
+};
 
+use self::line::Line;
 use super::Writing;
 use crate::{
     base::{
-        fault::Outcome,
+        fault::{Fault, Outcome},
         peer::{Call, Service},
     },
-    ledger::TeamId,
+    ledger::{Ledger, Part, TeamId},
 };
 
 const ROUND: Duration = Duration::from_millis(200);
-/// What was committed longer ago counts as older than any request.
-const KEPT: Duration = Duration::from_secs(15);
 /// How long a voter has to answer.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// The most resent spans that a node remembers.
+const MOST_RESENT: usize = 1 << 18;
 
-/// Sequence numbers, each with a time by which it had been reached, oldest first.
 #[derive(Default)]
-pub struct Timelines(Mutex<BTreeMap<TeamId, VecDeque<(u64, Instant)>>>);
+pub struct Timelines(Mutex<BTreeMap<TeamId, Line>>);
 
-/// Asks a voter for a team's sequence numbers, each with how long ago it had been reached.
+/// Asks a voter about the copies with an equal end that a request would replace.
 #[derive(Serialize, Deserialize)]
-pub struct Timeline(TeamId);
+pub struct Timeline {
+    pub team: TeamId,
+    pub request: u64,
+    /// As in its commit.
+    pub parts: Vec<Arc<Part>>,
+    pub staged: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Rivals {
+    /// The sequence number at which they stand.
+    through: u64,
+    /// All of them had reached the ledger so long ago. An age only grows on its way, so a slow reply errs on the safe side.
+    age: Option<Duration>,
+}
+
+pub enum Judgment {
+    /// Up to this sequence number, all that it would replace is from before its horizon.
+    Clear(u64),
+    Late,
+    /// No voter can tell just now.
+    Unknown,
+}
 
 impl Call for Timeline {
     const SERVICE: Service = Service::Timeline;
-    const LANE: Lane = Lane::Control;
     type Server = Writing;
-    type Reply = Vec<(u64, Duration)>;
+    type Reply = Rivals;
 
-    async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let all = writing.timelines.0.lock();
-        Ok((
-            all.get(&self.0).into_iter().flatten().map(|&(sequence, at)| (sequence, at.elapsed())).collect(),
-            Vec::new(),
-        ))
+    async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Rivals, Vec<u8>)> {
+        let behind = || Fault::elsewhere("this node's copy of the ledger is behind");
+        let ledger = writing.ledger.groups.local(writing.ledger.group_of(self.team)).ok_or_else(behind)?;
+        let progress = ledger.progress_of(self.team).ok_or_else(behind)?;
+        let (staged, mut last) = (progress.staged(self.request), None);
+        if staged.len() != self.staged {
+            return Err(behind());
+        }
+        for part in self.parts.iter().chain(&staged) {
+            let ties = progress.ties(part);
+            {
+                let mut all = writing.timelines.0.lock();
+                let line = all.entry(self.team).or_insert_with(|| Line::new(progress.sequence()));
+                line.follow(progress);
+                last = ties.into_iter().map(|(key, standing)| line.sent_by(key, standing)).max().max(last);
+            }
+            if !staged.is_empty() {
+                yield_now().await;
+            }
+        }
+        Ok((Rivals { through: progress.sequence(), age: last.map(|last| last.elapsed()) }, Vec::new()))
     }
 }
 
 pub async fn record(writing: Arc<Writing>) {
     loop {
-        let ledgers =
-            Vec::from_iter((0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.local(group)));
-        let views = ledgers.iter().flat_map(|ledger| ledger.views());
-        writing.timelines.note(views.map(|(view, _)| (view.team, view.sequence)).collect());
-        drop(ledgers);
+        let ledgers = (0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.local(group));
+        writing.timelines.note(&Vec::from_iter(ledgers));
         writing.cx.tasks.pause_until_awake(ROUND).await;
     }
 }
 
 impl Timelines {
-    fn note(&self, sequences: BTreeMap<TeamId, u64>) {
-        let (mut all, now) = (self.0.lock(), Instant::now());
-        all.retain(|team, _| sequences.contains_key(team));
-        for (team, sequence) in sequences {
-            let line = all.entry(team).or_default();
-            if line.back().is_none_or(|&(last, _)| last != sequence) {
-                line.push_back((sequence, now));
-            }
-            while line.get(1).is_some_and(|&(_, at)| now - at > KEPT) {
-                line.pop_front();
-            }
-            line.shrink_to(2 * line.len());
+    fn note(&self, ledgers: &[Ledger]) {
+        let teams = BTreeMap::from_iter(ledgers.iter().flat_map(Ledger::progress));
+        let mut all = self.0.lock();
+        all.retain(|team, _| teams.contains_key(team));
+        for (team, progress) in teams {
+            let line = all.entry(team).or_insert_with(|| Line::new(progress.sequence()));
+            line.follow(progress);
+            line.age();
+        }
+        while all.values().map(Line::resent).sum::<usize>() > MOST_RESENT {
+            all.values_mut().max_by_key(|line| line.resent()).into_iter().for_each(Line::halve_resent);
         }
     }
 }
 
 impl Writing {
-    /// A sequence number that the team had reached by an instant, unless none of its voters answers.
-    pub(super) async fn sequence_by(&self, team: TeamId, instant: Instant) -> Option<u64> {
-        let (placement, call) = (self.members.placement(), Timeline(team));
-        let voters = placement.roster.voters.get(self.ledger.group_of(team) as usize)?;
-        let ask = |voter| {
-            timeout(PATIENCE, self.cx.call(voter, &call)).map(|line| {
-                let earlier = line.ok()?.ok()?.into_iter().rfind(|&(_, age)| age >= KEPT.min(instant.elapsed()));
-                Some(earlier.map_or(0, |(sequence, _)| sequence))
-            })
+    /// Asks the `favourite` voter, and all of them unless that one clears the request up to the `latest` sequence number.
+    pub(super) async fn judge(
+        &self,
+        request: &Timeline,
+        horizon: Instant,
+        latest: u64,
+        favourite: &mut Option<Addr>,
+    ) -> Judgment {
+        let (placement, group) = (self.members.placement(), self.ledger.group_of(request.team));
+        let roster = &placement.roster;
+        let voters = roster.voters.get(group as usize).map_or(&[][..], Vec::as_slice);
+        let ask = |voter: Addr| async move {
+            let Rivals { through, age } = timeout(PATIENCE, self.cx.call(&voter, request)).await.ok()?.ok()?;
+            Some((voter, through, age.is_none_or(|age| age >= horizon.elapsed())))
         };
-        join_all(voters.iter().filter(|voter| !self.cx.network.suspect(voter)).map(ask)).await.into_iter().max()?
+        // The furthest that a voter has come, and that one has cleared it.
+        let (mut known, mut clear) = (None, None);
+        for mut asked in [Vec::from_iter(favourite.take()), voters.to_vec()] {
+            asked.retain(|voter| !self.cx.network.suspect(voter));
+            let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
+            while let Some(answer) = answers.next().await {
+                let Some((voter, through, is_clear)) = answer else { continue };
+                if is_clear && through >= latest {
+                    *favourite = Some(voter);
+                    return Judgment::Clear(through);
+                }
+                (known, clear) = (known.max(Some(through)), clear.max(is_clear.then_some(through)));
+            }
+        }
+        let is_of_0_3 = |voter| roster.members.get(voter).is_some_and(|member| member.profile.format < 6);
+        match clear {
+            _ if known > clear => Judgment::Late,
+            Some(through) => Judgment::Clear(through),
+            // Voters of that release can't tell.
+            None if tidewrack_format::current() < 6 && voters.iter().any(is_of_0_3) => Judgment::Clear(latest),
+            None => Judgment::Unknown,
+        }
     }
 }

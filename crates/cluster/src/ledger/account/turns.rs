@@ -3,7 +3,8 @@
 //! Of the commits that replace one copy with an equal end, one wins and the others are [overtaken](Done::Overtaken). The
 //! winner's gateway is the first to hear of it, and so would win again. Here an overtaken request takes a place in line for its
 //! spans, and later ones are overtaken until it has been saved or has left. A client that names a revision has to send
-//! its request again, so the place of a single span goes to the next request that is just that copy.
+//! its request again, so the place of a single span goes to the next request that is just that copy. Each try of a note has
+//! a new time, so those are known by a *print* of the rest.
 //!
 //! That only puts commits off. What one may replace is still decided by `ledger/settle.rs` alone.
 
@@ -33,6 +34,9 @@ struct Waiting {
     only: Option<(SpanKey, Version)>,
     /// The group's clock at its last try.
     tried: u64,
+    /// It is a note's first try, and holds up nobody until its client has come back.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    is_tentative: bool,
 }
 
 impl Turns {
@@ -41,8 +45,13 @@ impl Turns {
         let has = |(key, end): &(SpanKey, u64), part: &Part| {
             part.spans.binary_search_by_key(key, |(key, _)| *key).is_ok_and(|at| part.spans[at].1.end == *end)
         };
-        let ahead = self.0.iter().take_while(|waiting| waiting.request != request).flat_map(|waiting| &waiting.spans);
+        let ahead = self.0.iter().take_while(|waiting| waiting.request != request);
+        let ahead = ahead.filter(|waiting| !waiting.is_tentative).flat_map(|waiting| &waiting.spans);
         ahead.copied().filter(|span| parts.iter().any(|part| has(span, part))).collect()
+    }
+
+    pub fn requests(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|waiting| waiting.request)
     }
 
     fn has(&self, request: u64) -> bool {
@@ -55,16 +64,18 @@ impl Turns {
             && !self.has(request)
             && let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.only == only)
         {
-            waiting.request = request;
+            (waiting.request, waiting.is_tentative) = (request, false);
         }
     }
 
-    fn wait(&mut self, request: u64, spans: Vec<(SpanKey, u64)>, only: Option<(SpanKey, Version)>, clock: u64) {
+    /// Adds spans to a request's place, which is this `new` one unless it has one.
+    fn wait(&mut self, new: Waiting, spans: Vec<(SpanKey, u64)>) {
+        let Waiting { request, tried, .. } = new;
         if self.0.len() < MOST.0 && !self.has(request) {
-            self.0.push(Waiting { request, spans: Vec::new(), only, tried: clock });
+            self.0.push(new);
         }
         let Some(waiting) = self.0.iter_mut().find(|waiting| waiting.request == request) else { return };
-        waiting.tried = clock;
+        waiting.tried = tried;
         for span in spans {
             if waiting.spans.len() < MOST.1 && !waiting.spans.contains(&span) {
                 waiting.spans.push(span);
@@ -85,7 +96,7 @@ impl Account {
     /// Has a request of today's format committed, unless it must wait for another.
     pub fn in_turn(
         &mut self,
-        (request, seen): (u64, u64),
+        (request, seen, print): (u64, u64, Option<[u8; 16]>),
         mut parts: Vec<Arc<Part>>,
         clock: u64,
         commit: impl FnOnce(&mut Self) -> Result<Done, Refusal>,
@@ -93,6 +104,7 @@ impl Account {
         parts.extend(self.staged.get(&request).into_iter().flat_map(|stage| stage.parts.values().cloned()));
         let mut all = parts.iter().flat_map(|part| part.spans.iter().copied());
         let only = all.next().filter(|_| all.next().is_none());
+        let only = only.map(|(key, version)| (key, Version { digest: print.unwrap_or(version.digest), ..version }));
         self.turns.inherit(request, only);
         let mut spans = self.turns.taken(request, &parts);
         if spans.is_empty() || self.was_applied(request) {
@@ -103,7 +115,8 @@ impl Account {
             }
             spans = parts.iter().flat_map(|part| self.overtaken(part, seen)).take(MOST.1).collect();
         }
-        self.turns.wait(request, spans, only, clock);
+        let place = Waiting { request, spans: Vec::new(), only, tried: clock, is_tentative: print.is_some() };
+        self.turns.wait(place, spans);
         Ok(Done::Overtaken(self.advice()))
     }
 

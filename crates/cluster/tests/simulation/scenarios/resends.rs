@@ -1,5 +1,7 @@
 //! Sending a span again never makes a second one, and never brings back one that was replaced or deleted.
 
+mod updates;
+
 use tidewrack_cluster::{Node, Roles};
 use tidewrack_engine::Class;
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 
+use super::sender::in_halves;
 use crate::{
     api::annotations::{Annotated, Annotation, AnnotationList, MAX_ANNOTATIONS, MAX_BYTES},
     cli::client::Client,
@@ -31,10 +32,16 @@ impl NoteSender {
 
     pub async fn flush(&mut self) -> Result<()> {
         if std::mem::take(&mut self.bytes) > 0 {
-            let list = AnnotationList { annotations: std::mem::take(&mut self.batch) };
-            let Annotated { saved, dropped } = self.client.post(&["annotations"], &list).await?;
-            self.outcome.saved += saved;
-            self.outcome.dropped += dropped;
+            let post = |client: Client, annotations| async move {
+                client.post::<Annotated>(&["annotations"], &AnnotationList { annotations }).await
+            };
+            let note = |outcome: Result<Annotated, (&Annotation, anyhow::Error)>| {
+                let Annotated { saved, dropped } = outcome.map_err(|(_, error)| error)?;
+                self.outcome.saved += saved;
+                self.outcome.dropped += dropped;
+                Ok(())
+            };
+            in_halves(&self.client, std::mem::take(&mut self.batch), post, note).await?;
         }
         Ok(())
     }

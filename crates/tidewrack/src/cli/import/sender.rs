@@ -23,10 +23,10 @@ use crate::{
 
 pub const BATCH_BYTES: usize = 4 << 20;
 const BATCH_SPANS: usize = 10_000;
-/// Several spans are halved once they have been overtaken so often. A whole batch outlasts other commands, which each win once.
+/// Several spans or annotations are halved once they have been overtaken so often. A whole batch outlasts other commands, which each win once.
 /// Its halves are up against a sender that keeps on, so they give up sooner.
 const MOST_OVERTAKEN: (usize, usize) = (10, 3);
-/// The refusals that fewer spans may be spared.
+/// The refusals that fewer of them may be spared.
 const FOR_HALVES: [StatusCode; 3] =
     [StatusCode::BAD_REQUEST, StatusCode::PRECONDITION_FAILED, StatusCode::PAYLOAD_TOO_LARGE];
 
@@ -157,32 +157,49 @@ impl Sender {
     }
 }
 
-/// Spans that pass a limit together, or that other senders keep overtaking, are sent in halves, in order, until one that is refused is alone.
-async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
-    let (mut parts, mut refused, mut most) = (vec![spans], Refused::default(), MOST_OVERTAKEN.0);
-    while let Some(mut spans) = parts.pop() {
-        // A single span keeps its place in line between tries, so only that is sure to get its turn.
-        let client = if spans.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
+/// Sends what passes a limit together, or what other senders keep overtaking, in halves, in order, until one that is refused is alone.
+/// `note` hears of each reply, and of each such refusal.
+pub async fn in_halves<T: Clone, R, F: Future<Output = Result<R>>>(
+    client: &Client,
+    all: Vec<T>,
+    post: impl Fn(Client, Vec<T>) -> F,
+    mut note: impl FnMut(Result<R, (&T, anyhow::Error)>) -> Result<()>,
+) -> Result<()> {
+    let (mut parts, mut most) = (vec![all], MOST_OVERTAKEN.0);
+    while let Some(mut part) = parts.pop() {
+        // A single one keeps its place in line between tries, so only that is sure to get its turn.
+        let client = if part.len() > 1 { client.overtaken_at_most(most) } else { client.clone() };
         most = MOST_OVERTAKEN.1;
-        let error = match post(&client, signal, spans.clone()).await {
-            Ok(ExportResponse { partial_success }) => {
-                partial_success.into_iter().for_each(|it| refused.add(it.rejected.unsigned_abs(), it.error_message));
-                continue;
-            }
-            Err(error) => error,
-        };
-        match &spans[..] {
-            _ if !status_of(&error).is_some_and(|status| FOR_HALVES.contains(&status)) => {
+        match (post(client, part.clone()).await, &part[..]) {
+            (Ok(reply), _) => note(Ok(reply))?,
+            (Err(error), _) if !status_of(&error).is_some_and(|status| FOR_HALVES.contains(&status)) => {
                 return Err(error);
             }
-            [Span { key, .. }] => refused.add(1, format!("span {} of trace {}: {error}", key.span, key.trace)),
-            _ => parts.extend([spans.split_off(spans.len() / 2), spans]),
+            (Err(error), [alone]) => note(Err((alone, error)))?,
+            (Err(_), _) => parts.extend([part.split_off(part.len() / 2), part]),
         }
     }
+    Ok(())
+}
+
+async fn send(client: Client, signal: Signal, spans: Vec<Span>, count: u64) -> Sent {
+    let mut refused = Refused::default();
+    let note = |outcome: Result<ExportResponse, (&Span, anyhow::Error)>| {
+        match outcome {
+            Ok(ExportResponse { partial_success }) => {
+                partial_success.into_iter().for_each(|it| refused.add(it.rejected.unsigned_abs(), it.error_message));
+            }
+            Err((Span { key, .. }, error)) => {
+                refused.add(1, format!("span {} of trace {}: {error}", key.span, key.trace))
+            }
+        }
+        Ok(())
+    };
+    in_halves(&client, spans, move |client, spans| post(client, signal, spans), note).await?;
     Ok((count, refused))
 }
 
-async fn post(client: &Client, signal: Signal, spans: Vec<Span>) -> Result<ExportResponse> {
+async fn post(client: Client, signal: Signal, spans: Vec<Span>) -> Result<ExportResponse> {
     let path = [if signal == Signal::Logs { "logs" } else { "traces" }];
     let compress = move || {
         let mut request = otlp::encode(&spans);

@@ -1,0 +1,223 @@
+//! An update with an equal end replaces what was sent before it, and nothing that came much later.
+
+use std::{cell::Cell, sync::Arc};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tidewrack_cluster::{Arrival, Caller, Error, Result};
+use tidewrack_spans::note::Annotation;
+use tokio::time::Instant;
+
+use super::*;
+
+fn named(id: u64, name: u64) -> Version {
+    Version { name, ..span(id) }
+}
+
+/// How a request comes.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    /// For how long it has been on its node.
+    age: Duration,
+    revision: Option<u64>,
+}
+
+impl Sent {
+    fn caller(self, mut caller: Caller) -> Caller {
+        let at = Instant::now() - self.age;
+        (caller.arrived, caller.seen) = (Some(Arrival { at, queued_since: at }), self.revision);
+        caller
+    }
+}
+
+impl World {
+    async fn send(&self, via: &Machine, spans: &[Version], sent: Sent) -> Option<Result<u64>> {
+        let origin = Arc::default();
+        let request = spans.iter().map(|span| span.span(&origin)).collect();
+        let ingest = async move |node: Node, caller, work| node.ingest(&sent.caller(caller), &work, request).await;
+        self.request((TEAM, via), Class::Ingest, ingest).await
+    }
+
+    async fn update(&self, via: &Machine, spans: &[Version]) -> bool {
+        self.send(via, spans, Sent::default()).await == Some(Ok(0))
+    }
+
+    async fn annotate(&self, via: &Machine, value: u64, revision: Option<u64>) -> Option<Result<u64>> {
+        let (name, key_id, sent) = ("state".into(), String::new(), Sent { revision, ..Sent::default() });
+        let note =
+            Annotation { trace: trace(1), span: None, name, value: value.into(), comment: None, key_id, time: 0 };
+        let save = async move |node: Node, caller, work| node.annotate(&sent.caller(caller), &work, vec![note]).await;
+        self.request((TEAM, via), Class::Ingest, save).await
+    }
+
+    /// The name of the version that stands.
+    async fn name_of(&self, id: u64) -> u64 {
+        let search =
+            async |node: Node, caller, work| node.search(&caller, &work, Question::everything().request()).await;
+        let reply =
+            self.until("a search is answered", async || self.request((TEAM, &self.any()), Class::Search, search).await);
+        let hits = reply.await.unwrap().hits;
+        hits.iter().find(|(hit, _)| hit.key == span(id).key).unwrap().0.name.parse().unwrap()
+    }
+
+    async fn add_gateway(&self) -> Rc<Machine> {
+        let gateway = self.add_machine();
+        gateway.roles.set(Roles { ingest: false, search: false, compact: false, ledger: false });
+        self.start_all().await;
+        wait(1_500).await;
+        gateway
+    }
+}
+
+#[test]
+fn a_write_that_waits_behind_a_dead_gateways_undoes_no_later_version_of_another_span() {
+    let refusals = [0, 250, 500, 750].map(|phase| {
+        play(3, calm(), async |world| {
+            let (machines, gateway) = (world.machines(), world.add_gateway().await);
+            assert!(world.update(&gateway, &[span(1), span(2)]).await);
+            wait(phase).await;
+            // It asks the time between its first proposal and its second.
+            let addr = gateway.addr.clone();
+            world
+                .sim
+                .intercept(move |message| only_if(message.from == addr && is(message, Service::Uptime), Verdict::Hold));
+            let (abandoned, older) = ([named(1, 1)], [named(1, 2), named(2, 2)]);
+            tokio::join!(world.update(&gateway, &abandoned), async {
+                wait(150).await;
+                world.sim.power_loss(&gateway.addr);
+            });
+            let (is_saved, ()) = tokio::join!(world.update(&machines[0], &older), async {
+                wait(900).await;
+                assert!(world.update(&machines[1], &[named(2, 3)]).await);
+            });
+            assert_eq!((world.name_of(1).await, world.name_of(2).await), (if is_saved { 2 } else { 0 }, 3));
+            !is_saved
+        })
+    });
+    assert!(refusals.contains(&true), "no write has waited for long enough");
+}
+
+#[test]
+fn writes_of_several_spans_may_wait_for_their_turns_past_their_horizons() {
+    play(3, calm(), async |world| {
+        let (machines, longest) = (world.machines(), Cell::new(Duration::ZERO));
+        assert!(world.update(&machines[0], &[span(1), span(2)]).await);
+        let client = async |at: u64| {
+            wait(10 * at).await;
+            for _ in 0..3 {
+                let (began, name) = (Instant::now(), world.clients.fresh_name());
+                assert!(world.update(&machines[at as usize % 3], &[named(1, name), named(2, name)]).await);
+                longest.set(longest.get().max(began.elapsed()));
+            }
+        };
+        join_all((0..40).map(client)).await;
+        assert!(longest.get() > seconds(1), "the line took only {:?}", longest.get());
+        assert_eq!(world.name_of(1).await, world.name_of(2).await);
+    });
+}
+
+#[test]
+fn a_slow_update_is_refused_for_a_later_version_or_resend_of_its_own_span_alone() {
+    let many = |first| Vec::from_iter((first..530).map(span));
+    let cases =
+        [(many(2), true), (vec![span(2)], true), (many(1), false), (vec![span(1)], false), (vec![named(1, 1)], false)];
+    for (meanwhile, is_saved) in cases {
+        for upload in [4_000, 30_000] {
+            play(3, calm(), async |world| {
+                let via = world.any();
+                assert!(world.update(&via, &many(1)).await);
+                world.flush().await;
+                let began = Instant::now();
+                wait(1_000).await;
+                assert!(world.update(&via, &meanwhile).await);
+                // So that a seal lets the ledger forget that.
+                assert!(world.update(&via, &[span(1_000)]).await);
+                world.flush().await;
+                wait(upload).await;
+                let (before, sent) = (world.name_of(1).await, Sent { age: began.elapsed(), revision: None });
+                let outcome = world.send(&via, &[named(1, 2)], sent).await;
+                let expected = if is_saved { (Some(Ok(0)), 2) } else { (None, before) };
+                assert_eq!((outcome, world.name_of(1).await), expected, "{} spans, {upload} ms", meanwhile.len());
+            });
+        }
+    }
+}
+
+#[test]
+fn one_witness_whose_clock_runs_ahead_gets_no_update_refused() {
+    play_every_cast(calm(), async |world, [gateway, fast, slow]| {
+        assert!(world.update(&gateway, &[span(1)]).await);
+        wait(10_000).await;
+        world.sim.jump_clock(&fast.addr, Duration::from_millis(700));
+        // So that it is the first to answer.
+        let mut first = None;
+        world.sim.intercept({
+            let slow = slow.addr.clone();
+            move |message| {
+                let now = tidewrack_mesh::sim::turn().0;
+                let is_asked = message.to == slow && is(message, Service::Uptime);
+                only_if(is_asked && now < *first.get_or_insert(now) + Duration::from_millis(200), Verdict::Hold)
+            }
+        });
+        assert!(world.update(&gateway, &[named(1, 1)]).await);
+    });
+}
+
+#[test]
+fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_unless_another_has_replaced_it() {
+    for (is_guarded, is_replaced) in [(false, false), (true, false), (false, true), (true, true)] {
+        play(3, calm(), async |world| {
+            let (machines, gateway) = (world.machines(), world.add_gateway().await);
+            assert!(world.update(&gateway, &[span(1)]).await);
+            let (writer, from) = (Arc::new(Mutex::new(None)), gateway.addr.clone());
+            let noted = writer.clone();
+            world.sim.intercept(move |message| {
+                let is_receipt = message.from == from && is(message, Service::Receipt);
+                only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
+            });
+            let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
+            let (outcome, ()) = tokio::join!(world.send(&gateway, &update, sent), async {
+                let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
+                assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
+                world.sim.crash(&writer);
+            });
+            let expected = if is_replaced { (None, 2) } else { (Some(Ok(0)), 1) };
+            assert_eq!((outcome, world.name_of(1).await), expected, "guarded: {is_guarded}");
+        });
+    }
+}
+
+#[test]
+fn an_annotation_that_names_a_revision_gets_its_turn_beside_steady_writers() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        let writer = async |via: usize| {
+            loop {
+                assert_eq!(world.annotate(&machines[via % 3], world.clients.fresh_name(), None).await, Some(Ok(0)));
+            }
+        };
+        let command = async {
+            let mut revision = 0;
+            for via in 0..12 {
+                wait(100).await;
+                match world.annotate(&machines[via % 3], 0, Some(revision)).await {
+                    Some(Err(Error::Stale(latest))) => revision = latest,
+                    outcome => return outcome,
+                }
+            }
+            None
+        };
+        tokio::select! { biased; outcome = command => assert_eq!(outcome, Some(Ok(0))), _ = join_all((0..4).map(writer)) => {} }
+    });
+}
+
+#[test]
+fn an_annotation_that_is_refused_for_its_revision_once_holds_up_no_other() {
+    play(3, calm(), async |world| {
+        assert_eq!(world.annotate(&world.any(), 1, None).await, Some(Ok(0)));
+        let Some(Err(Error::Stale(revision))) = world.annotate(&world.any(), 2, Some(0)).await else {
+            panic!("it was saved")
+        };
+        assert_eq!(world.annotate(&world.any(), 3, Some(revision)).await, Some(Ok(0)));
+    });
+}
