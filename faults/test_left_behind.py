@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import expect, takes, wait
+from rig import bug, expect, missed, takes, wait
 from rig.files import flip_bit, holding, matches
 from rig.otlp import request, span
 from rig.proxies import StoreProxy
@@ -67,6 +67,24 @@ def test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed(rig, alone
 @pytest.mark.parametrize("alone", [False, True])
 def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
     lose_the_winner(*apart(new_site(rig), FOUR_HOLDERS), alone)
+
+
+@bug(443)
+@takes(45)
+def test_a_version_that_lost_stands_if_the_winner_is_lost_after_its_seal(rig):
+    site, key = apart(new_site(rig, "--seal-after", "20s"), range(3, 6))
+    site.put(key, [version(2, "beside")])
+    time.sleep(11)
+    # So large a span has an extent of its own, which is sealed later.
+    site.put(key, [span(1, 1, {"text": "finished", "more": "x " * 10**6}, start=START, end=START + 2000)])
+    site.put(key, [span(1, 1, {"text": "running"}, start=START, end=START + 1000)])
+    assert wait(lambda: site.status("acme")["segments"], 30)
+    site.kill(3, 4, 5)
+    site.start(6, flags=HOLDING)
+    time.sleep(3)
+    if b"Gave up 0" in site.must("accept-loss", "--yes", node=0):
+        missed("the winner was sealed too")
+    expect(site.count(key, "running") == 1 or listed(site, "acme"), "the running version is gone")
 
 
 def lose_the_winner(site, key, alone):

@@ -11,6 +11,8 @@ from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, request, 
 from rig.proxies import StoreProxy
 from test_lost_and_found import texts, version
 
+BACKLOG = range(1, 10001)
+
 
 @takes(40)
 def test_recent_spans_can_be_exported_once_the_bucket_is_emptied(rig):
@@ -58,19 +60,45 @@ def test_the_rescue_after_a_restore_moves_spans_that_started_long_before(rig):
 def test_a_backlog_without_a_bucket_is_exported_whole_a_few_extents_at_a_time(rig):
     """In order of start, each page would need every tail, and a large backlog's don't fit in memory."""
     site = rig.single(latency="0", fail=0)
-    key, random, numbers = site.team("acme"), Random(1), range(1, 10001)
+    key = site.team("acme")
     site.flush()
     site.outage(True)
-    for first in numbers[::250]:
-        starts = {n: NOW - n * 7919 % 10007 for n in range(first, first + 250)}
-        site.put(key, [span(n, n, {"text": random.randbytes(6000).hex(" ", 40)}, start=starts[n]) for n in starts])
-    site.put(key, [span(1, 1, {"text": "updated"}, start=NOW - 7919)])
+    send_a_backlog(site, key)
     site.empty_bucket()
     site.outage(False)
     assert wait(lambda: b"empt" in site.readiness().data, 60)
+    export_the_backlog(site, key)
+
+
+@takes(25)
+def test_so_is_a_backlog_whose_bucket_answers_and_refuses_segments(rig):
+    site, refused = rig.site(seeds=1, latency="0", fail=0), []
+
+    def refuse_segments(method, target):
+        if method in ("PUT", "POST") and "/data/" in target:
+            refused.append(target)
+            return 403, b""
+
+    with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
+        site.serve(0, bucket=proxy.url("/live"))
+        key, proxy.rule = site.team("acme"), refuse_segments
+        send_a_backlog(site, key)
+        assert wait(lambda: len(refused) > 20, 120)
+        export_the_backlog(site, key)
+
+
+def send_a_backlog(site, key):
+    random = Random(1)
+    for first in BACKLOG[::250]:
+        starts = {n: NOW - n * 7919 % 10007 for n in range(first, first + 250)}
+        site.put(key, [span(n, n, {"text": random.randbytes(6000).hex(" ", 40)}, start=starts[n]) for n in starts])
+    site.put(key, [span(1, 1, {"text": "updated"}, start=NOW - 7919)])
+
+
+def export_the_backlog(site, key):
     exported = site.must("export", "--unsealed", "--key", key, node=0)
     ids = [int(digits, 16) for digits in re.findall(rb'"spanId":"(\w+)"', exported)]
-    expect(sorted(ids) == list(numbers) and b'"updated"' in exported, f"{len(ids)} spans were exported")
+    expect(sorted(ids) == list(BACKLOG) and b'"updated"' in exported, f"{len(ids)} spans were exported")
     expect(max(ids[:500]) < 9000, "the first spans came from all extents")
 
 

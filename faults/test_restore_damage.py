@@ -1,10 +1,11 @@
 """`restore` and `flush` name what is damaged or about to be erased."""
 
 import os
+import re
 import shutil
 import time
 
-from rig import expect, takes, wait
+from rig import bug, expect, takes, wait
 from rig.api import ADMIN
 from rig.otlp import SECOND, batch, span
 from test_backups import decay
@@ -34,6 +35,23 @@ def test_an_older_checkpoint_does_not_pass_for_a_corrupt_one(rig):
     backup = ["backup", "--store-url", site.bucket, "--to", site.store_url("copy")]
     for command in backup, restore:
         expect(b"group 0 is corrupt" in site.must(*command, "--without-damaged"), f"{command[0]} does not name it")
+
+
+@bug(491)
+@takes(15)
+def test_a_checkpoint_that_arrived_damaged_as_its_leader_died_needs_no_option(rig):
+    site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)
+    site.put(site.team("acme"), batch(1, 10))
+    site.flush()
+    site.kill(0, "store0")
+    whole = max(site.objects(containing="/checkpoints/").values())
+    damaged = whole.with_name(re.sub(r"\d{20}", lambda number: f"{int(number[0]) + 1:020}", whole.name))
+    shutil.copy(whole, damaged)
+    decay(damaged)
+    site.start_store()
+    done = site.cli("restore", "--store-url", site.bucket, "--yes")
+    assert not done.returncode or b"group 0 is corrupt" in done.stderr, done
+    expect(not done.returncode, "it was refused")
 
 
 def test_a_segment_that_is_known_to_be_corrupt_is_read_again(rig):

@@ -119,8 +119,8 @@ def test_a_lost_longer_retention_revives_no_flushed_span(rig):
 
 
 @takes(45)
-@pytest.mark.parametrize("log", ["old", "lost"])
-def test_a_lost_longer_retention_keeps_the_spans_that_have_aged_since(rig, log):
+@pytest.mark.parametrize(("log", "later"), [("old", ["later"]), ("lost", ["later"]), ("lost", [])])
+def test_a_lost_longer_retention_keeps_the_spans_that_have_aged_since(rig, log, later):
     """No request is past the old retention when it is sent. The remaining voter, if any, was down at the change."""
     site = rig.site(flags=["--replicas", 3, "--ledger-groups", 1], latency="0", fail=0)
     site.start(0, 1, 2, flags=VOTING)
@@ -139,8 +139,9 @@ def test_a_lost_longer_retention_keeps_the_spans_that_have_aged_since(rig, log):
     time.sleep(0.5)
     site.kill(0)
     node.retain("t0", None)
-    node.put(key, [version(3, "later", NOW)])
-    if texts(node, key) != ["flushed", "logged", "later"]:
+    for text in later:
+        node.put(key, [version(3, text, NOW)])
+    if texts(node, key) != ["flushed", "logged", *later]:
         missed("the first span expired before the retention was lifted")
     site.kill(1, 2)
     time.sleep(max(0, expires - time.time_ns()) / SECOND)
@@ -151,7 +152,7 @@ def test_a_lost_longer_retention_keeps_the_spans_that_have_aged_since(rig, log):
     site.must("accept-loss", "--yes", node=3)
     expect(node.status("t0")["retention_seconds"] is None, "the short retention is back")
     node.flush()
-    expect(texts(node, key) == ["flushed", "logged", "later"], f"{texts(node, key)} stand")
+    expect(texts(node, key) == ["flushed", "logged", *later], f"{texts(node, key)} stand")
     expect(texts(node, other) == ["logged"], f"the group's other team has {texts(node, other)}")
 
 

@@ -14,7 +14,9 @@ A longer retention is also checkpointed before it returns, if the bucket answers
 
 **Not taken.** Listing the spans. Ticks drop an object that is past the cutoff, so that needs a new format, and flushed spans would still expire.
 
-**Left.** With the bucket down and no write after the change, nothing that remains shows it. Nor does a write whose gateway, writer or asked holder runs 0.3.0. Bugs 464, 466 and 467 came of this fix.
+**Second fix** (`node/admin.rs`). With the bucket down and no write after the change, nothing that remained showed it. Unless the checkpoint is there within 1.5 s, the node now commits a request without spans, which gets such a receipt.
+
+**Left.** A write shows nothing if its gateway, writer or asked holder runs 0.3.0. And the change is still acknowledged if neither the bucket nor any writer can take it. Bugs 464, 466 and 467 came of the first fix.
 
 **Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 4.5 s for a checkpoint.
 

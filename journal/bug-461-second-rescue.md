@@ -15,6 +15,7 @@ A late try could now undo a later run, so it names a revision too.
 
 **Cost.** Two fields in format 6, and 16 bytes for each run of such commits. A repeated rescue makes a few more searches for each 1,024 spans that it meets again.
 
-**Left.** Until the format is raised nothing is listed, and the bug stays. The manual says to rescue once there. Past 16,384 runs, or about 64 GiB of one team with other writes between all requests, the oldest are forgotten.
+**Left.** Until the format is raised nothing is listed, and the bug stays. The manual says to rescue once there. Only a commit can say whose it is without a gap, and in format 5 it must leave exactly the state that 0.3.0 would.
+That state has no field that tells a rescue's copy from a client's with the same content, and a snapshot drops whatever else a voter has noted. Past 16,384 runs, or about 64 GiB of one team with other writes between all requests, the oldest are forgotten.
 
 **Tests.** `test_a_repeated_rescue_…` in `faults/test_rescue.py`. The one in `faults/test_format_5.py` is expected to fail.

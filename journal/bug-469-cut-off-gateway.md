@@ -14,7 +14,7 @@ It also forgot after 15 s, and before the raise it let a request pass if no vote
 **Turned down.** Doubting every slow request refuses a large write that replaces a version which another gateway saved earlier. Having each slow request ask for the sequence number adds calls just when the cluster is overloaded, and refuses updates during every election.
 
 **What stays.** A client that gives up within 0.8 s is not covered. Its two writes look just like those of two clients that both wait, and refusing the earlier of those would refuse all updates that overlap.
-A request that is pipelined behind a slow one counts from its turn, since the kernel does not say when its bytes came. And voters of 0.3.0 can't tell, so a request passes while only those answer.
+A request that is pipelined behind a slow one counts from its turn, since the node does not see when its bytes came. And voters of 0.3.0 can't tell, so a request passes while only those answer.
 
 **Cost.** A write that replaces a copy with the same end takes two proposals, as it mostly did behind a balancer. Of two such writes that overlap, the earlier gets a 503 if it is over 0.8 s older and commits last.
 

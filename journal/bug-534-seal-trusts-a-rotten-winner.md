@@ -8,8 +8,10 @@
 
 **Fix** (`worker/losers.rs`). A holder counts only the records before the first whose last read failed. `Holds` stays as it was, since `accept-loss` would otherwise give up sound batches.
 
-**Cost.** A new call in format 6.
+**Second fix.** Rot that no read had found still counted as held. Reading every other extent for each seal would take as long as the backlog. So most of an extent's holders must now say that they have it, and one's word is not enough.
 
-**Left.** Rot that no read has found yet still counts as held. Until the format is raised, so does rot on another node than the one that seals.
+**Cost.** A new call in format 6. While a holder is down and another lacks a record, a seal with losers copies them in vain.
 
-**Test.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`.
+**Left.** If most holders' copies rot unnoticed and the rest are lost, that is what [bug 443](bug-443-loser-of-a-lost-version.md) has left.
+
+**Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and `a_seal_keeps_a_loser_…` in the simulation.

@@ -8,6 +8,8 @@
 //!
 //! Both records are written only where there is none, and never deleted. See `journal/clean-stops.md`.
 
+pub mod copies;
+
 use std::{
     sync::{Arc, OnceLock},
     time::Duration,
@@ -27,7 +29,7 @@ use crate::{
         fault::{Fault, Outcome},
         small_files,
     },
-    bucket::{self, Record, epochs},
+    bucket::{self, Bucket, Record, epochs},
 };
 
 const FILE: &str = "stop";
@@ -78,8 +80,10 @@ impl LedgerClient {
         let once = async {
             let file = small_files::read(&*self.disk, FILE).await.ok().flatten();
             if let Some(token) = file.and_then(|file| bucket::decode::<Token>(FILE, &file).ok())
+                && !self.was_left_elsewhere(token.id).await.map_err(Fault::elsewhere)?
                 && self.spend(&token).await?
             {
+                self.note_spent(token.id, self.mark()).await.map_err(Fault::elsewhere)?;
                 self.root.resume(token.root);
                 self.groups.resume(token.groups);
             }
@@ -93,20 +97,24 @@ impl LedgerClient {
         let in_bucket = async {
             let epoch = async { Ok(u64::from(epochs::last(store).await?)) };
             let ((), epoch) = futures::try_join!(self.bucket.check_alone(), epoch)?;
-            Ok(store.create_named(&self.record("stops", &token), bucket::encode(&epoch)).await?)
+            Ok(store.create_named(&record(&self.bucket, "stops", token.id), bucket::encode(&epoch)).await?)
         };
-        let on_disk = async { small_files::write(&*self.disk, FILE, &file).await.map_err(Fault::elsewhere) };
+        let on_disk = async {
+            self.note_place(token.id).await.map_err(Fault::elsewhere)?;
+            small_files::write(&*self.disk, FILE, &file).await.map_err(Fault::elsewhere)
+        };
         futures::try_join!(in_bucket, on_disk).map(drop)
     }
 
     /// Whether this process is the only one to have the token.
     async fn spend(&self, token: &Token) -> Outcome<bool> {
-        let (store, mark) = (self.cx.engine.store(), *self.spending.mark.get_or_init(|| self.cx.random.number()));
+        let (store, mark) = (self.cx.engine.store(), self.mark());
         self.bucket.check_alone().await?;
-        let Some(epoch) = bucket::sound(bucket::get::<u64>(store, &self.record("stops", token)).await)? else {
+        let Some(epoch) = bucket::sound(bucket::get::<u64>(store, &record(&self.bucket, "stops", token.id)).await)?
+        else {
             return Ok(false);
         };
-        let start = self.record("starts", token);
+        let start = record(&self.bucket, "starts", token.id);
         // A damaged record would be replaced, though it may have been whole when another process spent the token.
         match store.get_named(&start).await {
             Err(StoreError::Corrupt(_)) => return Ok(false),
@@ -117,9 +125,13 @@ impl LedgerClient {
         Ok(is_first && u64::from(epochs::last(store).await?) == epoch)
     }
 
-    fn record(&self, folder: &str, token: &Token) -> String {
-        self.bucket.charter.name(&format!("{folder}/{:016x}", token.id))
+    fn mark(&self) -> u64 {
+        *self.spending.mark.get_or_init(|| self.cx.random.number())
     }
+}
+
+fn record(bucket: &Bucket, folder: &str, token: u64) -> String {
+    bucket.charter.name(&format!("{folder}/{token:016x}"))
 }
 
 /// The groups recover meanwhile, and need the token only if too few voters answer.
@@ -127,4 +139,5 @@ pub async fn resume(ledger: Arc<LedgerClient>) {
     while ledger.take_up_token().await.is_err() {
         sleep(PATIENCE).await;
     }
+    copies::forget_spent(ledger).await;
 }

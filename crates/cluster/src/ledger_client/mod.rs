@@ -6,6 +6,7 @@ mod memory;
 
 use std::{io, sync::Arc};
 
+pub use clean_stop::copies::check_copy;
 use futures::future::try_join_all;
 use tidewrack_mesh::{
     Addr, Disk,

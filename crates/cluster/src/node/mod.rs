@@ -32,7 +32,7 @@ use crate::{
     },
     duplicates::Checkers,
     found::{Keep, Notes},
-    ledger_client::LedgerClient,
+    ledger_client::{LedgerClient, check_copy},
     members::{self, Members},
     read::Reading,
     tails::{Records, Replica, Tails},
@@ -76,6 +76,7 @@ impl Node {
         let charter = members::find_cluster(&config, &network, engine.store(), &disk, &random).await?;
         charter.keep(&disk).await?;
         let bucket = Arc::new(Bucket::new(charter, engine.store().clone()));
+        check_copy(&*disk, &bucket, engine.store()).await?;
         let border = Border::open(network, bucket.clone(), &*disk).await?;
         let cx = Context::new(config, bucket.charter.id, Arc::new(border.clone()), engine, wall_clock, random);
         let (ledger, journal) =

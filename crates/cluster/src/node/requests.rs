@@ -259,7 +259,8 @@ impl Node {
     /// Starts reading the spans that only the nodes hold, of all traces. If some are sealed meanwhile, others may come with them.
     #[crate::boxed]
     pub async fn read_unsealed(&self, caller: &Caller, work: &Work) -> Result<TraceReader, Error> {
-        let may_be_sealed = self.0.bucket.answers() && self.0.bucket.loss().is_none();
+        let takes_writes = self.0.bucket.answers() && self.engine().store().failing_write().is_none();
+        let may_be_sealed = takes_writes && self.0.bucket.loss().is_none();
         self.0.reading.read_unsealed(&Caller { rescuing: true, ..*caller }, work, may_be_sealed).await
     }
 

@@ -61,7 +61,7 @@ impl Worker {
         self.ledger.propose(view.team, TeamCommand::Finish { job, outputs, leftovers }).await.map(drop)
     }
 
-    /// Whether each other extent has a holder that answers. Of those with the same holders, only the oldest is asked for.
+    /// Whether most holders of each other extent say that they have it. Of those with the same holders, only the oldest is asked for.
     async fn are_others_held(&self, view: &View, own: u64) -> bool {
         let mut others = Vec::from_iter(view.extents.iter());
         others.retain(|(id, extent)| **id != own && extent.sequences().next().is_some());
@@ -75,20 +75,22 @@ impl Worker {
         true
     }
 
+    /// One holder's word is not enough, since its copy may have rotted without any read having found that.
     async fn is_held(&self, stream: u128, extent: &Extent) -> bool {
         let mut asked = FuturesUnordered::new();
         for holder in &extent.replicas {
             asked.push(async move {
                 match tidewrack_format::current() >= 6 {
+                    _ if *holder == self.cx.me => Ok(self.replica.sound_len(stream)),
                     true => self.cx.call(holder, &HoldsSound(stream)).await,
                     false => self.cx.call(holder, &Holds(stream)).await,
                 }
             });
         }
-        let mut held = self.replica.sound_len(stream);
-        while (held as usize) < extent.saved.len() {
+        let mut whole = 0;
+        while whole <= extent.replicas.len() / 2 {
             let Some(reply) = asked.next().await else { return false };
-            held = reply.unwrap_or(0);
+            whole += usize::from(reply.is_ok_and(|held| held as usize >= extent.saved.len()));
         }
         true
     }

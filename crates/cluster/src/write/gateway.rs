@@ -11,7 +11,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Stats, Work};
+use tidewrack_engine::{Class, Stats, Work};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::{
     note::is_note,
@@ -171,6 +171,13 @@ impl Writing {
             }
             expired => expired.map(Some),
         }
+    }
+
+    /// Commits a request without spans. Soon after a change of the retention that gets a receipt, from which `accept-loss` can
+    /// learn of the change.
+    pub async fn log_retention(self: &Arc<Self>, team: TeamId) -> Result<()> {
+        let (work, nothing) = (self.cx.engine.work(team, Class::Ingest), Content::Spans(Arc::default()));
+        self.save_in_time(&Caller::operator(team), &work, async { (nothing, 0, Vec::new()) }).await.map(drop)
     }
 
     /// `settled` gives the request, its length as protobuf, and the start times of the copies that were dropped from it. Returns how

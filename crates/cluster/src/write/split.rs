@@ -111,7 +111,7 @@ pub fn weight(spans: &[Span]) -> usize {
     runs.map(|run| origin_weight(&run[0].origin) + run.iter().map(span_weight).sum::<usize>()).sum()
 }
 
-/// Splits settled spans among the slots, of which there must be one at least.
+/// Splits settled spans among the slots, of which there must be one at least. A request without spans has one part too.
 pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan> {
     let slot_of = router(slots);
     let mut origins = HashMap::new();
@@ -148,6 +148,9 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
             }
         }
         last = Some((slot, origin));
+    }
+    if plans.is_empty() {
+        plans.push(PartPlan { slot: slots[0].clone(), spans: Vec::new(), bytes: 0, counted: 0 });
     }
     plans
 }

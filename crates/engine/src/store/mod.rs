@@ -277,6 +277,12 @@ impl Store {
         Store::on(backends.into_iter().map(|objects| Endpoint::new(objects, None)).collect())
     }
 
+    /// The URL of the first endpoint, which has the named records. Backends that were given as they are have none.
+    pub fn location(&self) -> String {
+        let Endpoint { signed, prefix, .. } = &self.endpoints[0];
+        signed.as_ref().map_or(String::new(), |signed| format!("{}/{prefix}", signed.bucket_url))
+    }
+
     /// A store over one backend that takes large objects in parts.
     pub fn with_parts(backend: Arc<impl ObjectStore + MultipartStore>) -> Store {
         Store::on(vec![Endpoint::new(backend.clone(), Some(backend))])

@@ -14,6 +14,7 @@ use super::tenure::{Holders, REPORT_LIMIT, Tenure};
 use super::types::{LogId, Membership, Meta, Vote, is_genesis, later_vote, names};
 use super::wire::{Link, Refusal, Request, refuse};
 use super::witness::{Seating, position};
+use super::{Groups, Machine};
 use crate::{Addr, Lane};
 
 /// How far a member's report can be trusted.
@@ -276,6 +277,22 @@ impl Survey {
             causes.push(format!("the copy on {} is missing or damaged", names(lost.iter().copied())));
         }
         Verdict::Wait(format!("of its {} voters, {}", voters.len(), causes.join(", and ")))
+    }
+}
+
+impl<M: Machine> Groups<M> {
+    /// Whether every voter of each group on this node has passed recovery. It asks them.
+    pub async fn have_all_voters(&self) -> bool {
+        for member in self.node().members() {
+            let Ok(running) = member.running() else { return false };
+            for voter in running.voters() {
+                let report = ask(&member.link, voter, Request::Survey(None)).await;
+                if report.is_none_or(|(_, report)| report.standing != Standing::Proven) {
+                    return false;
+                }
+            }
+        }
+        true
     }
 }
 

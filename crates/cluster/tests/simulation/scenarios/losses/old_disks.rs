@@ -1,6 +1,7 @@
 //! Nobody serves from a log that a silent peer may know to be old, or that the bucket shows to be.
 
 mod clean_stops;
+mod copies;
 
 use tidewrack_mesh::sim::DiskImage;
 

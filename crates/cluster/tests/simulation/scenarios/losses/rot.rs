@@ -132,3 +132,31 @@ fn a_record_that_rots_on_one_holder_after_another_in_a_long_outage_is_mended_in_
         assert_eq!(world.spans().await, all);
     });
 }
+
+/// Its record may have rotted without any read having found that.
+#[test]
+fn a_seal_keeps_a_loser_if_only_one_holder_vouches_for_the_winner() {
+    play_with_ledger_nodes_in(Config { seal_after: seconds(20), ..calm() }, async |world, machines| {
+        let holders = &machines[3..];
+        world.save(TEAM, &[span(2)]).await;
+        wait(11_000).await;
+        // So large a span has an extent of its own, which is sealed later.
+        let winner = vec![finished(span(1)).span_with_long_name(&Default::default(), 2 << 20)];
+        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, winner).await;
+        assert_eq!(world.request((TEAM, &holders[0]), tidewrack_engine::Class::Ingest, ingest).await, Some(Ok(0)));
+        world.sim.intercept(|message| {
+            only_if(is(message, Service::HoldsSound) && message.from != message.to, Verdict::Lose)
+        });
+        world.save(TEAM, &[span(1)]).await;
+        world.until_segments(1).await;
+        holders.iter().for_each(|holder| world.switch_off(holder));
+        world.let_everything_pass();
+        let others = [(); 3].map(|()| world.add_machine());
+        others.iter().for_each(|other| other.roles.set(holders[0].roles.get()));
+        others.iter().for_each(|other| world.boot(other));
+        wait(5_000).await;
+        let report = world.accept_loss_via(&machines[0], true).await.unwrap();
+        assert!(!report.contains("Gave up 0"), "{report}");
+        assert_eq!(world.spans().await, [span(1), span(2)]);
+    });
+}
