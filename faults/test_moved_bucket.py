@@ -1,9 +1,13 @@
 """The bucket is copied during a clean stop, and later one data folder is restored from that time."""
 
 import shutil
+from contextlib import closing
+
+import pytest
 
 from rig import bug, expect, takes, wait
 from rig.otlp import batch
+from rig.proxies import StoreProxy
 
 
 def stopped_with_copies(rig):
@@ -27,13 +31,10 @@ def roll_back_node_0(site):
 @takes(40)
 def test_an_old_folder_does_not_pass_for_current_beside_the_bucket_from_before_a_move(rig):
     site, key = stopped_with_copies(rig)
-    moved, running = site.store_url("copy"), [0, 2]
-    site.start(*running, bucket=moved)
-    if not site.ready(*running, seconds=10):
-        running.append(1)
-        site.serve(1, bucket=moved)
+    moved = site.store_url("copy")
+    site.serve(0, 2, bucket=moved)
     site.at(2).put(key, batch(2, 20))
-    site.kill(*running)
+    site.kill(0, 2)
     roll_back_node_0(site)
     site.start(0, 1)
     early = site.at(1).count(key, seconds=10)
@@ -41,6 +42,20 @@ def test_an_old_folder_does_not_pass_for_current_beside_the_bucket_from_before_a
     site.kill(0, 1)
     site.serve(0, 1, 2, bucket=moved)
     expect(site.count(key) == 21, "spans are lost")
+
+
+@takes(20)
+@pytest.mark.parametrize("former", ["deleted", "the same bucket on another host"])
+def test_a_majority_starts_on_a_new_url(rig, former):
+    site, key = stopped_with_copies(rig)
+    with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
+        if former == "deleted":
+            site.kill("store0")
+            shutil.rmtree(site.store_folder() / "live")
+            site.start_store()
+        site.serve(0, 2, bucket=site.store_url("copy") if former == "deleted" else proxy.url("/live"))
+        site.at(2).put(key, batch(2, 20))
+        expect(site.at(0).count(key) == 21, "spans are missing")
 
 
 @bug(338)

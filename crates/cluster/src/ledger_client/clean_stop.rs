@@ -80,8 +80,8 @@ impl LedgerClient {
         let once = async {
             let file = small_files::read(&*self.disk, FILE).await.ok().flatten();
             if let Some(token) = file.and_then(|file| bucket::decode::<Token>(FILE, &file).ok())
-                && !self.was_left_elsewhere(token.id).await.map_err(Fault::elsewhere)?
                 && self.spend(&token).await?
+                && self.spend_where_left(token.id).await
             {
                 self.note_spent(token.id, self.mark()).await.map_err(Fault::elsewhere)?;
                 self.root.resume(token.root);

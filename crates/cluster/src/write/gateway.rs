@@ -174,8 +174,11 @@ impl Writing {
     }
 
     /// Commits a request without spans. Soon after a change of the retention that gets a receipt, from which `accept-loss` can
-    /// learn of the change.
+    /// learn of the change. Release 0.3.0 expects no such request.
     pub async fn log_retention(self: &Arc<Self>, team: TeamId) -> Result<()> {
+        if tidewrack_format::current() < 6 {
+            return Ok(());
+        }
         let (work, nothing) = (self.cx.engine.work(team, Class::Ingest), Content::Spans(Arc::default()));
         self.save_in_time(&Caller::operator(team), &work, async { (nothing, 0, Vec::new()) }).await.map(drop)
     }

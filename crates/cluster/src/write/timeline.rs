@@ -28,8 +28,8 @@ use crate::{
 };
 
 const ROUND: Duration = Duration::from_millis(200);
-/// How long a voter has to answer.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a voter has to answer, and how much longer for each staged part.
+const PATIENCE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(20));
 /// The most resent spans that a node remembers.
 const MOST_RESENT: usize = 1 << 18;
 
@@ -127,8 +127,9 @@ impl Writing {
         let (placement, group) = (self.members.placement(), self.ledger.group_of(request.team));
         let roster = &placement.roster;
         let voters = roster.voters.get(group as usize).map_or(&[][..], Vec::as_slice);
+        let patience = PATIENCE.0 + PATIENCE.1 * request.staged as u32;
         let ask = |voter: Addr| async move {
-            let Rivals { through, age } = timeout(PATIENCE, self.cx.call(&voter, request)).await.ok()?.ok()?;
+            let Rivals { through, age } = timeout(patience, self.cx.call(&voter, request)).await.ok()?.ok()?;
             Some((voter, through, age.is_none_or(|age| age >= horizon.elapsed())))
         };
         // The furthest that a voter has come, and that one has cleared it.

@@ -278,9 +278,11 @@ impl Store {
     }
 
     /// The URL of the first endpoint, which has the named records. Backends that were given as they are have none.
-    pub fn location(&self) -> String {
+    pub fn location(&self) -> Option<String> {
         let Endpoint { signed, prefix, .. } = &self.endpoints[0];
-        signed.as_ref().map_or(String::new(), |signed| format!("{}/{prefix}", signed.bucket_url))
+        let mut url = reqwest::Url::parse(&signed.as_ref()?.bucket_url).ok()?;
+        url.path_segments_mut().ok()?.extend(prefix.parts());
+        Some(url.into())
     }
 
     /// A store over one backend that takes large objects in parts.

@@ -1,21 +1,21 @@
 //! A token can be spent once in each copy of the bucket that was made during its stop. Beside one folder that is restored from
 //! that time, a second majority could then start, and know nothing of the first.
 //!
-//! So a token counts only at the URL where it was left. If that URL itself leads to a copy and back, nothing can tell the second
-//! majority from an honest one. But a node of the first then refuses to start, since it would give up its commits.
+//! So a start on another URL also spends its token at the former one. It can't if that URL itself leads to a copy and back, or to a
+//! service that its keys are not for, and then nothing can tell the second majority from an honest one. But a node of the first
+//! refuses to start beside it, since it would give up its commits.
 //!
 //! | [small file](small_files) | holds |
 //! |---|---|
-//! | `stop-at` | the token's id, and a hash of the bucket's URL. Release 0.3.0 leaves none |
+//! | `stop-at` | the token's id, and the bucket's URL. Release 0.3.0 leaves none |
 //! | `spent` | the ids and marks of the tokens that were spent since all voters were last seen running |
 
 use std::{io, sync::Arc, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_engine::Store;
+use tidewrack_engine::{Store, StoreError};
 use tidewrack_mesh::Disk;
 use tokio::time::{sleep, timeout};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::record;
 use crate::{
@@ -29,6 +29,8 @@ const PLACE: &str = "stop-at";
 const SPENT: &str = "spent";
 /// How long a start waits for the bucket, which it must be able to do without.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long it waits for a former bucket, which may be gone.
+const FORMER_PATIENCE: Duration = Duration::from_secs(5);
 /// The first and the longest pause between two looks for the other voters.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 
@@ -45,18 +47,31 @@ async fn spent(disk: &dyn Disk) -> io::Result<Vec<(u64, u64)>> {
 }
 
 impl LedgerClient {
-    fn place(&self) -> u64 {
-        xxh3_64(self.cx.engine.store().location().as_bytes())
-    }
-
     /// Comes before the token is written.
     pub(super) async fn note_place(&self, token: u64) -> io::Result<()> {
-        write(&*self.disk, PLACE, (token, self.place())).await
+        let Some(url) = self.cx.engine.store().location() else { return Ok(()) };
+        write(&*self.disk, PLACE, (token, url)).await
     }
 
-    pub(super) async fn was_left_elsewhere(&self, token: u64) -> io::Result<bool> {
-        let noted = read::<(u64, u64)>(&*self.disk, PLACE).await?;
-        Ok(noted.is_some_and(|(id, place)| id == token && place != self.place()))
+    /// Spends a token in the bucket that it was left in, if that had another URL. Returns false if another process has done so.
+    pub(super) async fn spend_where_left(&self, token: u64) -> bool {
+        let store = self.cx.engine.store();
+        let Ok(Some((id, url))) = read::<(u64, String)>(&*self.disk, PLACE).await else { return true };
+        if id != token || store.location().is_none_or(|own| own == url) {
+            return true;
+        }
+        let spend = async {
+            let former = store.beside(std::slice::from_ref(&url), &[])?;
+            if former.get_named(&record(&self.bucket, "stops", token)).await?.is_none() {
+                return Ok(true);
+            }
+            former.create_named(&record(&self.bucket, "starts", token), bucket::encode(&self.mark())).await
+        };
+        let silent = |_| Err(StoreError::Unavailable("it does not answer".into()));
+        timeout(FORMER_PATIENCE, Box::pin(spend)).await.unwrap_or_else(silent).unwrap_or_else(|cause| {
+            tracing::warn!(url, %cause, "this start is not recorded in the former bucket. If that is a copy, delete it");
+            true
+        })
     }
 
     /// Comes before the groups rely on the token.

@@ -31,7 +31,7 @@ impl Sent {
 }
 
 impl World {
-    async fn send(&self, via: &Machine, spans: &[Version], sent: Sent) -> Option<Result<u64>> {
+    async fn send_as(&self, via: &Machine, spans: &[Version], sent: Sent) -> Option<Result<u64>> {
         let origin = Arc::default();
         let request = spans.iter().map(|span| span.span(&origin)).collect();
         let ingest = async move |node: Node, caller, work| node.ingest(&sent.caller(caller), &work, request).await;
@@ -39,10 +39,10 @@ impl World {
     }
 
     async fn update(&self, via: &Machine, spans: &[Version]) -> bool {
-        self.send(via, spans, Sent::default()).await == Some(Ok(0))
+        self.send_as(via, spans, Sent::default()).await == Some(Ok(0))
     }
 
-    async fn annotate(&self, via: &Machine, value: u64, revision: Option<u64>) -> Option<Result<u64>> {
+    async fn set_state(&self, via: &Machine, value: u64, revision: Option<u64>) -> Option<Result<u64>> {
         let (name, key_id, sent) = ("state".into(), String::new(), Sent { revision, ..Sent::default() });
         let note =
             Annotation { trace: trace(1), span: None, name, value: value.into(), comment: None, key_id, time: 0 };
@@ -135,7 +135,7 @@ fn a_slow_update_is_refused_for_a_later_version_or_resend_of_its_own_span_alone(
                 world.flush().await;
                 wait(upload).await;
                 let (before, sent) = (world.name_of(1).await, Sent { age: began.elapsed(), revision: None });
-                let outcome = world.send(&via, &[named(1, 2)], sent).await;
+                let outcome = world.send_as(&via, &[named(1, 2)], sent).await;
                 let expected = if is_saved { (Some(Ok(0)), 2) } else { (None, before) };
                 assert_eq!((outcome, world.name_of(1).await), expected, "{} spans, {upload} ms", meanwhile.len());
             });
@@ -176,7 +176,7 @@ fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_unless_another
                 only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
             });
             let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
-            let (outcome, ()) = tokio::join!(world.send(&gateway, &update, sent), async {
+            let (outcome, ()) = tokio::join!(world.send_as(&gateway, &update, sent), async {
                 let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
                 assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
                 world.sim.crash(&writer);
@@ -193,14 +193,14 @@ fn an_annotation_that_names_a_revision_gets_its_turn_beside_steady_writers() {
         let machines = world.machines();
         let writer = async |via: usize| {
             loop {
-                assert_eq!(world.annotate(&machines[via % 3], world.clients.fresh_name(), None).await, Some(Ok(0)));
+                assert_eq!(world.set_state(&machines[via % 3], world.clients.fresh_name(), None).await, Some(Ok(0)));
             }
         };
         let command = async {
             let mut revision = 0;
             for via in 0..12 {
                 wait(100).await;
-                match world.annotate(&machines[via % 3], 0, Some(revision)).await {
+                match world.set_state(&machines[via % 3], 0, Some(revision)).await {
                     Some(Err(Error::Stale(latest))) => revision = latest,
                     outcome => return outcome,
                 }
@@ -214,10 +214,10 @@ fn an_annotation_that_names_a_revision_gets_its_turn_beside_steady_writers() {
 #[test]
 fn an_annotation_that_is_refused_for_its_revision_once_holds_up_no_other() {
     play(3, calm(), async |world| {
-        assert_eq!(world.annotate(&world.any(), 1, None).await, Some(Ok(0)));
-        let Some(Err(Error::Stale(revision))) = world.annotate(&world.any(), 2, Some(0)).await else {
+        assert_eq!(world.set_state(&world.any(), 1, None).await, Some(Ok(0)));
+        let Some(Err(Error::Stale(revision))) = world.set_state(&world.any(), 2, Some(0)).await else {
             panic!("it was saved")
         };
-        assert_eq!(world.annotate(&world.any(), 3, Some(revision)).await, Some(Ok(0)));
+        assert_eq!(world.set_state(&world.any(), 3, Some(revision)).await, Some(Ok(0)));
     });
 }
