@@ -188,11 +188,19 @@ impl Node {
             set(Now::ANY)
         };
         self.0.amend_team(team, Subject::Retention, self.1, set).await?;
-        // A restore that lacked it would expire spans at once. It must work without the bucket too.
-        if is_longer && self.0.bucket.answers() {
-            timeout_at(began + CATCHING_UP, self.0.checkpoint(self.0.ledger.group_of(team))).await.ok();
+        if is_longer {
+            timeout_at(began + CATCHING_UP, self.secure_retention(team)).await.ok();
         }
         Ok(())
+    }
+
+    /// A restore or an accepted loss that lacked a longer retention would expire spans at once. It must work without the bucket too.
+    async fn secure_retention(&self, team: TeamId) {
+        let stored = async { self.0.bucket.answers() && self.0.checkpoint(self.0.ledger.group_of(team)).await.is_ok() };
+        let stored = stored.boxed().shared();
+        if timeout_at(Instant::now() + CATCHING_UP / 3, stored.clone()).await != Ok(true) {
+            futures::join!(stored, self.0.writing.log_retention(team).boxed().map(drop));
+        }
     }
 
     /// What a retention would remove if it were set now: the start time before which spans expire, and how many do.
