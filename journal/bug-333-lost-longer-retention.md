@@ -16,7 +16,7 @@ A longer retention is also checkpointed before it returns, if the bucket answers
 
 **Second fix** (`node/admin.rs`). With the bucket down and no write after the change, nothing that remained showed it. Unless the checkpoint is there within 1.5 s, the node now commits a request without spans, which gets such a receipt.
 
-**Left.** A write shows nothing if its gateway, writer or asked holder runs 0.3.0. And the change is still acknowledged if neither the bucket nor any writer can take it. Bugs 464, 466 and 467 came of the first fix.
+**Left.** That request is made only once the format is raised, since 0.3.0 was never tested with an empty one. A write shows nothing if its gateway, writer or asked holder runs 0.3.0. And the change is still acknowledged if neither the bucket nor any writer can take it. Bugs 464, 466 and 467 came of the first fix.
 
 **Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 4.5 s for a checkpoint.
 

@@ -7,17 +7,17 @@ and the node with the current folder gives that up when it returns.
 
 **Cause.** The token of a clean stop can be spent once in each copy of the bucket.
 
-**Fix** (`ledger_client/clean_stop/copies.rs`). The second start is byte for byte an honest one, so the first must be refused: a token counts only at the URL where it was left. On a new URL all voters start together, as the manual always said, and that voids their tokens.
+**Fix** (`ledger_client/clean_stop/copies.rs`). The second start is byte for byte an honest one, unless the first has left a trace in the old bucket. So a stop notes its URL in the data folder, and a start on another URL spends its token at both.
 
-If one URL leads to a copy and back, that does not help. So a node notes each token that it spends, until it has seen every voter running. If its bucket has such a stop and not its own start, it refuses to start, and keeps its log and journal for the operator.
-Both are small files that 0.3.0 ignores, so they need no format.
+That does not help if one URL leads to a copy and back. So a node also notes each token that it spends, until it has seen every voter running. If its bucket has such a stop and not its own start, it refuses to start, and keeps its log and journal for the operator.
+Both notes are small files that 0.3.0 ignores, so they need no format.
 
-**Turned down.** Comparing logs in Raft's recovery. A member does not store how far its log is committed, two histories can have the same terms and indexes, and a log that has been compacted can't be compared at all.
-Spending the token at the former URL too would have a node write to a store that it is no longer given.
+**Turned down.** The first form let a token count only at its own URL. But a cluster with a dead voter could then neither move its bucket nor rename its endpoint.
+Comparing logs in Raft's recovery: a member does not store how far its log is committed, two histories can have the same terms and indexes, and a log that has been compacted can't be compared at all.
 
-**Cost.** The first start after a change of the first `--store-url` needs every voter, as after a power cut. A stop and a start each write one more small file.
+**Cost.** A stop and a start each write one more small file. After a move, a start that lacks a voter waits up to 5 s for the former bucket.
 
-**Left, and why.** If the bucket goes back under the same URL together with one folder, the second majority still serves without the first one's spans. Its two folders, its bucket and its settings are exactly those of an honest start,
-and the first majority's were too. So any rule that lets a majority start lets both. The guard also needs the bucket within 3 s of the start, and a token of 0.3.0 has no URL.
+**Left, and why.** The second majority still serves without the first one's spans if the bucket goes back under the same URL, or if the former one was not written to: it did not answer, the stop was 0.3.0's, or it is on another service, to which the node shows no keys.
+Its two folders, its bucket and its settings are then exactly those of an honest start, so any rule that lets a majority start lets both. The node that keeps its commits needs the bucket within 3 s of its start to notice.
 
-**Tests.** `faults/test_moved_bucket.py`, whose second test is expected to fail, and `scenarios::losses::old_disks::copies` in the simulation. The tester's script required a majority to start on the moved bucket, so the first test replaces it.
+**Tests.** `faults/test_moved_bucket.py`, whose last test is expected to fail, `scenarios::losses::old_disks::copies` in the simulation, and `faults/scripts/old_folder_passes_for_current_after_a_clean_stop.py`.

@@ -38,7 +38,7 @@ This is an argument and a simulation, not a proof.
 | A backup of the bucket from before the stop | It lacks the stop's record |
 | A majority whose loss was accepted starts again | The record has the last epoch that was claimed. Without that, tokens would have removed a guard: such a majority used to wait for the others |
 
-**What it can't see:** a disk from one stop together with a copy of the bucket that was made during that same stop, [under the same URL](bug-338-old-folder-after-a-move.md).
+**What it can't see:** a disk from one stop together with a copy of the bucket that was made during that same stop, [unless a start on the other copy could write to both](bug-338-old-folder-after-a-move.md).
 
 ## May it stop?
 
