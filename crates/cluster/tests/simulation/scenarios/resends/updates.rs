@@ -180,6 +180,7 @@ fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_unless_another
                 let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
                 assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
                 world.sim.crash(&writer);
+                world.let_everything_pass();
             });
             let expected = if is_replaced { (None, 2) } else { (Some(Ok(0)), 1) };
             assert_eq!((outcome, world.name_of(1).await), expected, "guarded: {is_guarded}");
