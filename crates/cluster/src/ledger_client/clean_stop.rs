@@ -52,7 +52,7 @@ impl Record for Token {
 pub(super) struct Spending {
     /// The same in each of its tries.
     mark: OnceLock<u64>,
-    done: OnceCell<()>,
+    done: OnceCell<Option<u64>>,
 }
 
 impl LedgerClient {
@@ -75,19 +75,19 @@ impl LedgerClient {
         }
     }
 
-    /// Spends the disk's token, if it has one, and hands it to the groups. It can be broken off and called again.
-    async fn take_up_token(&self) -> Outcome<()> {
+    /// Spends the disk's token, if it has one, and hands it to the groups. Returns its id then. It can be broken off and called again.
+    async fn take_up_token(&self) -> Outcome<Option<u64>> {
         let once = async {
             let file = small_files::read(&*self.disk, FILE).await.ok().flatten();
             if let Some(token) = file.and_then(|file| bucket::decode::<Token>(FILE, &file).ok())
                 && self.spend(&token).await?
                 && self.spend_where_left(token.id).await
             {
-                self.note_spent(token.id, self.mark()).await.map_err(Fault::elsewhere)?;
                 self.root.resume(token.root);
                 self.groups.resume(token.groups);
+                return Ok(Some(token.id));
             }
-            Outcome::Ok(())
+            Outcome::Ok(None)
         };
         self.spending.done.get_or_try_init(|| once).await.copied()
     }
@@ -136,8 +136,14 @@ fn record(bucket: &Bucket, folder: &str, token: u64) -> String {
 
 /// The groups recover meanwhile, and need the token only if too few voters answer.
 pub async fn resume(ledger: Arc<LedgerClient>) {
-    while ledger.take_up_token().await.is_err() {
-        sleep(PATIENCE).await;
+    let token = loop {
+        match ledger.take_up_token().await {
+            Ok(token) => break token,
+            Err(_) => sleep(PATIENCE).await,
+        }
+    };
+    if let Some(token) = token {
+        ledger.note_spent(token).await;
     }
     copies::forget_spent(ledger).await;
 }

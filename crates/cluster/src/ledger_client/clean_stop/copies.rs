@@ -8,7 +8,7 @@
 //! | [small file](small_files) | holds |
 //! |---|---|
 //! | `stop-at` | the token's id, and the bucket's URL. Release 0.3.0 leaves none |
-//! | `spent` | the ids and marks of the tokens that were spent since all voters were last seen running |
+//! | `spent` | the ids and marks of the tokens that it has served with since all voters were last seen running |
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -31,6 +31,8 @@ const SPENT: &str = "spent";
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long it waits for a former bucket, which may be gone.
 const FORMER_PATIENCE: Duration = Duration::from_secs(5);
+/// How often it looks whether a group has recovered.
+const RECOVERING: Duration = Duration::from_millis(20);
 /// The first and the longest pause between two looks for the other voters.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 
@@ -74,9 +76,18 @@ impl LedgerClient {
         })
     }
 
-    /// Comes before the groups rely on the token.
-    pub(super) async fn note_spent(&self, token: u64, mark: u64) -> io::Result<()> {
-        write(&*self.disk, SPENT, [spent(&*self.disk).await?, vec![(token, mark)]].concat()).await
+    /// Waits until a group has recovered. A node that was only started on the wrong bucket has no commits to keep.
+    pub(super) async fn note_spent(&self, token: u64) {
+        let has_recovered =
+            || self.root.local(0).is_some() || (0..self.group_count).any(|group| self.groups.local(group).is_some());
+        while !has_recovered() {
+            sleep(RECOVERING).await;
+        }
+        let note =
+            async { write(&*self.disk, SPENT, [spent(&*self.disk).await?, vec![(token, self.mark())]].concat()).await };
+        if let Err(cause) = note.await {
+            tracing::warn!(%cause, "this start is not recorded in the data folder");
+        }
     }
 }
 
