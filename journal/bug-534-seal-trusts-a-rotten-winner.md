@@ -14,4 +14,4 @@
 
 **Left.** If most holders' copies rot unnoticed and the rest are lost, that is what [bug 443](bug-443-loser-of-a-lost-version.md) has left.
 
-**Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and `a_seal_keeps_a_loser_…` in the simulation.
+**Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and `a_seal_keeps_a_loser_…` in the simulation, which has not been run without the second fix.

@@ -15,4 +15,4 @@ Counting a client's next try from when its first took the place would let an aba
 
 **Cost.** A request that is past its horizon makes one more call in each round in which its team has committed something. If a client that names a revision gets its turn in a line of over 0.8 s, those that have waited so long behind it get a 503.
 
-**Tests.** `scenarios::resends::updates` in the simulation, and `faults/scripts/waiting_in_line_lets_a_write_undo_a_later_one.py`.
+**Tests.** `scenarios::resends::updates` in the simulation, and `faults/scripts/waiting_in_line_lets_a_write_undo_a_later_one.py`. The script fails without the fix, as do those of bugs 542 and 543. The simulation's cases were run only with it.
