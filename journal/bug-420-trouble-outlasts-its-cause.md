@@ -43,9 +43,20 @@ Such a node now dozes, makes no such query while it is short of CPU or has just 
 
 ## What is left
 
+The run of 130 nodes was not repeated with all of these, for want of an optimized build, and neither was that of a thousand. These are single runs of builds without optimization, on a busy machine:
+
+| Nodes that use half a core, and the fault | Before | After |
+|---|---|---|
+| 56; the bucket hangs | 14 requests failed | none failed |
+| 70; all pause | 183 failed, for about 30 s | 68 failed, nearly all in 15 s |
+| 70; one zone pauses | 76 failed, within 15 s | 15 failed within 10 s. **In another run the core was still full after a minute,** and 7 of the last 82 failed |
+
+Nodes whose weight is cut still wake, which may be what kept that core full.
+
 A store that is smaller still stays throttled ([bug 560](bug-560-looks-keep-a-tiny-store-throttled.md)).
 
 openraft takes a command only within 300 ms of a heartbeat that a majority has answered, and that can't be stretched while it runs. Starved voters keep their leader, but it still turns commands back while their round trips are that long.
+The test of a flood on starved nodes keeps its mark: such builds saved nothing in it, before or after, so it gave no verdict.
 
 ## Tests
 
