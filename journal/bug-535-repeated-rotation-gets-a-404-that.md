@@ -10,4 +10,4 @@
 
 **Cost.** In an outage a mistyped team's name can get a 503 where it got a 404.
 
-**Test.** `in_an_outage_no_repeated_removal_gets_a_404` in the simulation's `administration/access.rs`, and the script `repeated_rotation_gets_a_404_that_a_restore_undoes`.
+**Test.** `in_an_outage_no_repeated_removal_gets_a_404` in the simulation's `administration/access.rs`.

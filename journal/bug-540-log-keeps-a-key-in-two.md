@@ -10,4 +10,4 @@
 
 **Cost.** A trace's id and a span's with only punctuation between them look like a key in two pieces, and are redacted in a query. So are three spans' ids.
 
-**Test.** `the_log_has_no_key_in_two_pieces` in `contract/request_log.rs`, `test_no_audit_line_has_a_secret_that_is_given_as_a_name` in `faults/test_access.py`, and the script `log_keeps_a_key_in_two_pieces`.
+**Test.** `the_log_has_no_key_in_two_pieces` in `contract/request_log.rs`, `test_no_audit_line_has_a_secret_that_is_given_as_a_name` in `faults/test_access.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 64 KB for each group. A leader that runs 0.3.0 still waits for a whole new checkpoint.
 
-**Test.** `with_a_slow_bucket_a_revocation_is_confirmed_while_others_keep_coming` in the simulation's `administration/access.rs`, and the script `steady_revocations_are_never_confirmed_by_a_slow_bucket`.
+**Test.** `with_a_slow_bucket_a_revocation_is_confirmed_while_others_keep_coming` in the simulation's `administration/access.rs`.
