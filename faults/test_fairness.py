@@ -14,7 +14,7 @@ from collections import Counter, deque
 
 import pytest
 
-from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
 from rig.client import PROTOBUF, call, open_trace, raw_post
 from rig.load import Strangers, expect_within_2x, judge_rounds, searching, steady
 from rig.otlp import prose, random_ids, request, span
@@ -101,15 +101,14 @@ def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 600)
 
 
-@takes(55, cores=4, load_cores=2)
+@takes(35, cores=4, load_cores=2)
 def test_the_start_of_a_flood_does_not_slow_other_teams(rig):
     """Its first second, after each pause in which the nodes forget it. Three nodes share two cores."""
     site = rig.cluster()
     sent = raw_post("/v1/search", loud_team(site), {"q": "a"})
-    expect_within_2x(rig, site, lambda _: sent, 600, stretches=[1], floods=3)
+    expect_within_2x(rig, site, lambda _: sent, 600, stretches=[1])
 
 
-@bug(88)
 @takes(40, cores=5, load_cores=2)
 def test_the_start_of_a_flood_of_large_writes_does_not_slow_other_teams(rig):
     """Its first second. Three nodes share three cores."""
@@ -122,7 +121,8 @@ def test_the_start_of_a_flood_of_large_writes_does_not_slow_other_teams(rig):
 def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
     """One span a request, 600 at a time. Three nodes share three cores."""
     site = rig.cluster()
-    expect_within_2x(rig, site, with_new_ids(site.team("loud"), [span(MARK, 1, {"text": prose(200)})]), 600, 4, [6])
+    make = with_new_ids(site.team("loud"), [span(MARK, 1, {"text": prose(200)})])
+    expect_within_2x(rig, site, make, 600, stretches=[1, 3, 6])
 
 
 @takes(50, cores=5, load_cores=2)
@@ -130,7 +130,7 @@ def test_a_flood_of_repeated_text_does_not_slow_other_teams(rig):
     """0.9 MB a request, 96 at a time. Three nodes share three cores."""
     site, text = rig.cluster(), prose(7000)
     make = with_new_ids(site.team("loud"), [span(MARK, i, {"text": text}) for i in range(1, 21)])
-    expect_within_2x(rig, site, make, 96, 2, [8])
+    expect_within_2x(rig, site, make, 96, stretches=[2, 8])
 
 
 @takes(60, cores=3)

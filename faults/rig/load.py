@@ -190,27 +190,20 @@ def judge_rounds(play: Callable[[], tuple[bool | None, str]]) -> None:
 
 
 def expect_within_2x(
-    rig: Rig,
-    site: Site,
-    make: Callable[[int], bytes],
-    at_once: int,
-    onset: float = 0,
-    stretches: Sequence[float] = (5, 5),
-    floods: int = 1,
+    rig: Rig, site: Site, make: Callable[[int], bytes], at_once: int, stretches: Sequence[float] = (5, 5)
 ) -> None:
-    """Promise 6: in each of these stretches after a flood's `onset`, quiet teams' median is within 2x of unloaded.
+    """Promise 6: in each of these stretches from a flood's start, quiet teams' median is within 2x of unloaded.
 
     That is the mean of the medians right before and after the round. A round over 2x says nothing if other programs took
     a tenth of the cores, or if the machine's speed changed: those medians are a third apart, and the worse would excuse it.
-    A second has too few searches to judge by, so a round may have several `floods`, of which the middle one counts.
+    Otherwise one over 4x for three seconds is no stall of the machine, and no other round makes up for it.
     """
     quiet = Quiet(rig, site)
     time.sleep(4)
     unloaded = [quiet.median_ms(3)]
 
-    def measure() -> tuple[float, bool]:
-        statuses = flood(rig, site, make, at_once, onset + sum(stretches), first=len(unloaded) * 40_000)
-        time.sleep(onset)
+    def play() -> tuple[bool | None, str]:
+        statuses = flood(rig, site, make, at_once, sum(stretches), first=len(unloaded) * 40_000)
         strangers = Strangers(rig.lane)
         during = [quiet.median_ms(seconds) for seconds in stretches]
         taken, seen = strangers.share(), statuses()
@@ -223,11 +216,12 @@ def expect_within_2x(
         if worse == math.inf:
             raise Fault("quiet teams were refused while there was no flood")
         factor = max(during) / statistics.mean((better, worse))
-        return factor, taken > 0.1 or (worse > better * 4 / 3 and max(during) <= 2 * worse)
-
-    def play() -> tuple[bool | None, str]:
-        factor, is_noise = sorted(measure() for _ in range(floods))[floods // 2]
-        return None if factor > 2 and is_noise else factor <= 2, f"others' median was {factor:.1f}x unloaded"
+        figure = f"others' median was {factor:.1f}x unloaded"
+        if factor > 2 and (taken > 0.1 or (worse > better * 4 / 3 and max(during) <= 2 * worse)):
+            return None, figure
+        if any(seconds >= 3 and ms > 4 * worse for seconds, ms in zip(stretches, during, strict=True)):
+            raise Fault(figure)
+        return factor <= 2, figure
 
     judge_rounds(play)
 

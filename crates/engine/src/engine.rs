@@ -20,6 +20,7 @@ use crate::{
     Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
+    cancel,
     door::{Doors, Kind, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
     lines::Lines,
     memory::Memory,
@@ -72,6 +73,8 @@ pub(crate) struct Parts {
     prefetch: Arc<Prefetch>,
     runtime: Handle,
     works: AtomicU64,
+    /// All are one request, so the oldest goes first. Otherwise new ones would pass those whose signature is made.
+    handshakes: Arc<Account>,
     meters: Meters,
 }
 
@@ -128,6 +131,7 @@ impl Engine {
             reader,
             runtime,
             works: AtomicU64::new(0),
+            handshakes: Account::new(Class::Search, CONNECTING, 0),
             meters: Meters::default(),
         })))
     }
@@ -265,7 +269,9 @@ impl Engine {
     /// Runs a client's handshake in the turns that all handshakes share, and off the event loops: a signature can take milliseconds.
     pub async fn handshake<T: Send + 'static>(&self, handshake: BoxFuture<'static, T>) -> T {
         let Some(pool) = &self.0.pool else { return handshake.await };
-        pool.spawn(Account::new(Class::Search, CONNECTING, self.next_number()), Length::Long, handshake).await
+        self.0.handshakes.renew(0);
+        let (handshake, _caller) = cancel::with_guard(handshake);
+        pool.spawn(self.0.handshakes.clone(), Length::Long, handshake).await
     }
 
     /// An account for a seal, which goes before the rest of upkeep.

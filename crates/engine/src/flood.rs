@@ -20,6 +20,8 @@ const KEPT: Duration = Duration::from_secs(10);
 const LARGE: (Duration, usize) = (Duration::from_millis(1), 1 << 20);
 /// So many of those at a time fill a node.
 const LARGE_AT_ONCE: f64 = 2.0;
+/// More of them than this that queue need no slow search to prove them a flood.
+const RUSH: usize = 16;
 /// With searches this close together, a limit that is too low soon rises.
 const FREQUENT: Duration = Duration::from_millis(500);
 
@@ -31,8 +33,18 @@ pub(crate) struct Load {
     pub inside: usize,
     /// The memory that those hold.
     pub bytes: usize,
-    /// How many requests the other teams have.
+    /// How many writes the other teams have.
     pub others: usize,
+}
+
+impl Load {
+    fn is_bulky(&self) -> bool {
+        self.bytes > LARGE.1 * self.inside
+    }
+
+    fn dominates(&self, searches: usize) -> bool {
+        self.writes > DOMINANCE * (self.others + searches)
+    }
 }
 
 /// A search that has ended.
@@ -42,6 +54,8 @@ pub(crate) struct Search {
     pub cpu: Duration,
     /// It was one of so many of its team's.
     pub at_once: usize,
+    /// How many were under way of teams other than this and the one that writes most.
+    pub beside: usize,
 }
 
 pub(crate) struct FloodLimit {
@@ -49,7 +63,8 @@ pub(crate) struct FloodLimit {
     usual: Duration,
     /// The limit, and when it ends.
     limit: Option<(f64, Instant)>,
-    last_search: Option<Instant>,
+    /// When the last search ended, and how many were under way then. Its own team's count as one.
+    last_search: Option<(Instant, usize)>,
     /// When the first of the present run of slow searches ended.
     slow_since: Option<Instant>,
     /// The moving mean of a write's CPU time, on all nodes.
@@ -71,38 +86,51 @@ impl FloodLimit {
         self.limit.filter(|(_, end)| now < *end).map_or(usize::MAX, |(limit, _)| limit as usize)
     }
 
-    pub fn wrote(&mut self, cpu: Duration, waited: Duration) {
+    /// Learns from a write. Large ones that queue beside frequent searches start a limit at once: waiting for a slow search on
+    /// every node would take a third of a flood's first second.
+    pub fn wrote(&mut self, cpu: Duration, waited: Duration, load: impl FnOnce() -> Option<Load>, now: Instant) {
         self.write_cpu = (self.write_cpu * 3 + cpu) / 4;
         self.waited = (self.waited * 15 + waited) / 16;
+        if let Some((_, searches)) = self.last_search.filter(|&(at, _)| now - at < FREQUENT)
+            && self.waited.min(waited) > STANDING_QUEUE
+            && self.get(now) == usize::MAX
+            && load().is_some_and(|load| load.is_bulky() && load.inside > RUSH && load.dominates(searches))
+        {
+            self.limit = Some((LARGE_AT_ONCE, now + KEPT));
+        }
     }
 
     fn are_large(&self, load: &Load) -> bool {
-        self.write_cpu > LARGE.0 || load.bytes > LARGE.1 * load.inside
+        self.write_cpu > LARGE.0 || load.is_bulky()
     }
 
-    fn is_flood(&self, load: &Load) -> bool {
-        self.waited > if self.are_large(load) { SHORT_QUEUE } else { STANDING_QUEUE }
-            && load.writes > DOMINANCE * load.others
+    fn is_flood(&self, load: &Load, searches: usize) -> bool {
+        self.waited > if self.are_large(load) { SHORT_QUEUE } else { STANDING_QUEUE } && load.dominates(searches)
     }
 
     /// Learns from a search that read nothing from the store. One that takes twice the usual time starts a limit, which then
     /// settles where one in six takes half as long again: the node doesn't see all of a search's waits.
-    pub fn searched(&mut self, Search { team, took, cpu, at_once }: Search, load: Option<Load>, now: Instant) {
-        if self.get(now) < usize::MAX && load.as_ref().is_some_and(|load| load.team == team) {
+    pub fn searched(&mut self, Search { team, took, cpu, at_once, beside }: Search, load: Option<Load>, now: Instant) {
+        // The writer's own searches wait for its tails, and may be a flood themselves.
+        if load.as_ref().is_some_and(|load| load.team == team) {
             return;
         }
         // It has shared the cores with the others of its team.
         let cpu = cpu * at_once as u32;
-        let flood = load.filter(|load| self.is_flood(load));
-        let is_frequent = self.last_search.replace(now).is_some_and(|last| now - last < FREQUENT);
+        // Searches that run side by side have all met the same load, so they share one step.
+        let step = |factor: f64| factor.powf(1.0 / at_once as f64);
+        // What is usual must not follow a flood that is yet to be found out.
+        let pace =
+            if self.get(now) > 1 && load.as_ref().is_some_and(|load| load.dominates(beside + 1)) { 1.01 } else { 1.05 };
+        let flood = load.filter(|load| self.is_flood(load, beside + 1));
+        let is_frequent = self.last_search.replace((now, beside + 1)).is_some_and(|(last, _)| now - last < FREQUENT);
         // What is slow beside a single write is not slow because of the flood.
         if flood.as_ref().is_none_or(|flood| self.get(now) == 1 && flood.inside <= 1) {
-            let factor = if took > self.usual + cpu { 1.05 } else { 1.0 / 1.05 };
-            self.usual = self.usual.mul_f64(factor).max(Duration::from_micros(100));
+            let factor = if took > self.usual + cpu { pace } else { 1.0 / pace };
+            self.usual = self.usual.mul_f64(step(factor)).max(Duration::from_micros(100));
         }
         match flood {
             None => (self.limit, self.slow_since) = (None, None),
-            Some(flood) if flood.team == team => {}
             Some(flood) => {
                 let limit = self.limit.filter(|(_, end)| now < *end).map_or(f64::INFINITY, |(limit, _)| limit);
                 let borne = if limit < flood.writes as f64 { 1.5 } else { 2.0 };
@@ -115,8 +143,6 @@ impl FloodLimit {
                 // Halving its way down to what large writes need would take several more slow searches.
                 let most =
                     if limit.is_infinite() && is_frequent && self.are_large(&flood) { LARGE_AT_ONCE } else { limit };
-                // Searches that run side by side have all met the same limit, so they share one step.
-                let step = |factor: f64| factor.powf(1.0 / at_once as f64);
                 let limit = match is_slow {
                     true => (limit.min(flood.inside as f64) * step(0.5)).clamp(1.0, most),
                     false => limit * step(1.15),

@@ -139,7 +139,8 @@ impl Doors {
         let Place { account, arrived, since, .. } = place;
         let (writes, took) = match &self.kind {
             Kind::Writes(_) => {
-                return self.flood.lock().wrote(account.total().cpu, *since - *arrived + account.queued_inside());
+                let (cpu, waited) = (account.total().cpu, *since - *arrived + account.queued_inside());
+                return self.flood.lock().wrote(cpu, waited, || self.heaviest(), Instant::now());
             }
             Kind::Searches(writes) => (writes, since.elapsed()),
             // A scan may stay for as long as its client reads.
@@ -152,14 +153,13 @@ impl Doors {
         if crowds || cost.store_requests > 0 {
             return;
         }
-        let own = self.requests_of(account);
-        let load = writes.heaviest().map(|load| {
-            // Neither a team that searches in parallel nor the writer's own searches make a burst of many teams.
-            let state = self.state.lock();
-            let rest = state.requests().saturating_sub(own + state.requests_of(Class::Search, load.team));
-            Load { others: load.others + 1 + rest, ..load }
-        });
-        let search = Search { team: account.team, took, cpu: cost.cpu, at_once: own.max(place.own).max(1) };
+        // Neither a team that searches in parallel nor the writer's own searches make a burst of many teams.
+        let (load, state) = (writes.heaviest(), self.state.lock());
+        let own = state.requests_of(Class::Search, account.team);
+        let writers = load.as_ref().map_or(0, |load| state.requests_of(Class::Search, load.team));
+        let beside = state.requests().saturating_sub(own + writers);
+        drop(state);
+        let search = Search { team: account.team, took, cpu: cost.cpu, at_once: own.max(place.own).max(1), beside };
         writes.flood.lock().searched(search, load, Instant::now());
         let limit = writes.flood_limit();
         writes.state.lock().all().for_each(|door| door.adjust(|control, _| control.heavy = limit));

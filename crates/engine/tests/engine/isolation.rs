@@ -111,6 +111,36 @@ async fn a_flood_of_searches_gets_no_writes_of_another_team_limited() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writers_own_slow_searches_do_not_keep_its_flood_from_being_limited() {
+    let (engine, mut writes) = (engine(limits()), Vec::new());
+    for _ in 0..32 {
+        writes.push(engine.admit(1, Class::Ingest).await.unwrap());
+    }
+    for _ in 0..100 {
+        ask(&engine, 1, Request::Page, ms(50), ms(0)).await.unwrap();
+    }
+    join_all((0..100).map(|_| ask(&engine, 1, Request::Write, ms(30), ms(20)))).await;
+    ask(&engine, 2, Request::Page, ms(10), ms(0)).await.unwrap();
+    assert!(engine.admit(1, Class::Ingest).now_or_never().is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rush_of_large_writes_is_limited_once_it_queues_if_others_are_searching() {
+    for (searched_before, queued, is_limited) in [(100, 50, true), (1_000, 50, false), (100, 5, false)] {
+        let (engine, mut writes) = (engine(limits()), Vec::new());
+        ask(&engine, 2, Request::Page, ms(1), ms(0)).await.unwrap();
+        sleep(ms(searched_before)).await;
+        for _ in 0..40 {
+            let work = engine.admit(1, Class::Ingest).await.unwrap();
+            work.charge_remote(Stats { queued: ms(queued), ..Stats::default() });
+            writes.push((work.reserve(2 << 20).await.unwrap(), work));
+        }
+        writes.truncate(32);
+        assert_eq!(engine.admit(1, Class::Ingest).now_or_never().is_none(), is_limited);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn large_writes_that_hardly_queue_are_limited_by_two_slow_searches_in_a_row() {
     for (bytes, searches, let_in) in [(2 << 20, [9, 1, 9], 32), (2 << 20, [1, 9, 9], 2), (1 << 16, [9, 9, 9], 32)] {
         let (engine, mut writes) = (engine(limits()), Vec::new());
@@ -170,4 +200,22 @@ async fn a_handshake_keeps_off_the_event_loop_and_is_charged() {
     while engine.cpu_spent(Class::Search).is_zero() {
         sleep(ms(1)).await;
     }
+}
+
+#[tokio::test]
+async fn a_handshake_that_has_begun_ends_before_later_ones_begin() {
+    let (engine, (tell, told)) = (engine(Limits { inline: false, cores: 1, ..limits() }), std::sync::mpsc::channel());
+    let handshake = |number: u32| {
+        let (work, tell) = (engine.work(1, Class::Search), tell.clone());
+        let steps = async move {
+            tell.send(number).unwrap();
+            let signed = work.thread_cpu() + ms(3);
+            while work.thread_cpu() < signed {}
+            tokio::task::yield_now().await;
+            tell.send(number).unwrap();
+        };
+        engine.handshake(steps.boxed())
+    };
+    join_all((0..8).map(handshake)).await;
+    assert!(told.try_iter().is_sorted());
 }
