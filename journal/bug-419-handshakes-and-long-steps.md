@@ -6,7 +6,7 @@ A model tester found it. Its first part, [a long usage text](bug-419-long-usage-
 
 With an RSA certificate of 4,096 bits, one team's clients connected anew for each search. Other teams' median went from 3.4 ms to 174, and the node lost a ledger group's lead. Each signature held the event loop, in order of arrival.
 
-Handshakes now run on the pool's threads, as one team of their own (`Engine::handshake`). They are not among those without a key, since health checks are. The others' median was then 4.2 ms, between unloaded ones of 5.3 and 4.7.
+Handshakes now run on the pool's threads, as one team of their own (`Engine::handshake`). They are not among those without a key, since health checks are. They are also one request, so that new ones don't pass those whose signature is made. The others' median was then 4.2 ms, between unloaded ones of 5.3 and 4.7.
 
 ## Long steps
 
@@ -39,4 +39,4 @@ A handshake crosses to a thread of low priority for each of its steps, and waits
 
 ## Tests
 
-The last three in `engine/tests/engine/isolation.rs`, and the script `overload_tls_handshakes_slow_others`.
+The last four in `engine/tests/engine/isolation.rs`, and the script `overload_tls_handshakes_slow_others`.

@@ -38,7 +38,7 @@ Floods of writes are still felt at their start. Three nodes shared three cores o
 | one span, 600 at a time | About 2x for 3 s | A steady writer that catches up looks the same to the probes, so the rest waits for slow searches |
 | one span, from 3,000 new connections | 20x in the first second, in one run | Accepting them and refusing their requests is work that no rest holds back |
 
-`the_start_of_a_flood_of_large_writes_does_not_slow_other_teams` is expected to fail.
+[Bug 418](bug-418-floods-of-writes.md) took up the first two.
 
 The thresholds are parts of the cores that a node expects. While other programs took most of those, twelve clients stayed below them, and took others' median to 2.1-2.5x. On a quieter machine the same clients gave 0.9-1.0x.
 

@@ -223,7 +223,7 @@ So are all writes while searches are rare, since only quick searches raise a lim
 | **the first cut to two** | 1.23-1.44x | 445-595 |
 
 The fault test's own two rounds then gave 1.7x and 1.4x. It had also passed before the change, at 2.0x and 1.4x.
-In a whole run of CI it then failed, with 1.8, 2.4, 1.4, 1.7 and 2.0x. So the bug is not cured, and its test is still expected to fail.
+In a whole run of CI it then failed, with 1.8, 2.4, 1.4, 1.7 and 2.0x. So that did not cure it. [Bug 418](bug-418-floods-of-writes.md) has what followed.
 
 ## Starved nodes
 
