@@ -18,7 +18,7 @@ All readers of a team queued for one Tokio mutex, and whoever held it made the n
 |---|---|---|
 | A team's barrier | The team, keys across teams, its seals and writes | Rounds |
 | The members' time, and the bucket's | All teams of a node: annotations, the request log, keys across teams, retention | Rounds, and no wait while the last reading holds |
-| The comparison with witnesses after a standstill | All teams' overtaken writes | Rounds |
+| The comparison with witnesses after a standstill | All teams' overtaken writes, and no search | **Still a lock.** It was not shown to delay anyone, and has no test |
 | The call that followers wait for | The team, and keys across teams | One for each who pays |
 | A lane, an extent's records, a tail's write lock | One team's writes. Its searches wait for one step | As it was |
 | The bucket's checks, replays, slots for seals | Tasks on the event loop, which need no turn to go on | As it was |

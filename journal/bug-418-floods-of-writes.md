@@ -12,7 +12,7 @@ One team sent requests of 0.9 MB on 96 connections, to three nodes with one core
 | count, 30 at once | 3.6x | 1.8x |
 | ask for top 20s, 30 at once | 2.2x | 1.6x |
 | ask for top 20s, in the flood's first second | 1.3-4.0x in six rounds | 1.2-1.8x in twelve |
-| count, while the writer also floods with searches | 2.1-2.4x with the first four changes below | 1.9x |
+| count, while the writer also floods with searches | 2.1-2.4x without the last two changes below | 1.9x |
 
 The last two figures after are of a build without link-time optimization.
 
@@ -48,7 +48,7 @@ A team with three quarters of a node's requests and large writes is limited soon
 ## Tests
 
 Five in `engine/tests/engine/isolation.rs` that are about writes being limited. The old engine failed the four that were run on it; the one of a rush came later.
-`the_start_of_a_flood_of_large_writes_does_not_slow_other_teams` is no longer expected to fail.
+`the_start_of_a_flood_of_large_writes_does_not_slow_other_teams` passed five runs of five, with ten rounds of 1.0-1.9x, and is no longer expected to fail. Those runs were without link-time optimization.
 
 The fault tests of promise 6 became stricter, since steady floods now give 0.9-1.4x. Every flood is judged from its start, the first and coldest too, and a round over 4x for three seconds on a quiet machine fails at once.
 They still forgive one round over 2x if four keep it, and skip on a noisy machine: a second has only 30 searches.
