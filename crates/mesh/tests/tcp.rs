@@ -549,3 +549,17 @@ async fn a_long_reply_stays_with_its_sender_until_it_is_asked_for_or_declined() 
     assert_eq!(wanted.reply.await.unwrap(), reply);
     until(|| Arc::strong_count(&kept) == 1).await;
 }
+
+#[tokio::test]
+async fn a_server_that_waits_to_be_spoken_to_is_not_taken_for_a_paused_node() {
+    let (paused, web) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (net, addresses) = (node().await, [&paused, &web].map(address_of));
+    tokio::spawn(async move {
+        let (mut stream, mut request) = (web.accept().await.unwrap().0, Vec::new());
+        while !request.ends_with(b"\r\n\r\n") {
+            request.push(stream.read_u8().await.unwrap());
+        }
+        stream.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await.unwrap();
+    });
+    assert_eq!(join_all(addresses.iter().map(|address| net.is_stalled(address))).await, [true, false]);
+}

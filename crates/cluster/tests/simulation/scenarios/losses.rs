@@ -1,6 +1,7 @@
 //! After a loss is accepted, nothing that a survivor remembers of the lost end is mistaken for something new.
 
 mod folders;
+mod kept;
 mod listed;
 mod notes;
 mod old_disks;

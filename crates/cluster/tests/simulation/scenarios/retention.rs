@@ -4,6 +4,7 @@ mod cursors;
 mod dates;
 mod kinds;
 mod notes;
+mod open;
 mod probation;
 mod skew;
 

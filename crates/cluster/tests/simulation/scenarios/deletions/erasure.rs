@@ -242,6 +242,30 @@ fn an_object_that_cannot_be_deleted_is_named_and_keeps_no_earlier_deletion_pendi
         world.bucket.lock(Vec::new());
         world.until_pending(0).await;
         assert_eq!(world.obstacle().await, None);
-        assert!(world.bucket.data().await.iter().all(|object| !locked.contains(&object.location)));
+        // Only the object of the deleted ids is left.
+        let left = world.bucket.data().await;
+        assert!(matches!(&left[..], [ids] if !locked.contains(&ids.location)), "{left:?}");
+        assert_eq!(world.team_statuses().await[TEAM].segments, 0);
     });
+}
+
+#[test]
+fn a_missing_segment_keeps_no_object_that_it_has_not_replaced() {
+    for is_sealed_later in [false, true] {
+        play(1, calm(), async |world| {
+            let (sound, mut missing) = (world.seal_pair(1).await, world.seal_pair(3).await);
+            wait(6_000).await;
+            let before = world.bucket.data().await.len();
+            world.delete_trace(1).await;
+            world.until("it is rewritten", async || (world.bucket.data().await.len() > before).then_some(())).await;
+            wait(500).await;
+            if is_sealed_later {
+                missing = world.seal_pair(5).await;
+            }
+            world.bucket.objects().delete(&missing).await.unwrap();
+            assert!(world.has(&sound).await);
+            world.restart_all().await;
+            world.until_gone(&sound, 120).await;
+        });
+    }
 }

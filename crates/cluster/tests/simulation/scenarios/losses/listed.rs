@@ -118,6 +118,15 @@ fn an_unchecked_span_stays_in_the_bucket_until_its_replay_is_sealed() {
 
 #[test]
 fn a_snapshot_from_before_the_replay_of_an_unchecked_span_expires() {
+    save_an_unchecked_span_after_a_snapshot(false);
+}
+
+#[test]
+fn a_snapshot_from_before_the_import_of_an_unchecked_span_expires() {
+    save_an_unchecked_span_after_a_snapshot(true);
+}
+
+fn save_an_unchecked_span_after_a_snapshot(is_imported: bool) {
     play_with_a_missing_segment(&[], async |world, machines, put_back| {
         let search = async |start, at: Option<String>, after: Option<String>| {
             let filter = Filter { start, ..Filter::default() };
@@ -128,6 +137,9 @@ fn a_snapshot_from_before_the_replay_of_an_unchecked_span_expires() {
         };
         let snapshot = search(recent(2).key.start, None, None).await.unwrap().snapshot;
         put_back.await;
+        if is_imported {
+            assert_eq!(world.import(named(update())).await.cleared, 1);
+        }
         world.assert_the_update_is_replayed().await;
         assert_eq!(search(0, Some(snapshot.clone()), None).await.err(), Some(tidewrack_cluster::Error::CursorExpired));
         assert!(search(0, None, Some(snapshot)).await.unwrap().hits.iter().any(|(hit, _)| hit.key == update().key));
@@ -267,8 +279,8 @@ fn a_missing_object_of_the_lost_and_found_refuses_only_the_searches_that_need_it
     });
 }
 
-#[test]
-fn a_record_that_can_not_become_spans_is_kept_raw_until_it_is_discarded() {
+/// The holders' logs end with a record that can't be decoded. It must stay in the bucket until `remove` has run, and no longer.
+fn play_with_a_raw_record(remove: impl AsyncFnOnce(&World, &Machine)) {
     play_with_ledger_nodes(async |world, machines| {
         const GARBAGE: &[u8] = b"no record of any format";
         world.seal_each([1]).await;
@@ -290,13 +302,29 @@ fn a_record_that_can_not_become_spans_is_kept_raw_until_it_is_discarded() {
         let is_kept = async || world.found_objects().await.iter().any(|(_, content)| content.ends_with(GARBAGE));
         assert!(is_kept().await);
         world.bucket.release();
+        wait(60_000).await;
+        assert!(is_kept().await);
+        remove(world, &machines[3]).await;
+        world.until("it has left the bucket", async || (!is_kept().await).then_some(())).await;
+    });
+}
+
+#[test]
+fn a_record_that_can_not_become_spans_is_kept_raw_until_it_is_discarded() {
+    play_with_a_raw_record(async |world, via| {
         let name = world.team_name().await;
         let discard = async move |node: Node| {
             let listed = node.list_found(&name, &Selection::default()).await?;
             node.discard_found(&name, &Selection::default()).await.map(|_| listed.unreadable.len())
         };
-        assert_eq!(machines[3].ask(discard).await, Some(Ok(1)));
-        world.until("it has left the bucket", async || (!is_kept().await).then_some(())).await;
+        assert_eq!(via.ask(discard).await, Some(Ok(1)));
+    });
+}
+
+#[test]
+fn a_raw_record_expires() {
+    play_with_a_raw_record(async |world, via| {
+        assert_eq!(world.set_retention(TEAM, via, Some(seconds(1))).await, Some(Ok(())));
     });
 }
 
@@ -316,4 +344,35 @@ fn the_copies_of_a_command_that_was_broken_off_leave_the_bucket_once_the_voters_
         world.until_erased(span(2)).await;
         assert_eq!(world.spans().await, [1, 2].map(span));
     });
+}
+
+#[test]
+fn a_seal_that_keeps_its_losers_leaves_out_those_of_deleted_traces() {
+    let mut has_kept = false;
+    for down in 3..6 {
+        play_with_ledger_nodes(async |world, machines| {
+            let (late, via) = (Version::new(3, 1, 1_000), &machines[3 + (down + 1) % 3]);
+            assert!(world.delete(TEAM, via, trace(3)).await);
+            world.save_via(via, &[finished(span(1))]).await;
+            world.save_via(via, &[late]).await;
+            world.save_via(via, &[span(1), span(2), finished(late)]).await;
+            // The seal begins again beside a second extent, which one holder lacks and the others don't tell of.
+            world.sim.intercept(|message| only_if(is(message, Service::HoldsSound), Verdict::Lose));
+            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+            tokio::time::timeout(seconds(1), via.ask(async |node| node.compact().await)).await.ok();
+            world.until_held().await;
+            world.sim.crash(&machines[down].addr);
+            world.save_via(via, &[span(4)]).await;
+            world.cut_the_power();
+            world.bucket.release();
+            machines.iter().for_each(|machine| world.boot(machine));
+            for _ in 0..30 {
+                wait(1_000).await;
+                has_kept |= world.bucket_has(span(1)).await;
+                assert!(!world.bucket_has(late).await && !world.bucket_has(finished(late)).await);
+            }
+            world.let_everything_pass();
+        });
+    }
+    assert!(has_kept);
 }

@@ -307,3 +307,27 @@ fn a_drain_that_had_counted_on_the_lost_nodes_is_called_off() {
         });
     }
 }
+
+#[test]
+fn a_loss_is_accepted_though_the_record_of_the_founding_has_expired() {
+    use futures::TryStreamExt;
+    use object_store::{ObjectStore, ObjectStoreExt};
+
+    for is_restarted in [false, true] {
+        play_with_ledger_nodes(async |world, machines| {
+            world.seal_each([1]).await;
+            world.save(TEAM, &[span(2)]).await;
+            machines[..3].iter().for_each(|voter| world.switch_off(voter));
+            let all: Vec<_> = world.bucket.objects().list(None).try_collect().await.unwrap();
+            let record = all.iter().find(|object| object.location.filename() == Some("formed")).unwrap();
+            world.bucket.objects().delete(&record.location).await.unwrap();
+            if is_restarted {
+                world.cut_the_power();
+                machines[3..].iter().for_each(|holder| world.boot(holder));
+            }
+            wait(2_000).await;
+            world.accept_loss_via(&machines[3], true).await.unwrap();
+            assert_eq!(world.spans().await, [1, 2].map(span));
+        });
+    }
+}

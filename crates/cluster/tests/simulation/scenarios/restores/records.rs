@@ -425,3 +425,47 @@ fn no_backup_goes_to_an_old_copy_of_a_first_url_beside_the_original_second() {
         assert!(run(&copy).await.unwrap_err().to_string().contains("mixes a backup with a copy"));
     });
 }
+
+#[test]
+#[should_panic(expected = "bug 307")]
+fn a_backup_to_a_fresh_copy_of_a_first_url_beside_the_original_second_leaves_the_original_whole() {
+    play(1, calm(), async |world| {
+        let [first, second] = &[(); 2].map(|()| Bucket::new(world.sim.rng()));
+        let run = async |first: &Bucket| {
+            let (to, random) = (Bucket::spread(&[first, second]), world.random(|rng| rng.bits()));
+            backup(&world.bucket.store(None), &to, random, false).await
+        };
+        let check = async || restore(&Bucket::spread(&[first, second]), SECRET, [1; 32], Restore::default()).await;
+        world.seal_each(1..=3).await;
+        run(first).await.unwrap();
+        check().await.unwrap();
+        world.admin("a merge begins", async |node| node.compact().await).await;
+        world.until_segments(1).await;
+        world.flush().await;
+        run(&first.copy()).await.ok();
+        assert_eq!(check().await.err().map(|error| error.to_string()), None, "bug 307");
+    });
+}
+
+#[test]
+fn a_backup_without_its_first_records_is_updated_but_only_by_its_cluster() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let kept = Bucket::new(world.sim.rng());
+        world.try_backup(&kept).await.unwrap();
+        take_away_first_records(&kept).await;
+        assert!(backup(&kept.store(None), &kept.store(None), 1, false).await.is_err());
+        let stranger = world.newcomers(1, calm(), &Bucket::new(world.sim.rng()));
+        stranger.start_all().await;
+        assert!(stranger.try_backup(&kept).await.is_err());
+        stranger.stop_all();
+        let live = world.bucket.copy();
+        take_away_first_records(&live).await;
+        assert!(world.try_backup(&live).await.is_err());
+        for id in [2, 3] {
+            world.seal_each([id]).await;
+            world.try_backup(&kept).await.unwrap();
+        }
+        assert_eq!(world.spans_in(&kept).await, [1, 2, 3].map(span));
+    });
+}

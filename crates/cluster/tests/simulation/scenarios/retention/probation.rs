@@ -14,13 +14,13 @@ impl World {
     }
 
     /// Moves every clock from one day to another.
-    fn move_date(&self, from: u32, to: u32) {
+    pub(super) fn move_date(&self, from: u32, to: u32) {
         self.machines().iter().for_each(|machine| set_clock(machine, to.into()));
         self.bucket.advance_clock(DAY * to);
         self.bucket.turn_clock_back(DAY * from);
     }
 
-    async fn restart_on_day(&self, from: u32, to: u32) {
+    pub(super) async fn restart_on_day(&self, from: u32, to: u32) {
         self.move_date(from, to);
         self.stop_for(seconds(1)).await;
         wait(10_000).await;
@@ -297,4 +297,24 @@ fn what_an_old_date_brought_back_is_hidden_again_though_the_retention_was_made_l
             assert_eq!(world.retained().await, [span(2)]);
         });
     }
+}
+
+#[test]
+fn a_first_retention_after_a_restore_under_a_wrong_date_erases_nothing() {
+    play(1, calm(), async |world| {
+        world.offer(&[aged(1, 31), span(2)]).await;
+        world.flush().await;
+        world.sim.power_loss(&world.any().addr);
+        let asked = tidewrack_cluster::Restore { confirmed: true, ..Default::default() };
+        tidewrack_cluster::restore(&world.bucket.store(None), crate::world::SECRET, [1; 32], asked).await.unwrap();
+        let restored = World::new(&world.sim, "r", 1, calm(), world.bucket.clone());
+        restored.clients.inherit_keys(&world.clients);
+        restored.restart_on_day(0, 40).await;
+        restored.retain_days(&restored.any(), Some(30)).await;
+        restored.seal_and_merge().await;
+        assert_eq!(restored.retained().await, []);
+        restored.put_the_date_right();
+        wait(10_000).await;
+        assert_eq!(restored.retained().await, [span(2)]);
+    });
 }

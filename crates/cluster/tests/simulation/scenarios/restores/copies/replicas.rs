@@ -90,3 +90,20 @@ fn no_seal_into_a_replica_counts_while_a_third_node_is_down() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 303")]
+fn what_all_nodes_have_sealed_in_a_replica_is_found_once_they_are_led_back() {
+    play(3, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.fail_over_to(&world.bucket.copy());
+        world.seal_each([2]).await;
+        wait(30_000).await;
+        world.fail_over_to(&world.bucket);
+        world.restart_all().await;
+        wait(30_000).await;
+        let flushed = world.any().ask(async |node| node.flush().await.map(drop)).await.unwrap();
+        assert!(!matches!(flushed, Err(tidewrack_cluster::Error::Damaged(_))), "bug 303: {flushed:?}");
+        assert_eq!(world.spans().await, [1, 2].map(span));
+    });
+}
