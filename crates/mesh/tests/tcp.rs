@@ -552,7 +552,8 @@ async fn a_long_reply_stays_with_its_sender_until_it_is_asked_for_or_declined() 
 
 #[tokio::test]
 async fn a_server_that_waits_to_be_spoken_to_is_not_taken_for_a_paused_node() {
-    let (paused, web) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (paused, web) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let (net, addresses) = (node().await, [&paused, &web].map(address_of));
     tokio::spawn(async move {
         let (mut stream, mut request) = (web.accept().await.unwrap().0, Vec::new());

@@ -109,7 +109,7 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
              Put those objects back, or add --without-damaged to replace it with one that lacks them."
         )));
     }
-    while matches!(deed.title.stage, Stage::Earlier(_)) || deed.is_the_only() {
+    while deed.number == 0 || matches!(deed.title.stage, Stage::Earlier(_)) || deed.is_the_only() {
         deed = deed.advance(to, Title::held(own.clone())).await?.ok_or_else(overtaken)?;
     }
     epochs::carry_over(from, to).await?;
@@ -211,7 +211,14 @@ async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Deed, StartE
     if Deed::is_vacant(to).await? && endpoints::fit(to).await? == Fit::Unclaimed && is_unused(to).await? {
         Deed::found(to, source.for_backup(random)).await?;
     }
-    let deed = Deed::read(to).await?.ok_or_else(refusal)?;
+    let deed = match Deed::read(to).await? {
+        Some(deed) => deed,
+        // Its deeds may have expired. The run writes them again.
+        None if source.may_be_backed_up_in(to).await? => {
+            Deed { number: 0, format: tidewrack_format::OLDEST, title: Title::held(source.for_backup(random)) }
+        }
+        None => return Err(refusal()),
+    };
     let own = &deed.title.origin().charter;
     if !own.is_of_backup() || own.id != source.id || own == source {
         return Err(refusal());

@@ -65,6 +65,12 @@ impl Charter {
         Ok(Occupant::of(store).await?.is_some_and(is_own))
     }
 
+    /// Whether those records show a backup of this cluster. If this too is a backup without deeds, they may be its own.
+    pub(super) async fn may_be_backed_up_in(&self, store: &Store) -> Result<bool, StoreError> {
+        let is_made_up = *self == Self::without_secret(self.id, self.groups, None).for_backup(0);
+        Ok(!is_made_up && Occupant::of(store).await?.is_some_and(|it| it.id == self.id && it.is_backup))
+    }
+
     /// The cluster that has taken this one's place, as the records beside the deeds show.
     pub(super) async fn unrecorded_successor(&self, store: &Store) -> Result<Option<Self>, StoreError> {
         let successor = Occupant::of(store).await?.filter(|it| it.id != self.id && it.is_formed);

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::{Object, Salvaged, Search, Source, Visible};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{otlp::Span, query::Query};
+use tidewrack_spans::{SpanKey, otlp::Span, query::Query};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -235,6 +235,18 @@ impl Keep {
         }
         Ok((found, unread))
     }
+}
+
+/// The keys of all spans in the wanted batches, which this node must hold.
+pub async fn keys_in(replica: &Arc<Replica>, work: &Work, sifted: &Sifted) -> Outcome<Vec<SpanKey>> {
+    let mut keys = Vec::new();
+    for (&extent, wanted) in &sifted.wanted {
+        for &Wanted { batch, .. } in wanted {
+            let pinned = Arc::new(replica.pin_tail(work, extent, batch + 1).await?);
+            keys.extend(spans_of(pinned, batch, work).await?.iter().map(|span| span.key));
+        }
+    }
+    Ok(keys)
 }
 
 /// `None` if trying again here can't help.

@@ -20,7 +20,7 @@ mod v4;
 pub use awaited::refuse_if_awaited;
 pub use committed::Committed;
 pub use expiry::Terms;
-pub use keep::{Keep, keep};
+pub use keep::{Keep, keep, keys_in};
 pub use notes::{Note, Notes, Request, tag, with_notes};
 pub use sift::{Doubtful, Evidence, Sifted, State, doubtful, sift};
 pub use tidy::tidy;

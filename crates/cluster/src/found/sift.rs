@@ -102,6 +102,16 @@ impl Sifted {
         Self { longer: self.longer, ..choose(self.candidates) }
     }
 
+    /// Chooses again without the spans that have these keys.
+    pub fn leaving_out(mut self, keys: &[tidewrack_spans::SpanKey]) -> Self {
+        let keys = BTreeSet::from_iter(keys.iter().map(super::notes::hash_of));
+        for Candidate { spans, limits, .. } in &mut self.candidates {
+            let left_out = spans.iter_mut().flat_map(|spans| spans.extract_if(.., |print| keys.contains(&print.key)));
+            limits.extend(left_out.map(|print| (print.key, None)));
+        }
+        self.with(Vec::new())
+    }
+
     /// Chooses again if these batches, which can't be turned into spans, or these spans of batches had a part in the choice.
     pub(super) fn without(
         mut self,

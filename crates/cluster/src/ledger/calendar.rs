@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::retention::{SKEW, slack};
+use super::{
+    Ledger,
+    retention::{SKEW, slack},
+};
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Calendar {
@@ -43,6 +46,16 @@ impl Calendar {
         } else {
             self.leap = Some((ahead, since));
         }
+    }
+}
+
+impl Ledger {
+    /// A group that has gone on from a checkpoint has spans, and no date to compare its first with. So that is a leap.
+    pub(super) fn open_calendar(&mut self) -> &mut Calendar {
+        if self.epoch > 0 {
+            self.calendar.sure.get_or_insert((0, self.clock));
+        }
+        &mut self.calendar
     }
 }
 

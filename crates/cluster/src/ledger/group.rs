@@ -72,6 +72,9 @@ pub struct Ledger {
     pub terms: Option<Terms>,
     #[serde(with = "tidewrack_index::stored::since_6")]
     pub calendar: super::calendar::Calendar,
+    /// Oldest first.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub(super) successions: Arc<VecDeque<Arc<super::successions::Succession>>>,
     #[serde(skip)]
     pub(super) removals: Removals,
 }
@@ -242,10 +245,11 @@ impl Ledger {
         let before = state(&account.view);
         let outcome = edit(account);
         self.durable += u64::from(before != state(&account.view));
-        if !account.retired.is_empty() {
-            Arc::make_mut(&mut self.retired).extend(account.retired.drain(..).map(|id| (self.clock, id)));
+        let (retired, swaps) = (std::mem::take(&mut account.retired), std::mem::take(&mut account.swaps));
+        if !retired.is_empty() {
+            Arc::make_mut(&mut self.retired).extend(retired.iter().map(|&id| (self.clock, id)));
+            self.note_succession(retired, &swaps);
         }
-        let swaps = std::mem::take(&mut account.swaps);
         self.note_swaps(team, swaps);
         Some(outcome)
     }
@@ -264,7 +268,8 @@ impl Ledger {
         if let TeamCommand::OnProbation { time, sure, command } = command {
             // A team with a retention has its cutoff to go by.
             let has_cutoff = self.living(team)?.view.settings.retention.is_some();
-            let sure = if has_cutoff { sure } else { sure.min(self.calendar.sure_at(self.clock)) };
+            let clock = self.clock;
+            let sure = if has_cutoff { sure } else { sure.min(self.open_calendar().sure_at(clock)) };
             self.edit(team, |account| account.begin_probation(time, sure));
             return self.team_command(team, *command);
         }
@@ -443,7 +448,11 @@ impl Machine for Ledger {
             Command::Stopped => self.abandoned += 1,
             Command::Secured(durable) => self.secure(durable, &[]),
             Command::SecuredBut(durable, unseen) => self.secure(durable, &unseen),
-            Command::Date(time) => self.calendar.note(time, self.clock),
+            Command::Date(time) => {
+                let clock = self.clock;
+                self.open_calendar().note(time, clock);
+            }
+            Command::Kept { team, extent, holders, roster } => self.move_kept((team, extent), holders, roster),
             Command::Forgo(epoch) => (self.forgone, self.abandoned) = (self.forgone.max(epoch), self.abandoned + 1),
             Command::Count => self.durable += 1,
             Command::Terms(terms) => self.terms = Some(terms),

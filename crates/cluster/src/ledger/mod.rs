@@ -40,6 +40,7 @@ pub mod root;
 pub mod rule;
 mod settle;
 mod spread;
+mod successions;
 pub mod unsecured;
 #[path = "../earlier/ledger/v1/mod.rs"]
 pub mod v1;
@@ -62,6 +63,7 @@ pub use leftovers::Leftovers;
 pub use long_merges::{Columns, LongMerge};
 pub use records::*;
 pub use rescued::Sender;
+pub use successions::Heirs;
 pub use view::*;
 
 /// A team's number. Its remainder by the number of groups is the team's group.

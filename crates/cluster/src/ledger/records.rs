@@ -76,6 +76,13 @@ pub enum Command {
     SecuredBut(u64, Vec<(TeamId, u64)>),
     /// Says what time it is, in Unix nanoseconds. Format 6.
     Date(u64),
+    /// These nodes hold the extent of a seal whose segment was not seen, as far as they can under this roster version. Format 6.
+    Kept {
+        team: TeamId,
+        extent: u64,
+        holders: Vec<Addr>,
+        roster: u64,
+    },
 }
 
 /// A command about one team.

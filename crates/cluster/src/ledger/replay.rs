@@ -29,6 +29,8 @@ pub enum FoundCommand {
     Mended,
     /// A `Replay` that also expires the snapshots from before it, which lack spans that were acknowledged. From format 6 on.
     ReplayAndExpire { entries: Vec<u32>, part: Arc<Part>, unchecked: Vec<(u32, TraceId)> },
+    /// The same for an `Import`, if searches have waited for some of its spans. From format 6 on.
+    ImportAndExpire { entries: Vec<u32>, part: Arc<Part>, revision: u64 },
 }
 
 impl View {
@@ -67,7 +69,8 @@ impl Account {
             let are = entries.iter().all(|&at| found.entries.get(at as usize).is_some_and(|&entry| test(entry)));
             are.then_some(()).ok_or(Refusal::Gone)
         };
-        let (expires, before) = (matches!(command, FoundCommand::ReplayAndExpire { .. }), self.view.sequence);
+        let expires = matches!(command, FoundCommand::ReplayAndExpire { .. } | FoundCommand::ImportAndExpire { .. });
+        let before = self.view.sequence;
         let changes: Vec<(u32, Entry)> = match command {
             FoundCommand::Replay { entries, part, unchecked }
             | FoundCommand::ReplayAndExpire { entries, part, unchecked } => {
@@ -92,7 +95,8 @@ impl Account {
                 });
                 entries.into_iter().zip(outcomes).chain(unchecked).collect()
             }
-            FoundCommand::Import { entries, part, revision } => {
+            FoundCommand::Import { entries, part, revision }
+            | FoundCommand::ImportAndExpire { entries, part, revision } => {
                 all_are(&entries, &|entry| matches!(entry, Entry::Listed(_)))?;
                 let outcomes = self.save_found(&found, part, 0..revision + 1, context)?;
                 // What stays listed keeps its reason, unless that was that it could not be checked.

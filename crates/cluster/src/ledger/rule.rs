@@ -175,7 +175,10 @@ impl Ledger {
     }
 
     pub(super) fn answer_rule(&self) -> Answer {
-        let outlawed = self.outlawed().into_iter().map(|extent| extent.replicas).collect();
+        // Any holder of a kept extent may be the only one that still has it.
+        let kept = self.kept_in_doubt();
+        let kept = kept.iter().flat_map(|(_, extent)| &extent.replicas).map(|holder| vec![holder.clone()]);
+        let outlawed = self.outlawed().into_iter().map(|extent| extent.replicas).chain(kept).collect();
         Answer::Rule { version: self.rule_version(), outlawed }
     }
 }

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::Mark;
+use tidewrack_mesh::Addr;
 use tidewrack_spans::TraceId;
 
 use super::{Extent, Ledger, Swap, TeamId, View, object_id};
@@ -53,11 +54,24 @@ impl Ledger {
 
     /// The teams and extents of the seals that a reported checkpoint has, and whose segments were not seen.
     pub fn unseen_seals(&self) -> Vec<(TeamId, u64)> {
-        self.unsecured
-            .iter()
-            .filter(|seal| Some(seal.durable) <= self.secured)
-            .map(|seal| (seal.team, seal.id))
-            .collect()
+        self.unseen().map(|seal| (seal.team, seal.id)).collect()
+    }
+
+    fn unseen(&self) -> impl Iterator<Item = &Arc<Unsecured>> {
+        self.unsecured.iter().filter(|seal| Some(seal.durable) <= self.secured)
+    }
+
+    /// Those of them whose holders were last seen to before a member changed, each with its extent.
+    pub fn kept_in_doubt(&self) -> Vec<((TeamId, u64), Arc<Extent>)> {
+        let in_doubt = self.unseen().filter(|seal| seal.extent.roster < self.rule_version());
+        in_doubt.map(|seal| ((seal.team, seal.id), seal.extent.clone())).collect()
+    }
+
+    pub(super) fn move_kept(&mut self, kept: (TeamId, u64), replicas: Vec<Addr>, roster: u64) {
+        for seal in self.unsecured.iter_mut().filter(|it| (it.team, it.id) == kept && it.extent.roster < roster) {
+            let extent = Arc::make_mut(&mut Arc::make_mut(seal).extent);
+            (extent.replicas, extent.roster) = (replicas.clone(), roster);
+        }
     }
 
     /// Those of the seals that the checkpoint with this number has, each with the segments that may hold its spans.

@@ -7,7 +7,9 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use super::{Upkeep, budgets::Budgeting, collector, expiry, homes, obstacles::Obstacles, old_cursors, planner, purge};
+use super::{
+    Upkeep, budgets::Budgeting, collector, expiry, homes, kept, obstacles::Obstacles, old_cursors, planner, purge,
+};
 use crate::ledger::{Command, Tick, View, allowance::Terms};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -38,6 +40,7 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
                 )));
                 duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared, obstacles)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::forgo_copies(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(kept::follow_holders(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(homes::rewarm(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(homes::report_demands(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(homes::seal_deserted(upkeep.clone(), group)));

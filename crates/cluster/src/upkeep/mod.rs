@@ -14,6 +14,7 @@ mod expiry;
 mod homes;
 mod inventory;
 mod journals;
+mod kept;
 mod leader;
 mod obstacles;
 #[path = "../earlier/upkeep/old_cursors.rs"]

@@ -1,7 +1,7 @@
 //! Keeps an object that is no longer listed for as long as one that may have replaced it is missing from the bucket.
 //!
-//! A store that fails over to a replica may have a merge's inputs and not its output. The ledger does not say what replaced what.
-//! But an object's successors are of its team, come from later jobs, and were not listed before it left.
+//! A store that fails over to a replica may have a merge's inputs and not its output. The ledger says what replaced what only
+//! for a while. But any object's successors are of its team, come from later jobs, and were not listed before it left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Store, StoreError};
 
-use crate::ledger::{Ledger, TeamId, object_id, object_maker};
+use crate::ledger::{Heirs, Ledger, TeamId, object_id, object_maker};
 
 const LOOKS_AT_ONCE: usize = 32;
 
@@ -59,6 +59,7 @@ type Listed = Arc<BTreeMap<u128, u64>>;
 pub struct Successors {
     /// With the layout of the view that it is from.
     listed: Mutex<BTreeMap<TeamId, (u64, Listed)>>,
+    heirs: Mutex<Heirs>,
     /// Those that were missing at the last look. They are looked for first, which mostly spares the rest.
     missing: Mutex<BTreeSet<u128>>,
 }
@@ -72,22 +73,25 @@ impl Successors {
             let anew = || (view.layout, Arc::new(view.irreplaceable().map(|(it, _)| (it.id, since(it.id))).collect()));
             now.insert(view.team, known.filter(|(layout, _)| *layout == view.layout).cloned().unwrap_or_else(anew));
         }
+        let heirs = ledger.heirs();
         *self.listed.lock() = now;
+        *self.heirs.lock() = heirs;
     }
 
     /// Those of the objects that must stay. Each comes with a reading of the clock before which it had not been replaced.
     pub async fn stand_ins(&self, store: &Store, garbage: &[(u128, u64)]) -> Result<BTreeSet<u128>, StoreError> {
         let mut kept = BTreeSet::new();
         for only_known in [true, false] {
-            // Of the objects that left together, the oldest has the successors of all.
+            // Of the objects that left together, and whose heirs are not known, the oldest has the successors of all.
             let mut oldest = BTreeMap::new();
             for &(id, at) in garbage.iter().filter(|(id, _)| !kept.contains(id)) {
-                let first = oldest.entry((object_maker(id).0, at)).or_insert(id);
+                let alone = self.heirs.lock().contains_key(&id).then_some(id);
+                let first = oldest.entry((object_maker(id).0, at, alone)).or_insert(id);
                 *first = id.min(*first);
             }
             let known = self.missing.lock().clone();
             let among = Some(&known).filter(|_| only_known);
-            let asked = BTreeSet::from_iter(oldest.into_iter().flat_map(|((_, at), id)| self.of(id, at, among)));
+            let asked = BTreeSet::from_iter(oldest.into_iter().flat_map(|((_, at, _), id)| self.of(id, at, among)));
             let missing = BTreeSet::from_iter(look_for(store, &asked).await?.into_iter().flatten());
             kept.extend(garbage.iter().filter(|&&(id, at)| !self.of(id, at, Some(&missing)).is_empty()).map(|it| it.0));
             let mut known = self.missing.lock();
@@ -103,6 +107,9 @@ impl Successors {
 
     /// All that may have replaced an object, or only those `among` some.
     fn of(&self, id: u128, at: u64, among: Option<&BTreeSet<u128>>) -> Vec<u128> {
+        if let Some(heirs) = self.heirs.lock().get(&id) {
+            return heirs.iter().copied().filter(|id| among.is_none_or(|ids| ids.contains(id))).collect();
+        }
         let (_, listed) = self.listed.lock().get(&object_maker(id).0).cloned().unwrap_or_default();
         let is_new = |id: &u128| listed.get(id).is_some_and(|&since| since >= at);
         match among {

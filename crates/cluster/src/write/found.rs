@@ -154,7 +154,11 @@ impl Writing {
         let (mut listed, mut left) = (spans.len() as u64, found.left() as u64);
         for spans in rounds(spans) {
             let (entries, part, _) = self.part_of(view, (found, Claim::Unproven), spans).boxed().await?;
-            let command = FoundCommand::Import { entries, part, revision };
+            let is_awaited = entries.iter().any(|&at| found.awaits(found.entries[at as usize]));
+            let command = match is_awaited && tidewrack_format::current() >= 6 {
+                true => FoundCommand::ImportAndExpire { entries, part, revision },
+                false => FoundCommand::Import { entries, part, revision },
+            };
             let done = self.ledger.propose(view.team, TeamCommand::Found { object: found.object.id, command }).await?;
             let Done::Left(now) = done else { return Err(Fault::garbled()) };
             (listed, left) = (listed.saturating_sub(left.saturating_sub(now)), now);

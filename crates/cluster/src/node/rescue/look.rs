@@ -86,7 +86,8 @@ pub enum Source {
 impl Plan {
     /// Fails at a checkpoint that is needed and can't be read, unless its group is `given_up`.
     pub async fn make(parts: &Parts, roll: &mut Roll<'_>, given_up: &BTreeSet<u32>) -> Outcome<Self> {
-        let formed = parts.bucket.charter.is_formed(parts.cx.engine.store()).await?;
+        // The bucket may have lost that record, and only the root's leader writes it again.
+        let formed = parts.has_formed().is_ok() || parts.bucket.charter.is_formed(parts.cx.engine.store()).await?;
         let (root, groups) = loop {
             let root = roll.inspect_root().await?;
             let look = |group| Group::look(parts, &roll.answering, group, formed, given_up.contains(&group));

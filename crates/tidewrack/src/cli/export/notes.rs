@@ -24,10 +24,17 @@ pub async fn of_team(client: &Client, unsealed: bool, at: Option<&str>) -> Resul
         let with = move |request: RequestBuilder| request.query(&[("unsealed", unsealed)]).query(&[("at", at)]);
         client.ask(Method::GET, &["annotations"], with, receive)
     };
-    match list(at).await {
-        Err(error) if super::takes_no_at(&error) => list(None).await,
-        list => list,
+    let (list, is_of_snapshot) = match list(at).await {
+        Err(error) if super::takes_no_at(&error) => (list(None).await?, false),
+        list => (list?, at.is_some()),
+    };
+    if unsealed && !is_of_snapshot {
+        terminal::note(
+            "Warning: a node of release 0.3.0 has answered, so removals of annotations may be missing. To get them, start \
+             the old nodes with this release, and export again.",
+        );
     }
+    Ok(list)
 }
 
 pub async fn of_traces(client: &Client, list: &TraceList) -> Result<SpooledTempFile> {

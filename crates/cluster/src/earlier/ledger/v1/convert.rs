@@ -20,6 +20,7 @@ impl From<&old::Ledger> for Ledger {
         Self {
             terms: None,
             calendar: Default::default(),
+            successions: Default::default(),
             removals: Default::default(),
             group: old.group,
             groups: old.groups,
