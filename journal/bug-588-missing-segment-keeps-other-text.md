@@ -1,11 +1,17 @@
-# Bug 588: A missing segment keeps another's deleted text after a change of leader
+# Bug 588: A missing segment kept another's deleted text in the bucket
 
 **Found by** a model tester, on real processes.
 
-**How it showed.** A newer segment was missing. An older one was rewritten for a deletion, and the leader changed before its old object had gone. That stayed, with the text.
+**How it showed.** One segment was missing, and an older one was rewritten for a deletion. The leader changed before the old object was deleted. It stayed for good, and so did the deletion.
 
-**Cause.** A new leader takes every object of a later job for a [successor](bug-304-deleting-a-lagging-replicas-only-copies.md) of its garbage.
+**Cause.** An object [stays while one that may have replaced it is missing](bug-304-deleting-a-lagging-replicas-only-copies.md). A leader guessed those from when it had first seen each, so a new one suspected all later objects.
 
-**Fix.** None yet.
+**Fix** (`ledger/successions.rs`). The ledger remembers what has replaced each object: for five minutes, and the last 256 swaps for longer. Only those successors are looked for.
 
-**Test.** `faults/scripts/missing_segment_keeps_others_deleted_text_after_a_restart.py`, which is expected to fail.
+**Turned down.** The number of the replacing job, or the time of each listing, would still blame a seal that came just afterwards. Lineage in each segment's record would outlast everything, but grows with every merge, or is inexact.
+
+**Cost.** Format 6, and about 200 bytes of the ledger for each such swap.
+
+**Left.** The guess remains before format 6, and for garbage that the ledger does not remember, such as a failed job's.
+
+**Tests.** `a_missing_segment_keeps_no_object_…` in the simulation's `deletions/erasure.rs`.

@@ -54,7 +54,11 @@ impl Upkeep {
             asked.iter().zip(outcomes).filter(|(node, _)| is_needed(node)).try_for_each(|(_, it)| it.map(drop))?;
         }
         let holds = |node: &&Addr| stays(node) && (before.contains(node) || whole.contains(node));
-        let holders = asked.into_iter().filter(holds).cloned().collect();
+        let mut holders = Vec::from_iter(asked.into_iter().filter(holds).cloned());
+        if !whole.iter().any(|node| stays(node)) {
+            // One that is leaving may yet come back with it.
+            holders.clone_from(before);
+        }
         let command = Command::Kept { team, extent: id, holders, roster: placement.rule.version };
         self.ledger.groups.propose(self.ledger.group_of(team), command).await??;
         Ok(())

@@ -5,6 +5,8 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use tidewrack_engine::Class;
+use tidewrack_spans::SpanKey;
 use tokio::{
     sync::Semaphore,
     time::{sleep, timeout},
@@ -13,9 +15,10 @@ use tokio::{
 use super::Worker;
 use crate::{
     base::fault::{Fault, Outcome},
+    duplicates,
     found::{self, Committed, Sifted},
     ledger::{
-        Extent, Inputs, Job, Leftovers, Outputs, Refusal, TeamCommand, VOID, View,
+        Extent, Inputs, Job, Leftovers, Outputs, Refusal, TeamCommand, TeamId, VOID, View,
         found::{Claim, Entry, FoundObject, Stage},
     },
     members::Uploaded,
@@ -37,7 +40,10 @@ impl Worker {
         let (committed, me) = (Committed::of(view, &Sifted::default(), |_| u32::MAX), [self.cx.me.clone()]);
         let states = committed.batches(id, self.replica.journal.len(stream(view.team, id)));
         let losers = committed.losers(&found::with_notes(&self.cx, (view.team, id), states, &me).await?);
-        if losers.wanted.is_empty() {
+        // If that can't be told, as without a leaf, a copy in vain is the lesser harm.
+        let deleted = self.deleted_among(view.team, &losers).boxed().await.unwrap_or_default();
+        let losers = if deleted.is_empty() { losers } else { losers.leaving_out(&deleted) };
+        if losers.spans == 0 {
             return Ok(());
         }
         // With the seal's ticket, the leader takes it for running as long as that is.
@@ -59,6 +65,15 @@ impl Worker {
         self.members.show(Uploaded::by(&outputs)).await?;
         let leftovers = Leftovers { has_orphans: true, ..Leftovers::default() };
         self.ledger.propose(view.team, TeamCommand::Finish { job, outputs, leftovers }).await.map(drop)
+    }
+
+    /// Spans that arrive for a deleted trace never stand either, and must not reach the bucket.
+    async fn deleted_among(&self, team: TeamId, losers: &Sifted) -> Outcome<Vec<SpanKey>> {
+        let work = self.cx.engine.work(team, Class::Upkeep);
+        let mut keys = found::keys_in(&self.replica, &work, losers).await?;
+        let deleted = duplicates::among(&self.ledger, &keys, &work).await?;
+        keys.retain(|key| deleted.binary_search(&key.trace).is_ok());
+        Ok(keys)
     }
 
     /// Whether most holders of each other extent say that they have it. Of those with the same holders, only the oldest is asked for.
