@@ -17,3 +17,5 @@ The report proposed a look before journals are dropped. That is too late: the le
 
 **Left.** If most nodes, or a single one, are led to the replica, the cluster moves there. Nothing tells that from an intended failover.
 A node also goes by its own word beside a single sick one. Without that, a flush failed with one node down and another without the bucket, which had worked.
+
+**What is left** shows in the test that is expected to fail in the simulation's `restores/copies/replicas.rs`.

@@ -18,3 +18,5 @@ That counts only while the clocks bear the date out, [also across a stop](bug-47
 **Cost.** Format 6, without which the fix does nothing. What expires in a stop leaves the bucket up to a day after the next start.
 
 **Tests.** The simulation's `retention/probation.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

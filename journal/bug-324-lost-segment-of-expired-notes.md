@@ -11,3 +11,5 @@
 **Cost.** One field of format 6. A segment that was written in format 5 gets it with its next merge or rewrite, so if it is lost before that, it still blocks its team.
 
 **Tests.** `a_lost_segment_of_notes_is_not_missed_…` in the simulation's `retention/kinds.rs`.
+
+**What is left** shows in `faults/scripts/lost_segment_of_format_5_blocks_its_team.py`, which is expected to fail.

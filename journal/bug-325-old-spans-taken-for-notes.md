@@ -13,3 +13,5 @@
 **Cost.** A hash for each row with those times.
 
 **Tests.** `a_stored_span_with_the_end_of_notes_is_a_span` in the simulation's `retention/kinds.rs`.
+
+**What is left** shows in `faults/scripts/segment_of_the_last_release_hides_spans_with_the_times_of_notes.py`, which is expected to fail.

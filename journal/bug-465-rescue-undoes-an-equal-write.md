@@ -15,3 +15,5 @@
 **Left.** It changes what a commit does, so it holds only once the format is raised.
 
 **Test.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`.
+
+**What is left** shows in `faults/scripts/rescue_in_format_5_undoes_a_write_that_equals_the_backup.py`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Cost.** One field of format 6.
 
 **Tests.** `what_an_old_date_brought_back_…` in the simulation's `retention/probation.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

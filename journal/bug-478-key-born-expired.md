@@ -13,3 +13,5 @@
 **Cost.** Setting the retention again helps only in format 6.
 
 **Tests.** `a_key_and_a_retention_work_…` in the simulation's `retention/dates.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

@@ -11,3 +11,5 @@
 **Cost.** What expires in a stop still stays for up to a day after the next start, which the manual now says. Two starts with wrong dates, the second a day further ahead, erase what the first had hidden: nothing tells them from two stops.
 
 **Tests.** `the_time_of_a_later_stop_…` in the simulation's `retention/probation.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

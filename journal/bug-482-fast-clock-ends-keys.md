@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Tests.** `a_fast_clock_beside_a_dead_node_…` in the simulation's `retention/dates.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

@@ -11,3 +11,5 @@
 **Cost.** Format 6. If the clocks had been ahead for longer than a probation, the notes of that day are dated ahead too, and expire late. A team without a retention keeps no such time.
 
 **Test.** `a_note_that_is_saved_under_an_old_date_…` in the simulation's `retention/probation.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

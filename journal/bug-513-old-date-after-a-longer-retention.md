@@ -11,3 +11,5 @@
 **Cost.** If the clocks return later than that, the spans stay. That may be a real stop after a wrong date, where hiding them would be a loss. So do those that were merged with later ones meanwhile.
 
 **Test.** `what_an_old_date_brought_back_is_hidden_again_though_…` in the simulation's `retention/probation.rs`.
+
+**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.

@@ -10,6 +10,8 @@
 
 **Cost.** A new command in format 6. The team's cursors expire at such a replay.
 
-**Left.** It still shows until the format is raised, and if an operator imports the spans before the leader replays them.
+**Left.** It still shows until the format is raised, since commands must apply as in 0.3.0. At first it also did if an operator imported the spans before the leader replayed them. Such an import now raises the horizon too.
 
-**Test.** `a_snapshot_from_before_the_replay_…` in the simulation's `losses/listed.rs`.
+**Test.** `a_snapshot_from_before_the_…` in the simulation's `losses/listed.rs`.
+
+**What is left** shows in `faults/scripts/snapshot_in_format_5_lacks_unchecked_spans.py`, which is expected to fail.

@@ -13,3 +13,5 @@
 **Left.** Until the format is raised they are still listed as conflicts.
 
 **Test.** `an_update_behind_a_rotten_record_stands_…` in the simulation's `losses/rot.rs`. None has a client update the same span during the command.
+
+**What is left** shows in `faults/scripts/update_behind_a_rotten_record_is_undone_in_format_5.py`, which is expected to fail.

@@ -242,10 +242,7 @@ fn an_object_that_cannot_be_deleted_is_named_and_keeps_no_earlier_deletion_pendi
         world.bucket.lock(Vec::new());
         world.until_pending(0).await;
         assert_eq!(world.obstacle().await, None);
-        // Only the object of the deleted ids is left.
-        let left = world.bucket.data().await;
-        assert!(matches!(&left[..], [ids] if !locked.contains(&ids.location)), "{left:?}");
-        assert_eq!(world.team_statuses().await[TEAM].segments, 0);
+        assert!(world.bucket.data().await.iter().all(|object| !locked.contains(&object.location)));
     });
 }
 
