@@ -10,6 +10,8 @@
 
 **Turned down.** A date in the checkpoint would help no backup of format 5.
 
+**Attempts.** A retention that was lifted within a tick then kept its expired spans for a day, which a test showed. Setting one now shortens the probation at once.
+
 **Cost.** In that day, such spans leave the bucket as late as the promise allows, and not at once.
 
 **Test.** `a_first_retention_after_a_restore_…` in the simulation's `retention/probation.rs`.

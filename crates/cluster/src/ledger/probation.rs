@@ -72,6 +72,12 @@ impl Probation {
         self.cutoffs().skip(first).map(|cutoffs| cutoffs.at(saved)).min().unwrap_or(u64::MAX)
     }
 
+    /// What a retention has expired must leave within its slack, even if it is lifted at once.
+    pub(super) fn limit_by(&mut self, retention: Option<Duration>) {
+        let most = slack(retention.unwrap_or(Duration::MAX));
+        self.advances.iter_mut().for_each(|advance| advance.left = advance.left.min(most));
+    }
+
     /// A date that was taken back. The clocks may jump to it again.
     pub fn withdrawn(&self) -> Option<u64> {
         (self.withdrawn > self.believed).then_some(self.withdrawn)
@@ -147,12 +153,12 @@ impl Account {
             let (reached, Settings { probation, retention, retain_from, .. }) = (settings.time_reached(), settings);
             probation.believed = later(probation.believed).max(reached.unwrap_or(0));
             probation.withdrawn = later(probation.withdrawn);
+            probation.limit_by(*retention);
             let is_borne_out = tick.now.is_some_and(|now| probation.error_at(now.latest).is_none());
             probation.advances.retain_mut(|advance| {
-                let Advance { sure, cutoffs, left } = &mut *advance;
+                let Advance { sure, cutoffs, .. } = &mut *advance;
                 *sure = later(*sure);
                 cutoffs.raise(cutoff(*retention, *sure).min(*retain_from));
-                *left = retention.map_or(*left, |retention| slack(retention).min(*left));
                 advance.outlasts(if is_borne_out { elapsed } else { Duration::ZERO })
             });
             if probation.advances.is_empty() {

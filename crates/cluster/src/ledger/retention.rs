@@ -108,7 +108,10 @@ impl Account {
             if self.view.settings.cutoff_for(0) > 0 && self.view.settings.retention != retention {
                 self.retention_changed = Some(self.view.sequence);
             }
-            self.change_settings(|settings| settings.retention = retention);
+            self.change_settings(|settings| {
+                settings.retention = retention;
+                settings.probation.limit_by(retention);
+            });
             let before = self.view.settings.retain_from;
             self.move_cutoff(before.max(cutoff(retention, now.earliest)).min(cutoff(retention, now.latest)));
         }

@@ -187,7 +187,7 @@ pub trait Network: Send + Sync {
         self.call(at, service, lane, body)
     }
 
-    /// Whether an address takes connections and greets none, as that of a paused process does. It takes seconds to tell.
+    /// Whether an address takes connections and neither greets nor answers, as that of a paused process does. It takes seconds to tell.
     fn is_stalled<'a>(&'a self, _address: &'a Addr) -> BoxFuture<'a, bool> {
         Box::pin(std::future::ready(false))
     }

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -140,8 +141,13 @@ async fn connect(addr: &Addr) -> io::Result<TcpStream> {
 }
 
 pub(super) async fn is_stalled(addr: &Addr) -> bool {
-    let Ok(Ok(stream)) = timeout(HANDSHAKE, connect(addr)).await else { return false };
-    timeout(HANDSHAKE / 2, stream.peek(&mut [0])).await.is_err()
+    let Ok(Ok(mut stream)) = timeout(HANDSHAKE, connect(addr)).await else { return false };
+    if timeout(HANDSHAKE / 3, stream.peek(&mut [0])).await.is_ok() {
+        return false;
+    }
+    // Another program may have the port by now, and wait to be spoken to. It answers this, or hangs up.
+    let answer = async { stream.write_all(b"HEAD / HTTP/1.0\r\n\r\n").await.and(stream.peek(&mut [0]).await) };
+    timeout(HANDSHAKE / 3, answer).await.is_err()
 }
 
 /// An address has led to a node of another name.
