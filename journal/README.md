@@ -152,6 +152,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [late-barriers](late-barriers.md) | Hold read barriers back while all other calls pass, in the simulation and on real processes |
 | [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do |
 | [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents |
+| [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags |
 | [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again |
 | [count-off-by-one](count-off-by-one.md) | A reported wrong count of `@tool` was an outdated oracle's |
 | [generated-traces](generated-traces.md) | Generate traces that don't flatter the index |
@@ -433,7 +434,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [335](bug-335-import-of-refused-spans.md) | The plain `lost-and-found import` saved refused spans |
 | [336](bug-336-loss-revives-expired-spans.md) | `accept-loss` brought expired spans back |
 | [337](bug-337-search-without-awaited-spans.md) | A search gave a 200 without spans that waited for a damaged object |
-| [338](bug-338-old-folder-after-a-move.md) | After a clean stop and a move of the bucket, an old folder passes for current |
+| [338](bug-338-old-folder-after-a-move.md) | After a clean stop and a move of the bucket, an old folder passed for current |
 | [339](bug-339-restore-passes-nodes-of-0-2.md) | `restore` took the bucket from running nodes of 0.2.0 |
 | [340](bug-340-decay-that-the-store-notices.md) | Decay that the store notices passed for an outage |
 | [341](bug-341-restore-trusts-a-marked-segment.md) | `restore` passed a segment that the cluster knew to be corrupt |
@@ -487,7 +488,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [389](bug-389-log-drops-reads-and-names.md) | The log dropped a cut-off node's reads, and a deleted team's name |
 | [390](bug-390-reads-pass-the-limit.md) | Hints and reads of traces passed a team's limit |
 | [391](bug-391-pause-or-link-lifts-a-limit.md) | A pause lifted a limit, and a cut link doubled one |
+| [392](bug-392-two-scripts-both-may-stop.md) | `may-stop` told two scripts yes, and its late try undid a cancel |
+| [393](bug-393-drain-beside-a-reserved-stop.md) | A drain was let through beside a reserved stop, and all writes failed |
 | [394](bug-394-one-link-fails-revocations.md) | One broken link failed revocations and flushes |
+| [395](bug-395-late-record-of-voters.md) | A late record of voters made the cluster wait for a drained node |
+| [396](bug-396-stop-soon-after-a-start.md) | A SIGTERM soon after a start lost the clean stop |
 | [397](bug-397-slow-bucket-fails-revocations.md) | With a slow bucket every try of a revocation failed, after 10 s |
 | [398](bug-398-waiting-search-is-blind.md) | A waiting search on a node without a majority got neither its match nor a 503 |
 | [399](bug-399-late-refusals.md) | Lists of annotations and small writes were refused after more than 5 s |
@@ -497,7 +502,11 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [403](bug-403-cursor-across-teams-grows.md) | A cursor across teams grew until paging ended in a 400 |
 | [404](bug-404-table-across-teams.md) | A table across teams failed as soon as one text was long |
 | [405](bug-405-next-key-cannot-go-on.md) | The next key for `"*"` could not go on from the last one's snapshot |
+| [406](bug-406-relieved-node-stays-ready.md) | A node without a vote stayed ready for 20 s without the bucket |
+| [407](bug-407-saved-update-is-refused.md) | An update that was saved got a 503 when a node died |
+| [408](bug-408-annotate-starves.md) | `annotate` and `import` starved beside other writers of the same annotation |
 | [409](bug-409-one-traces-annotations.md) | One heavily annotated trace got counts of other traces refused |
+| [410](bug-410-drain-of-a-large-dead-zone.md) | Draining a large dead zone failed with a false message |
 | [411](bug-411-locked-versions-keep-deletions-pending.md) | Locked versions kept other deletions pending |
 | [412](bug-412-openapi-is-invalid.md) | `/openapi.json` was invalid, and a generated client could not read a trace |
 | [413](bug-413-refused-after-the-work.md) | A burst of costly searches was refused after the work |
@@ -507,6 +516,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
 | [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
+| [420](bug-420-trouble-outlasts-its-cause.md) | The nodes' own checks outlasted a fault |
+| [421](bug-421-node-that-begins-to-starve.md) | A node that begins to starve hurts more than a dead one |
 | [422](bug-422-page-loses-annotations.md) | The page lost annotations |
 | [423](bug-423-live-mode-miscounts.md) | The live mode skipped, repeated and miscounted |
 | [424](bug-424-chart-loses-points.md) | A chart's lines lost their low points |
@@ -588,6 +599,10 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [500](bug-500-changes-on-nodes-without-their-bucket.md) | Nodes whose bucket was emptied acknowledged changes |
 | [501](bug-501-seal-into-a-replica-with-a-node-down.md) | With one of three nodes down, seals into a replica counted |
 | [502](bug-502-silent-name-server.md) | A silent first name server kept nodes apart |
+| [503](bug-503-five-ready-nodes-four-voters.md) | Five nodes were ready while the groups had four voters |
+| [504](bug-504-node-replaced-in-another-zone.md) | A node that was replaced in another zone was ready too soon |
+| [505](bug-505-cut-off-node-stays-ready.md) | A node without a vote stayed ready while it was cut off |
+| [506](bug-506-unready-for-votes-that-cannot-move.md) | In an outage of the bucket, restarted nodes stayed unready |
 | [507](bug-507-one-dead-connection.md) | One dead connection failed writes for 10 s |
 | [508](bug-508-second-wrong-date.md) | A second wrong date erased all spans after the first was put right |
 | [509](bug-509-stop-after-a-wrong-date.md) | A stop after a wrong date expired spans by a lifted retention |
@@ -621,11 +636,22 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [539](bug-539-lone-download-of-a-limited-team.md) | A limited team's only download could take a minute longer |
 | [540](bug-540-log-keeps-a-key-in-two.md) | The request log kept some keys that were split in two, and a node's log one that was sent as a team's name |
 | [541](bug-541-steady-revocations-are-never-confirmed-by.md) | With a bucket that took a second, no revocation was confirmed while others kept coming |
-| [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans gets a slow update refused (open) |
-| [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock runs a few percent fast gets some updates refused on the others (open) |
-| [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waits behind a dead gateway's for up to 2 s can undo a later version of another of its spans (open) |
+| [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans got a slow update refused |
+| [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock ran fast got updates refused on the others |
+| [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waited in line undid a later version of another of its spans |
 | [550](bug-550-pages-shrink-under-a-limit.md) | An export of a limited team hardly moved |
 | [551](bug-551-new-name-is-called-taken.md) | Making a team got a false 409, and left it without a key |
+| [560](bug-560-looks-keep-a-tiny-store-throttled.md) | The nodes' looks keep a tiny store throttled |
+| [570](bug-570-calls-in-long-traces-count-twice.md) | A few calls counted twice if their traces were long |
+| [571](bug-571-table-hides-the-hint.md) | `export --table` had calls twice, and hid the hint |
+| [572](bug-572-smaller-model-is-not-counted.md) | A call was not counted if one model's name contained the other's |
+| [573](bug-573-equal-votes-are-dropped.md) | A transcript had one of three equal votes |
+| [574](bug-574-transcript-drops-what-agents-repeat.md) | A transcript dropped what agents repeated |
+| [575](bug-575-spans-inside-a-span.md) | Spans inside a span were dropped uncounted |
+| [576](bug-576-label-counts-as-a-span.md) | `import` failed for a label beside the spans |
+| [577](bug-577-page-mixes-up-teams-and-spans.md) | The page mixed up teams, spans and columns |
+| [578](bug-578-small-faults-of-the-page.md) | The page showed small things wrongly, and lost some input |
+| [579](bug-579-structured-answer-loses-members.md) | A structured answer that looks like a message loses members (open) |
 | [585](bug-585-kept-extent-has-a-deleted-trace.md) | A kept extent gave out a deleted trace |
 | [586](bug-586-expired-epoch-is-claimed-again.md) | An epoch whose record had expired was claimed again |
 | [587](bug-587-replay-passes-for-a-write.md) | A restored cluster took its own replay for a client's write |
@@ -633,3 +659,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [589](bug-589-loss-under-a-wrong-date.md) | `accept-loss` under a wrong date destroyed the spans that it was to save |
 | [590](bug-590-wrong-date-discards-unchecked-spans.md) | A wrong date discarded `unchecked` spans within 5 s |
 | [591](bug-591-wrong-date-erases-a-mended-segment.md) | A wrong date erased a sound segment that was still marked as damaged |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |

@@ -14,4 +14,4 @@ Withdrawing such a node as sick was rejected by reasoning. A link that is full i
 
 **Left.** No group takes commands if a majority is over 300 ms from each of its voters. The others' requests may fail in the second or two before the node has handed over.
 
-**Tests.** `a_node_behind_slow_links_gives_up_its_groups_and_its_work` and `slow_links_between_all_nodes_move_no_work` in the simulation's `sickness.rs`, and the script `slow_links_of_one_node_fail_others`.
+**Tests.** `a_node_behind_slow_links_gives_up_its_groups_and_its_work` and `slow_links_between_all_nodes_move_no_work` in the simulation's `sickness.rs`.

@@ -8,4 +8,4 @@ A model tester found it, by dropping the packets of one connection between two n
 
 **Cost.** A connection that loses one packet four times in a row is replaced, and its calls are made again or go elsewhere.
 
-**Tests.** `a_dead_connection_is_replaced_soon_though_its_callers_give_up_early` in the mesh's `tcp.rs`, and the script `one_dead_connection_fails_writes_for_ten_seconds`.
+**Tests.** `a_dead_connection_is_replaced_soon_though_its_callers_give_up_early` in the mesh's `tcp.rs`.

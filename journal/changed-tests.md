@@ -196,3 +196,15 @@ The same tester changed these, and nobody else has read that yet.
 | The last of `test_fill_ins.py` | It gave the holders 0.25 s to get the request, and they needed 0.3 | It waits until they have it |
 
 The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machine hides it. CI still leaves out the two tests that need a build of `751130b`.
+
+### Tests that failed by chance
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `log.rs`, `a_request_of_very_many_spans_…` | It took a large message to a follower for a large record, and allowed one. Both followers may rest in turn, so it failed on 2% of seeds | It measures the proposals that the leader gets, and allows no large one |
+| `work_ends_with_its_caller_on_every_node` | On a busy machine its caller could leave during a request's last long step, which is then counted whole | A call that was left after a quarter of its work is made again, up to five times. The limit is the same |
+
+### Floods
+
+Every flood is judged from its first second, and the start of one is no longer the middle of three. A round over 4x for three seconds on a quiet machine fails at once. One round over 2x is still forgiven if four keep it.
+The mark of bug 88 is off `the_start_of_a_flood_of_large_writes_…`.

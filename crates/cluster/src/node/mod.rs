@@ -171,6 +171,7 @@ impl Node {
     /// The same for a load balancer, to which a node at the end of a broken link is as good as any.
     #[crate::boxed]
     pub async fn serving(&self) -> Result<(), String> {
+        self.0.lease.note_use();
         let ready = self.ready();
         if ready.is_err() && self.0.members.serves_around_links().await { self.is_in_order() } else { ready }
     }

@@ -191,6 +191,27 @@ fn cpu_of_searches() -> Duration {
     meter::ENGINES.get().unwrap().iter().map(|engine| engine.cpu_spent(Class::Search)).sum()
 }
 
+impl Trial {
+    /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, and what it took afterwards.
+    async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, Duration) {
+        let before = cpu_of_searches();
+        meter::CRAWLING.store(true, Relaxed);
+        let begun = async {
+            while cpu_of_searches() - before < cpu {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            () = begun => {}
+            _ = self.call(call) => {}
+        }
+        let left = cpu_of_searches();
+        self.until_idle().await;
+        meter::CRAWLING.store(false, Relaxed);
+        (left - before, cpu_of_searches() - left)
+    }
+}
+
 #[test]
 fn work_ends_with_its_caller_on_every_node() {
     trial(100, async |trial| {
@@ -205,26 +226,19 @@ fn work_ends_with_its_caller_on_every_node() {
             let before = cpu_of_searches();
             trial.call(&call).await;
             trial.until_idle().await;
-            let (whole, before) = (cpu_of_searches() - before, cpu_of_searches());
+            let whole = cpu_of_searches() - before;
             if whole < Duration::from_millis(40) {
                 continue;
             }
-            meter::CRAWLING.store(true, Relaxed);
-            let begun = async {
-                while cpu_of_searches() - before < whole / 20 {
-                    sleep(Duration::from_millis(1)).await;
+            // On a busy machine the caller may be too late to leave early, and a last long step would be under way.
+            let (mut done, mut after) = trial.leave(&call, whole / 20).await;
+            for _ in 0..5 {
+                if done > whole / 4 {
+                    (done, after) = trial.leave(&call, whole / 20).await;
                 }
-            };
-            tokio::select! {
-                () = begun => {}
-                _ = trial.call(&call) => {}
             }
-            let before = cpu_of_searches();
-            trial.until_idle().await;
-            meter::CRAWLING.store(false, Relaxed);
-            let after = cpu_of_searches() - before;
             judged += 1;
-            println!("{what}: {after:.0?} of {whole:.0?} after its caller left");
+            println!("{what}: {after:.0?} of {whole:.0?} after its caller left at {done:.0?}");
             trial.broken.extend((after > whole / 2).then(|| format!("{what} went on for {after:?} of {whole:?}")));
         }
         assert!(judged >= 3, "too few requests were long enough to leave");

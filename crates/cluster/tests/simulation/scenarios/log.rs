@@ -272,11 +272,12 @@ fn a_request_of_very_many_spans_is_staged_and_appears_at_once() {
     const SPANS: u64 = 3_000;
     play(3, Config { part_spans: 50, ..calm() }, async |world| {
         // An identity takes over 32 bytes.
-        let got_much = Arc::new(parking_lot::Mutex::new(BTreeSet::new()));
-        let seen = got_much.clone();
+        let (leader, proposed) = (world.leader().await, Arc::new(parking_lot::Mutex::new(Vec::new())));
+        let (gateway, seen) = (world.machines().into_iter().find(|it| it.addr != leader).unwrap(), proposed.clone());
+        // A follower that has rested gets many records at once, but the leader gets each by itself.
         world.sim.intercept(move |message| {
-            if is(message, Service::TeamGroups) && !message.is_reply && message.body.len() >= SPANS as usize * 8 {
-                seen.lock().insert(message.to.clone());
+            if is(message, Service::TeamGroups) && !message.is_reply && message.to == leader {
+                seen.lock().push(message.body.len());
             }
             Verdict::Pass
         });
@@ -288,11 +289,11 @@ fn a_request_of_very_many_spans_is_staged_and_appears_at_once() {
             }
             empty
         };
-        let ((), empty) = tokio::join!(world.save(TEAM, &spans), watch);
+        let ((), empty) = tokio::join!(world.save_via(&gateway, &spans), watch);
         assert!(empty > 3, "searches ran while it was staged");
-        // One follower may rest, and then get many records at once.
-        wait(1_000).await;
-        assert!(got_much.lock().len() <= 1, "one record had many of the identities");
+        let proposed = proposed.lock();
+        assert!(proposed.iter().sum::<usize>() > SPANS as usize * 32, "the identities took another way");
+        assert!(proposed.iter().all(|&bytes| bytes < SPANS as usize * 8), "one record had many of the identities");
     });
 }
 

@@ -29,29 +29,34 @@ fn it_reads_the_bucket_less_than_once_in_ten_seconds_and_still_notices_that_it_c
 }
 
 #[test]
-fn while_it_has_clients_it_notices_that_within_four_seconds() {
-    play_relieved(async |world, node| {
-        let in_use = async {
-            for id in 2.. {
-                world.write(TEAM, &node, &[span(id)]).await;
-                wait(5_000).await;
+fn while_it_has_clients_or_is_probed_it_notices_that_within_four_seconds() {
+    for is_probed in [false, true] {
+        play_relieved(async |world, node| {
+            let in_use = async {
+                for id in 2.. {
+                    match is_probed {
+                        true => drop(node.ask(async |node| node.serving().await).await),
+                        false => drop(world.write(TEAM, &node, &[span(id)]).await),
+                    }
+                    wait(5_000).await;
+                }
+            };
+            let faults = async {
+                for (millis, access) in (5_000..).step_by(450).zip([Access::Expired, Access::Unreachable].repeat(3)) {
+                    wait(millis).await;
+                    world.bucket.set_access(&node.addr, access);
+                    world.until_within(seconds(4), "it stands aside", async || node.ready().err()).await;
+                    world.bucket.set_access(&node.addr, Access::Full);
+                    world.until_within(seconds(5), "it is ready again", async || node.ready().ok()).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = faults => {}
+                () = in_use => {}
             }
-        };
-        let faults = async {
-            for (millis, access) in (5_000..).step_by(450).zip([Access::Expired, Access::Unreachable].repeat(3)) {
-                wait(millis).await;
-                world.bucket.set_access(&node.addr, access);
-                world.until_within(seconds(4), "it stands aside", async || node.ready().err()).await;
-                world.bucket.set_access(&node.addr, Access::Full);
-                world.until_within(seconds(5), "it is ready again", async || node.ready().ok()).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = faults => {}
-            () = in_use => {}
-        }
-    });
+        });
+    }
 }
 
 #[test]
