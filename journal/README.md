@@ -514,6 +514,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [415](bug-415-locks-held-for-turns.md) | A key across teams slowed its teams' own searches |
 | [416](bug-416-doors-apart.md) | One team's tables got other teams' counts refused |
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
+| [418](bug-418-floods-of-writes.md) | A flood of writes slowed counts throughout, and all searches at its start |
 | [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
 | [420](bug-420-trouble-outlasts-its-cause.md) | The nodes' own checks outlasted a fault |
@@ -655,8 +656,15 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [585](bug-585-kept-extent-has-a-deleted-trace.md) | A kept extent gave out a deleted trace |
 | [586](bug-586-expired-epoch-is-claimed-again.md) | An epoch whose record had expired was claimed again |
 | [587](bug-587-replay-passes-for-a-write.md) | A restored cluster took its own replay for a client's write |
-| [588](bug-588-missing-segment-keeps-other-text.md) | A missing segment keeps another's deleted text after a change of leader |
+| [588](bug-588-missing-segment-keeps-other-text.md) | A missing segment kept another's deleted text in the bucket |
 | [589](bug-589-loss-under-a-wrong-date.md) | `accept-loss` under a wrong date destroyed the spans that it was to save |
 | [590](bug-590-wrong-date-discards-unchecked-spans.md) | A wrong date discarded `unchecked` spans within 5 s |
 | [591](bug-591-wrong-date-erases-a-mended-segment.md) | A wrong date erased a sound segment that was still marked as damaged |
-| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
+| [592](bug-592-first-retention-after-a-restore.md) | After a restore, a first retention under a wrong date erased spans |
+| [593](bug-593-kept-extent-loses-its-holders.md) | A kept extent did not outlast its holders |
+| [594](bug-594-rescue-lacks-removals.md) | A rescue from nodes of 0.3.0 lacked removals, and did not say so |
+| [595](bug-595-loss-without-the-founding-record.md) | `accept-loss` was refused once the record `formed` had expired |
+| [596](bug-596-losers-of-deleted-traces.md) | A seal copied late spans of deleted traces to the bucket |
+| [597](bug-597-web-server-passes-for-a-paused-node.md) | `upgrade` took a web server for a paused node |
+| [598](bug-598-backup-without-deeds.md) | `backup` refused a destination whose deeds had expired |
+| [419](bug-419-long-usage-text.md) | A long usage text held a thread |

@@ -37,4 +37,4 @@ Teams that queue inside at the same time, with none having most requests, are a 
 
 ## Tests
 
-`one_teams_queue_takes_no_places_from_a_team_that_asks_in_parallel` and `a_team_comes_back_to_the_common_door_once_its_load_has_gone` in `engine/tests/engine/isolation.rs`, and the script `overload_one_teams_tables_get_others_refused`.
+`one_teams_queue_takes_no_places_from_a_team_that_asks_in_parallel` and `a_team_comes_back_to_the_common_door_once_its_load_has_gone` in `engine/tests/engine/isolation.rs`.

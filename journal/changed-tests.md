@@ -202,6 +202,7 @@ The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machi
 | Test | What was wrong | Now |
 |---|---|---|
 | `log.rs`, `a_request_of_very_many_spans_…` | It took a large message to a follower for a large record, and allowed one. Both followers may rest in turn, so it failed on 2% of seeds | It measures the proposals that the leader gets, and allows no large one |
+| Two of `histories.rs` | Their common setup failed if a checkpoint was on its way when it cut the leader off from the bucket | Checkpoints are held from before the merge, and none may have landed since then |
 | `work_ends_with_its_caller_on_every_node` | On a busy machine its caller could leave during a request's last long step, which is then counted whole | A call that was left after a quarter of its work is made again, up to five times. The limit is the same |
 
 ### Floods

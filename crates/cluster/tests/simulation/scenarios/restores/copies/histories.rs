@@ -16,18 +16,21 @@ impl World {
         let third = zone.pop().unwrap();
         self.sim.power_loss(&third.addr);
         wait(10_000).await;
-        self.admin("a merge begins", async |node| node.compact().await).await;
+        // One that was on its way at the cut would still land.
+        self.bucket.hold(|verb, path| verb == Verb::Put && path.contains("checkpoints"));
         let checkpoints = async || named(&self.bucket, "checkpoints").await;
+        let before = checkpoints().await;
+        self.admin("a merge begins", async |node| node.compact().await).await;
         let is_merged = || zone.iter().any(|machine| machine.counter("merged_bytes") > 0);
-        let mut before = checkpoints().await;
         while !is_merged() {
-            before = checkpoints().await;
             wait(5).await;
         }
         zone.iter().for_each(|machine| self.bucket.set_access(&machine.addr, Access::Expired));
         self.isolate(&third);
         self.boot(&third);
-        wait(30_000).await;
+        wait(29_000).await;
+        self.bucket.release();
+        wait(1_000).await;
         assert_eq!(checkpoints().await.last(), before.last());
         (zone, third)
     }
