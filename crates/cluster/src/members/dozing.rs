@@ -25,7 +25,9 @@ impl Members {
             && !self.is_late_alone()
             && placement.weight(me) == FULL_WEIGHT
             && !placement.roster.voters.iter().flatten().any(|voter| voter == me)
+            // A leader that the roster has dropped must still carry out its own removal.
             && !(0..ledger.group_count).any(hosts)
+            && ledger.root.voters(0).is_none()
             && (self.readiness().is_ok() || (self.is_cut_off() && self.starting.lock().is_none()))
     }
 }

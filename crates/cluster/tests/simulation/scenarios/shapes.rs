@@ -65,6 +65,29 @@ fn the_first_zone_can_be_destroyed_once_the_nodes_of_two_more_are_ready() {
     }
 }
 
+/// The root group's newcomers can't catch up until its leader has left the team groups, and has given up a first try.
+#[test]
+fn a_root_leader_that_has_no_other_duty_left_still_moves_its_group() {
+    play(3, Config { replicas: Some(3), ..calm() }, async |world| {
+        let (founders, heirs) = (world.machines(), addresses(&[(); 3].map(|()| world.add_machine())));
+        world.sim.intercept(move |message| {
+            only_if(is(message, Service::RootGroup) && !message.is_reply && heirs.contains(&message.to), Verdict::Lose)
+        });
+        world.start_all().await;
+        for founder in &founders {
+            let addr = founder.addr.clone();
+            let drain = founder.ask(async move |node| timeout(seconds(1), node.drain(addr.as_str())).await);
+            assert!(drain.await.unwrap().is_err());
+        }
+        wait(80_000).await;
+        world.let_everything_pass();
+        join_all(founders.iter().map(|founder| world.drain(founder))).await;
+        founders.iter().for_each(|founder| world.switch_off(founder));
+        world.save(TEAM, &[span(1)]).await;
+        assert_eq!(members(world).await.len(), 3);
+    });
+}
+
 /// The zone is away for so long that its votes go to the others. Its nodes return with a restart, or without.
 #[test]
 fn a_zone_can_be_destroyed_once_the_nodes_of_one_that_returned_are_ready() {
