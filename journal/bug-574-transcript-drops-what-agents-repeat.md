@@ -11,6 +11,6 @@ unless a model that may work for it gave it meanwhile, or an agent below it does
 
 **Nearby.** Typed JSON was read as messages if the model got it without its last line break. A failed call's error stood before its question if that came as a log record.
 
-**Cost.** Up to 5 MB for the spans above each span. A span that is no chain and gets an earlier turn's message shows it again.
+**Cost.** Up to 5 MB for the spans above each span. The fix invented messages, and was narrowed (bugs 607 and 608).
 
 **Tests.** `what_agents_repeat_is_there_and_what_they_pass_along_is_not`, `typed_messages_stay_text_if_the_model_gets_them_trimmed` and the three after `what_agents_repeat…` in `crates/tidewrack/tests/contract/transcripts.rs`.

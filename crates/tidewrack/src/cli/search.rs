@@ -1,12 +1,8 @@
 //! `tidewrack search` and `tidewrack fields`.
 
-use std::{
-    fs::File,
-    io::{BufRead, BufReader, BufWriter, Seek, Write},
-    time::Duration,
-};
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
 use tidewrack_index::Order;
 use tidewrack_spans::{Status, query::Query, text::first_match};
@@ -25,7 +21,6 @@ use crate::api::{
 const CONTEXT: usize = 70;
 /// Proxies often give up on a reply after 30 s.
 const WAIT_MS: u64 = 25_000;
-const NO_FILE: &str = "can't use a temporary file";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "The shell removes one layer of quotes, so write a phrase as '\"connection reset\"'.")]
@@ -197,41 +192,24 @@ async fn follow(client: &Client, mut search: Search, mut left: usize, json: bool
     while left > 0 {
         let mut pages = Pages::new(client, search.clone(), left);
         let mut is_first = search.cursor.take().is_none();
-        // A slow reader of the output could outlast the cursor, so all pages are read first.
-        let mut earlier: Option<BufWriter<File>> = None;
-        let last = loop {
+        while !pages.are_all_read() {
             let mut page = pages.next(|request| request).await?;
             left -= page.hits.len();
             // Only a line without a cursor says that its snapshot is done with.
             if json && left == 0 && page.next_cursor.is_some() && pages.is_nothing_left().await? {
                 page.next_cursor = None;
             }
-            if pages.are_all_read() {
-                break page;
-            }
-            let mut file =
-                earlier.take().map_or_else(|| tempfile::tempfile().map(BufWriter::new), Ok).context(NO_FILE)?;
-            writeln!(file, "{}", serde_json::to_string(&page)?).context(NO_FILE)?;
-            earlier = Some(file);
-        };
-        let mut print_page = |mut page: SearchResults| {
             let is_idle = std::mem::take(&mut is_first) && page.hits.is_empty();
             // That nothing has come yet needs no advice.
             page.hint.take_if(|_| is_idle);
             warnings.take(&page);
             warnings.tell();
             match json && !is_idle {
-                true => terminal::print_text(&serde_json::to_string(&page)?),
-                false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query)),
+                true => terminal::print_text(&serde_json::to_string(&page)?)?,
+                false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?,
             }
-        };
-        if let Some(earlier) = earlier {
-            let mut file = earlier.into_inner().context(NO_FILE)?;
-            file.rewind()?;
-            BufReader::new(file).lines().try_for_each(|page| print_page(serde_json::from_str(&page?)?))?;
+            search.after = Some(page.snapshot);
         }
-        search.after = Some(last.snapshot.clone());
-        print_page(last)?;
     }
     Ok(())
 }

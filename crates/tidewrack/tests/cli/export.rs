@@ -256,13 +256,15 @@ fn a_table_and_a_follower_tell_what_their_pages_warn_of() {
 }
 
 #[test]
-fn a_follower_prints_a_burst_of_several_pages_in_order() {
+fn a_follower_prints_a_burst_of_several_pages_in_order_without_a_temporary_folder() {
     let cluster = with_traces(1);
     let before = cluster.json(&["search"]);
     cluster.write("burst.jsonl", String::from_iter((2..10_102).map(|id| format!("{}\n", request(id, "step", "")))));
     succeeds(cluster.run(&["import", "burst.jsonl"]));
     let follow = ["search", "--follow", "--json", "-n", "10100", "--after", before["snapshot"].as_str().unwrap()];
     let hits = |line: &str| line.parse::<Value>().unwrap()["hits"].as_array().unwrap().clone();
-    let ids = Vec::from_iter(succeeds(cluster.run(&follow)).lines().flat_map(hits).map(|hit| hit["span_id"].clone()));
+    let dir = cluster.dir.path();
+    let output = tidewrack().args(follow).arg("--dir").arg(dir).env("TMPDIR", dir.join("missing")).output().unwrap();
+    let ids = Vec::from_iter(succeeds(output).lines().flat_map(hits).map(|hit| hit["span_id"].clone()));
     assert!(ids == Vec::from_iter((2..10_102).map(|id| format!("{id:016x}"))));
 }

@@ -2,7 +2,10 @@
 
 use serde_json::{Value, json};
 
-use crate::{client::*, cluster::SHARED};
+use crate::{
+    client::*,
+    cluster::{Cluster, SHARED},
+};
 
 /// A span's name and attributes, and the spans inside it.
 #[derive(Clone)]
@@ -314,4 +317,21 @@ fn calls_count_once_however_many_others_their_runs_have() {
     }
     assert_eq!(listed_and_counted(&team, "@call.model:* @step:=1"), json!([3_200, 3_200, null, null]));
     assert_eq!(listed_and_counted(&team, "@call.model:=rare"), json!([1, 1, null, null]));
+}
+
+#[test]
+fn a_count_of_many_paired_tools_is_not_refused_for_their_memory() {
+    let cluster = Cluster::start(&[]);
+    let team = cluster.team();
+    let pair = |trace, step: u64| {
+        let ran = json!({"gen_ai.tool.name": (["ls", "cat", "sh"][step as usize % 3])});
+        let (served, start) = (with(ran.clone(), json!({"mcp.method.name": "tools/call"})), 300 * step + trace);
+        [timed(trace, [2 * step, 0], "tool", start, ran), timed(trace, [2 * step + 1, 2 * step], "mcp", start, served)]
+    };
+    for first in (1..=500).step_by(25) {
+        team.save((first..first + 25).flat_map(|step| (1..=200).flat_map(move |trace| pair(trace, step))));
+    }
+    let count = team.search(json!({"q": "@call.tool:=sh", "limit": 0, "count": true}));
+    let is_hinted = count["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice"));
+    assert!(count["total"] == 200 * 167 || is_hinted, "{count}");
 }

@@ -365,3 +365,63 @@ fn an_error_follows_the_log_records_of_its_question() {
     team.save([failed, under(step(1, 3, json!({"content": "Rain?"})), 2, "gen_ai.user.message")]);
     assert_eq!(transcript(&team, 1), ["user Rain?", "error step busy"]);
 }
+
+#[test]
+fn plain_functions_inside_a_run_invent_no_messages() {
+    let team = SHARED.team();
+    // Each has its number, end, parent, name, input and output. The model's span is the fifth.
+    let shown = |trace, asked, has_model: bool, inner: &[(u64, u64, u64, &str, &str, &str)]| {
+        let function = |&(number, end, parent, name, given, gave): &(u64, u64, u64, &str, &str, &str)| {
+            under(until(step(trace, number, json!({"input.value": given, "output.value": gave})), end), parent, name)
+        };
+        let model = chat(trace, 5, json!({"input.value": [said("user", "Why?")], "output.value": "So."}));
+        let root = function(&(1, 20, 0, "run", asked, "So."));
+        team.save(inner.iter().map(function).chain([root]).chain(has_model.then_some(model)));
+        transcript(&team, trace)
+    };
+    let once = ["user Why?", "assistant So."];
+    assert_eq!(shown(1, "Why?", true, &[(2, 3, 1, "sanitize", "Why?", "Why?")]), once);
+    assert_eq!(shown(2, "", true, &[(2, 3, 1, "sanitize", "Why?", "Why?")]), once);
+    assert_eq!(shown(3, "Why?", true, &[(6, 7, 1, "remember", "Why?", "So.")]), once);
+    assert_eq!(shown(4, "", true, &[(2, 3, 1, "moderate", "Why?", ""), (6, 7, 1, "moderate", "So.", "")]), once);
+    assert_eq!(shown(5, "", false, &[(2, 3, 1, "step 1", "Why?", "So."), (4, 5, 1, "step 2", "So.", "So.")]), once);
+    let orphans = [(2, 19, 52, "service", "Why?", "So."), (3, 18, 53, "agent", "Why?", "So.")];
+    assert_eq!(shown(6, "Why?", false, &orphans), once);
+
+    let with_query = ["user Why?", "user q", "assistant So."];
+    assert_eq!(shown(7, "Why?", false, &[(2, 19, 52, "agent", "q", "So.")]), with_query);
+    assert_eq!(shown(8, "Why?", false, &[2, 3, 4].map(|number| (number, 9, 1, "search", "q", "So."))), with_query);
+    assert_eq!(shown(9, "Why?", false, &[(2, 3, 1, "embed", "q", ""), (4, 5, 1, "embed", "Why?", "")]), with_query);
+    let kept = shown(10, "Why?", true, &[(6, 7, 1, "remember", "q", "So.")]);
+    assert_eq!(kept, ["user Why?", "assistant So.", "user q"]);
+}
+
+#[test]
+fn the_input_of_calls_side_by_side_is_there_once() {
+    let (team, yes) = (SHARED.team(), said("assistant", "yes"));
+    let pay = json!({"role": "assistant", "content": [{"type": "tool_use", "name": "sh", "input": {}}]});
+    let calls = [
+        (json!([said("user", "Is 2 prime?"), yes, said("user", "Is 7?")]), &yes, "user Is 7?"),
+        (json!([said("tool", "paid")]), &yes, "paid"),
+        (json!([said("user", "Go"), pay, said("tool", "paid")]), &pay, "paid"),
+    ];
+    for (trace, (given, gave, last)) in (1..).zip(calls) {
+        let call = |number| until(chat(trace, number, json!({"input.value": given, "output.value": gave})), 20);
+        team.save([4, 5, 6].map(call));
+        if trace > 1 {
+            let order = chat(trace, 2, json!({"input.value": [said("user", "Go")], "output.value": pay}));
+            team.save([order, tool(trace, 3, json!({"input.value": {}, "output.value": "paid"}))]);
+        }
+        let shown = transcript(&team, trace);
+        assert_eq!(shown.iter().filter(|line| line.ends_with(last)).count(), 1, "{shown:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 607")]
+fn a_turn_may_repeat_the_input_of_its_session() {
+    let team = SHARED.team();
+    let agent = |number, gave| step(1, number, json!({"input.value": "next", "output.value": gave}));
+    team.save([under(until(agent(1, "two"), 9), 0, "session"), agent(2, "one"), agent(3, "two")]);
+    assert_eq!(transcript(&team, 1), ["user next", "assistant one", "user next", "assistant two"], "bug 607");
+}

@@ -308,18 +308,19 @@ impl<'a> Repeats<'a> {
             let mut records = Vec::new();
             let mut is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
             let mut total = if is_read { 0 } else { self.count(&search).await? };
-            if total > MOST_JUDGED
+            let most = self.most_records(hits.len());
+            if total > most
                 && let Some(named) = self.with_tools_of(&keys).await?
             {
                 (search.query, search.after) = (Query::And(vec![search.query, named]), None);
                 records.clear();
                 total = self.count(&search).await?;
             }
-            if total > MOST_JUDGED && part.len() > 1 {
-                parts.extend(part.chunks(part.len().div_ceil(total.div_ceil(MOST_JUDGED / 2))));
+            if total > most && part.len() > 1 {
+                parts.extend(part.chunks(part.len().div_ceil(total.div_ceil(most / 2))));
                 continue;
             }
-            while !is_read && records.len() <= MOST_JUDGED {
+            while !is_read && records.len() <= most {
                 is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
             }
             is_whole &= self.compare(&keys, records).await && is_read;
@@ -357,6 +358,12 @@ impl<'a> Repeats<'a> {
         let others = [BETWEEN_TOOLS].into_iter().chain(self.sides.contains(&0).then_some(RELATIVES[0]));
         let named = named.filter(|named| named.len() <= MOST_NAMES && hits.len() < search.limit);
         Ok(named.map(|named| any_of(named.iter().map(String::as_str).chain(others))))
+    }
+
+    /// The most records that leave room to read a further page, beside so many hits.
+    fn most_records(&self, hits: usize) -> usize {
+        let taken = self.held() + (hits + PAGES.1) * HIT_MEMORY + PAGES.1 * Record::MEMORY;
+        (self.room.most().saturating_sub(taken) / Record::MEMORY).clamp(PAGES.0, MOST_JUDGED)
     }
 
     /// Reads a search's next page into records, beside so many hits. Returns whether it was the last.
@@ -400,10 +407,14 @@ impl<'a> Repeats<'a> {
         is_whole
     }
 
+    /// The bytes of its verdicts, and of the queries that list the repeats.
+    fn held(&self) -> usize {
+        64 * self.judged.len() + self.found.len() * REPEAT_BYTES * (1 + self.uses * self.snapshot.copies())
+    }
+
     /// Covers what it holds, and so many bytes more.
     fn cover(&mut self, more: usize) -> Outcome<()> {
-        let sent = self.found.len() * REPEAT_BYTES * (1 + self.uses * self.snapshot.copies());
-        self.room.cover(more + 64 * self.judged.len() + sent)
+        self.room.cover(more + self.held())
     }
 
     /// A page, with its values in some fields.

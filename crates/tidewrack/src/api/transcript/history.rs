@@ -4,7 +4,7 @@
 //! |---|---|
 //! | input | if it has a message for the n-th time, and the transcript has it fewer times. So is what follows an answer that nothing has followed yet |
 //! | output, of a model or a tool | always, unless another span records the same call |
-//! | output, of an agent that was asked | always, unless a model has given it since, or an agent below it does |
+//! | output, of an agent whose turn it is | always, unless a model has given it since, or an agent below it does |
 //! | output, of any other | if the transcript still lacks it when the span ends |
 
 use std::collections::{HashMap, HashSet, VecDeque};
@@ -95,7 +95,7 @@ pub struct History {
 }
 
 /// A span that is still running has no end.
-fn end_of(span: &Span) -> u64 {
+pub fn end_of(span: &Span) -> u64 {
     if span.end < span.key.start { u64::MAX } else { span.end }
 }
 
@@ -264,7 +264,8 @@ impl History {
             // Two instrumentations record one call.
             let is_same = call.id.zip(other.id).map_or(is_child || call.has_request_of(other), |(a, b)| a == b);
             let is_repeat = is_alike && is_same && (is_child || is_during && name != other.name);
-            let may_repeat = call.has_other_scope_than(other) && call.answer == other.answer;
+            let may_repeat =
+                call.input == other.input || call.has_other_scope_than(other) && call.answer == other.answer;
             is_again |= is_repeat || is_alike && (is_child || is_during && (may_repeat || !goes_on));
             if is_repeat {
                 gave.retain(|said| !other.answer.contains(&said.gist));
@@ -360,14 +361,17 @@ impl History {
         }
         let given = self.all_said(span, given.pieces).await;
         let message = given.last().filter(|said| said.kind() == Kind::User);
-        let (is_asked, is_turn) = match message {
-            _ if is_step || given.is_empty() => (false, false),
-            _ if !is_inner => (true, true),
+        let is_turn = match message {
+            _ if is_step || given.is_empty() => false,
+            _ if !is_inner => true,
             Some(message) if !self.inside.contains(&span.key.span) && !self.turns.is_in_tool(span) => {
-                self.inner_agent(span, message)
+                self.is_said_anew(span, message)
             }
-            _ => (false, false),
+            _ => false,
         };
+        // An inner span may return its input. Only one of a series of turns answers with what is at hand.
+        let returns = |text| input == Some(text) || self.shown.is_at_hand(text) && !self.turns.is_of_series(span);
+        let is_asked = is_turn && !(is_inner && output.is_some_and(returns));
         let message = message.map(|said| said.gist);
         // Only an inner step may work on any earlier answer. Elsewhere a user may have said the same.
         let is_known =
@@ -381,6 +385,9 @@ impl History {
         if let Some(answer) = gave.last().filter(|said| is_asked && said.kind() == Kind::Assistant) {
             self.turns.answers_above(span).for_each(|turn| self.shown.withdraw(turn, answer.text));
         }
+        if message.is_some() && !gave.is_empty() {
+            self.turns.answers(span);
+        }
         let answer = self.doubt(span, gave, unless, is_asked);
         if let Some(message) = message {
             if is_turn {
@@ -390,13 +397,15 @@ impl History {
         }
     }
 
-    /// Whether an inner span's input is a question to it, rather than an answer or a result to work on, and whether it is said anew.
-    fn inner_agent(&self, span: &Span, message: &Said) -> (bool, bool) {
+    /// Whether an inner span's input starts a turn, rather than being a message, an answer or a result to work on.
+    fn is_said_anew(&self, span: &Span, message: &Said) -> bool {
         let opened = self.openings.iter().map(|opening| &opening.given);
         let mut held = opened.chain(self.records.iter().map(|(_, given)| given)).flatten();
-        let is_said = self.shown.has(message) || held.any(|said| said.gist == message.gist);
-        let is_turn = !is_said && !self.shown.is_at_hand(message.text) || self.turns.is_next(span, message.gist);
-        (is_said || is_turn, is_turn)
+        if self.shown.has(message) || held.any(|said| said.gist == message.gist) {
+            !self.shown.is_last_answer(message.text) && self.turns.is_next(span, message.gist)
+        } else {
+            !self.shown.is_at_hand(message.text)
+        }
     }
 
     /// Whether the output of a span around others is new is known only when they have all been read. Returns where its answer waits.

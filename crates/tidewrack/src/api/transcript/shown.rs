@@ -132,9 +132,13 @@ impl Shown {
         self.texts.contains(&(text, true)) || self.texts.contains(&(text, is_models))
     }
 
+    pub fn is_last_answer(&self, text: u64) -> bool {
+        self.last_answer == Some(text)
+    }
+
     /// Whether a text is the last answer, or one that no model said.
     pub fn is_at_hand(&self, text: u64) -> bool {
-        self.last_answer == Some(text) || self.texts.contains(&(text, false))
+        self.is_last_answer(text) || self.texts.contains(&(text, false))
     }
 
     pub fn show(&mut self, said: Said) {

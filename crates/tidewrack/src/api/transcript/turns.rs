@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use tidewrack_spans::{SpanId, otlp::Span};
 
-use super::{gist, shown::Turn};
+use super::{gist, history::end_of, shown::Turn};
 
 /// Past so many spans it starts afresh.
 const MAX_SPANS: usize = 20_000;
@@ -25,10 +25,12 @@ pub struct Turns {
     agents: Vec<Agent>,
     /// For each span, the nearest of those at or above it.
     nearest: HashMap<SpanId, usize>,
-    /// The name of each turn's span, after the agent above it.
+    /// The one that has no parent. It is above those whose parents are missing too.
+    root: Option<usize>,
+    /// The name of each span that has answered a message, after the agent above it.
     names: HashSet<(Option<usize>, u64)>,
-    /// The messages that have started turns, and the last of them.
-    messages: HashSet<u64>,
+    /// The messages that have started turns, each with the end of its last one, and the last of them.
+    messages: HashMap<u64, u64>,
     latest: Option<u64>,
 }
 
@@ -42,11 +44,12 @@ impl Turns {
         if self.nearest.len().max(self.agents.len()) > MAX_SPANS {
             *self = Turns::default();
         }
+        self.root.take_if(|_| span.parent.is_none());
         self.nearest.extend(self.above(span).map(|agent| (span.key.span, agent)));
     }
 
     fn above(&self, span: &Span) -> Option<usize> {
-        self.nearest.get(&span.parent?).copied()
+        self.nearest.get(&span.parent?).copied().or(self.root)
     }
 
     /// An agent, and those above it.
@@ -68,23 +71,36 @@ impl Turns {
     pub fn add(&mut self, span: &Span, message: Option<u64>, answer: Option<Turn>) {
         self.agents.push(Agent { above: self.above(span), message, answer });
         self.nearest.insert(span.key.span, self.agents.len() - 1);
+        if span.parent.is_none() {
+            self.root = Some(self.agents.len() - 1);
+        }
     }
 
     /// Notes that it starts a turn.
     pub fn begin(&mut self, span: &Span, message: u64) {
-        self.names.insert(self.name(span));
-        self.messages.insert(message);
+        self.messages.insert(message, end_of(span));
         self.latest = Some(message);
+    }
+
+    /// Notes that it answers its message.
+    pub fn answers(&mut self, span: &Span) {
+        self.names.insert(self.name(span));
+    }
+
+    /// Whether a span like it has answered before.
+    pub fn is_of_series(&self, span: &Span) -> bool {
+        self.names.contains(&self.name(span))
     }
 
     pub fn is_in_tool(&self, span: &Span) -> bool {
         self.ancestors(span).any(|agent| agent.message.is_none())
     }
 
-    /// Whether a span's message is said anew though it is known: a span like it has had a turn, or the message's own turn is over.
+    /// Whether a span's message is said anew though it is known: its own turn is over, and another has begun or a span like it has answered.
     pub fn is_next(&self, span: &Span, message: u64) -> bool {
         let is_current = || self.latest == Some(message) || self.ancestors(span).any(|it| it.message == Some(message));
-        self.names.contains(&self.name(span)) || self.messages.contains(&message) && !is_current()
+        let is_over = self.messages.get(&message).is_some_and(|&end| end <= span.key.start);
+        is_over && (self.is_of_series(span) || !is_current())
     }
 
     /// Where the answers of the last agents wait that a model's span does not work for: they are neither above nor below its own
