@@ -4,6 +4,7 @@
 //! data/<two hex digits>/<id>   an object's pages; the digits and the endpoint come from a hash of the id
 //! named/<name>                 on the first endpoint: the bytes, then their checksum as page 0 of the name's hash
 //! probes/<name>                empty; written to learn how the store behaves
+//! tidewrack-uploads/<name>     the id of an upload in parts that is under way, if the store does not list it
 //! ```
 //!
 //! A write returns only once its object is known to be whole. Each carries a checksum, and if the store does not say

@@ -1,11 +1,11 @@
 //! Multipart uploads that were neither completed nor aborted. Their parts stay in the bucket, and no listing of objects
 //! shows them. The general client can't list them.
 //!
-//! Where they may not be listed, each upload leaves a note of its id before its first part, and removes that when it has ended.
+//! Where the store does not list them, each upload leaves a note of its id before its first part, and removes that when it has ended.
 
 use futures::TryStreamExt;
 use http::StatusCode;
-use object_store::{PutMode, path::Path};
+use object_store::{ObjectMeta, PutMode, path::Path};
 use serde::Deserialize;
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,7 +16,10 @@ use super::{
     signed::{OrRefusal, Signed, read_reply},
 };
 
-const NOTES: &str = "uploads";
+/// Another program may share the bucket, so the folder has a name that it would not choose.
+const NOTES: &str = "tidewrack-uploads";
+/// Far more bytes than any store's id of an upload has.
+const LONGEST_NOTE: u64 = 64 << 10;
 
 /// An upload of an object that has not ended.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -111,14 +114,30 @@ impl Store {
 }
 
 impl Endpoint {
-    /// Whether an upload to this path would be listed, as far as one quick try tells.
-    pub(super) async fn lists_uploads(&self, path: &Path) -> bool {
+    /// Whether sweeps will find an upload that has begun, as far as one quick try tells. It never asks without a prefix:
+    /// MinIO answers that from its memory, and has forgotten the upload after a restart.
+    pub(super) async fn lists(&self, unfinished: &Unfinished) -> bool {
         let Some(s3) = &self.signed else { return true };
-        matches!(timeout(FIRST_TIMEOUT, page(s3, path, &Default::default())).await, Ok(Ok(Ok(_))))
+        let prefix = if self.prefix.as_ref().is_empty() { self.path("data") } else { self.prefix.clone() };
+        let Ok(Ok(Ok(page))) = timeout(FIRST_TIMEOUT, page(s3, &prefix, &Default::default())).await else {
+            return false;
+        };
+        page.upload.iter().any(|listed| listed.upload_id == unfinished.upload)
+    }
+
+    fn note_path(&self, object: u128, hash: u64) -> Path {
+        self.path(&format!("{NOTES}/{object:032x}-{hash:016x}"))
     }
 
     fn note_of(&self, Unfinished { object, upload, .. }: &Unfinished) -> Path {
-        self.path(&format!("{NOTES}/{object:032x}-{:016x}", xxh3_64(upload.as_bytes())))
+        self.note_path(*object, xxh3_64(upload.as_bytes()))
+    }
+
+    /// The object whose upload this is the note of, if it has the name and size of a note.
+    fn noted_object(&self, note: &ObjectMeta) -> Option<u128> {
+        let (object, hash) = note.location.filename()?.split_once('-')?;
+        let (object, hash) = (u128::from_str_radix(object, 16).ok()?, u64::from_str_radix(hash, 16).ok()?);
+        (note.size <= LONGEST_NOTE && self.note_path(object, hash) == note.location).then_some(object)
     }
 
     pub(super) async fn write_note(&self, unfinished: &Unfinished) -> Result<(), StoreError> {
@@ -135,14 +154,13 @@ impl Endpoint {
     }
 
     async fn noted_uploads(&self) -> Result<Vec<Unfinished>, StoreError> {
-        let mut uploads = Vec::new();
-        for note in self.list(NOTES).try_collect::<Vec<_>>().await? {
-            let object = note.filename().and_then(|name| u128::from_str_radix(name.get(..32)?, 16).ok());
-            if let Some(object) = object
-                && let Some((_, id)) = self.read_whole(&note).await?
+        let (mut uploads, mut notes) = (Vec::new(), self.list_in_full(NOTES, None));
+        while let Some(note) = notes.try_next().await? {
+            if let Some(object) = self.noted_object(&note)
+                && let Some((_, id)) = self.read_whole(&note.location).await?
             {
                 let unfinished = Unfinished { object, upload: String::from_utf8_lossy(&id).into(), is_noted: true };
-                uploads.extend((self.note_of(&unfinished) == note).then_some(unfinished));
+                uploads.extend((self.note_of(&unfinished) == note.location).then_some(unfinished));
             }
         }
         Ok(uploads)

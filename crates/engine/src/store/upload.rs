@@ -200,12 +200,12 @@ impl Multipart {
         object: u128,
     ) -> Result<Self, StoreError> {
         on_runtime(async move {
-            let create = endpoint.backoff.persist(Timeout::writing(0), || store.create_multipart(&path));
-            let (upload, is_listed) = futures::join!(create, endpoint.lists_uploads(&path));
-            let unfinished = Unfinished { object, upload: upload?, is_noted: !is_listed };
+            let upload = endpoint.backoff.persist(Timeout::writing(0), || store.create_multipart(&path)).await?;
+            let unfinished = Unfinished { object, upload, is_noted: false };
             let (sent, in_flight) = Default::default();
-            let multipart = Self { store, endpoint, path, unfinished, sent, in_flight, completed: false };
-            if !is_listed {
+            let mut multipart = Self { store, endpoint, path, unfinished, sent, in_flight, completed: false };
+            if !multipart.endpoint.lists(&multipart.unfinished).await {
+                multipart.unfinished.is_noted = true;
                 multipart.endpoint.write_note(&multipart.unfinished).await?;
             }
             Ok(multipart)

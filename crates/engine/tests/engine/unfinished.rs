@@ -1,8 +1,15 @@
 //! What uploads can leave in the bucket, or bring there later.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tidewrack_engine::{Class, Engine, Store, UploadListing};
 use tidewrack_store::{Args, Faults, Server};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpListener, TcpStream},
+};
 
 use crate::{
     MIB, content, limits,
@@ -15,6 +22,82 @@ async fn abandon(engine: &Engine, id: u128) {
     let mut upload = engine.work(0, Class::Upkeep).upload(id);
     upload.write(content(id, 6 * MIB).into()).await.unwrap();
     std::mem::forget(upload);
+}
+
+/// The URL of a proxy that lets `edit` change the target of each GET.
+async fn proxy(server: &Server, edit: impl Fn(&str) -> String + Clone + Send + 'static) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, address) = (format!("http://{}", listener.local_addr().unwrap()), server.url().replace("http://", ""));
+    tokio::spawn(async move {
+        loop {
+            let (mut requests, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (mut replies, mut to_server) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut replies, &mut to_client).await });
+            let edit = edit.clone();
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(len @ 1..) = requests.read(&mut buffer).await {
+                    let get =
+                        str::from_utf8(&buffer[..len]).ok().and_then(|it| it.strip_prefix("GET ")?.split_once(' '));
+                    let edited = get.map(|(target, rest)| format!("GET {} {rest}", edit(target)));
+                    _ = to_server.write_all(edited.as_ref().map_or(&buffer[..len], String::as_bytes)).await;
+                }
+            });
+        }
+    });
+    url
+}
+
+/// MinIO lists an upload under its whole key. Until it restarts, it also does if it is asked without a prefix.
+#[tokio::test]
+async fn an_upload_is_found_though_the_store_lists_it_only_under_its_whole_key() {
+    for place in ["bucket/prod", "bucket"] {
+        let (folder, has_restarted) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(false)));
+        let (server, has_forgotten) = (Server::start(Args::local(folder.path())).await.unwrap(), has_restarted.clone());
+        let as_minio = move |target: &str| {
+            let url = reqwest::Url::parse(&format!("http://store{target}")).unwrap();
+            let value = |name| url.query_pairs().find(|(key, _)| key == name).map(|(_, value)| value.into_owned());
+            let prefix = value("prefix").unwrap_or_default();
+            let is_told = if prefix.is_empty() { !*has_forgotten.lock() } else { prefix.len() > 32 };
+            if value("uploads").is_none() || is_told { target.into() } else { "/bucket?uploads&prefix=none".into() }
+        };
+        let open = |url: &str| Store::s3(&config(vec![format!("{url}/{place}")], "secret")).unwrap();
+        let engine = Engine::new(limits(), open(&proxy(&server, as_minio).await)).unwrap();
+        crate::upload(&engine, 1, 6 * MIB).await;
+        abandon(&engine, 2).await;
+        *has_restarted.lock() = true;
+        let uploads = engine.store().unfinished().await.unwrap().uploads;
+        assert_eq!(Vec::from_iter(uploads.iter().map(|upload| upload.object)), [2], "{place}");
+        engine.store().abort(&uploads[0]).await.unwrap();
+        assert_eq!(open(&server.url()).unfinished().await, Ok(UploadListing::default()));
+    }
+}
+
+#[tokio::test]
+async fn what_is_no_note_of_an_upload_is_not_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = Server::start(Args::local(folder.path())).await.unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let (film, note) = (format!("{:032x}.mp4", 1), format!("{:032x}-{:016x}", 1, 2));
+    for under in ["uploads", "tidewrack-uploads"] {
+        for (name, len) in [(&film, 1), (&format!("{note}.mp4"), 1), (&format!("old/{note}"), 1), (&note, MIB)] {
+            let put = client.put(format!("{}/bucket/{under}/{name}", server.url())).body(vec![0; len]);
+            put.send().await.unwrap().error_for_status().unwrap();
+        }
+    }
+    let asked = Arc::new(Mutex::new(Vec::new()));
+    let record = {
+        let asked = asked.clone();
+        move |target: &str| {
+            asked.lock().push(target.to_owned());
+            target.to_owned()
+        }
+    };
+    let store = Store::s3(&config(vec![format!("{}/bucket", proxy(&server, record).await)], "secret")).unwrap();
+    assert_eq!(store.unfinished().await, Ok(UploadListing::default()));
+    let asked = asked.lock();
+    let is_own_listing = |target: &String| target.contains('?') && !target.contains("prefix=uploads");
+    assert!(!asked.is_empty() && asked.iter().all(is_own_listing), "{asked:?}");
 }
 
 #[tokio::test]
