@@ -667,4 +667,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [596](bug-596-losers-of-deleted-traces.md) | A seal copied late spans of deleted traces to the bucket |
 | [597](bug-597-web-server-passes-for-a-paused-node.md) | `upgrade` took a web server for a paused node |
 | [598](bug-598-backup-without-deeds.md) | `backup` refused a destination whose deeds had expired |
+| [605](bug-605-dead-node-stays-reserved.md) | With a dead node in a zone, `may-stop --zone` worked only once |
+| [606](bug-606-lost-yes-in-an-upgrade.md) | During an upgrade, a lost yes made `may-stop` refuse itself |
+| [617](bug-617-no-clean-stop-with-a-slowish-bucket.md) | With a bucket of 350 ms no stop was clean |
+| [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refuses some writes, and backups |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |

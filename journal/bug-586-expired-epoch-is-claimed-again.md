@@ -10,6 +10,6 @@
 
 **What is left.** An epoch that no checkpoint has yet depends on its record.
 
-**Cost.** One more read and listing wherever the epoch is looked up.
+**Cost.** One more listing wherever the epoch is looked up, and the deed is read first unless the node runs already ([bug 617](bug-617-no-clean-stop-with-a-slowish-bucket.md)).
 
 **Test.** `faults/scripts/restore_claims_an_expired_epoch_again.py`, which fails without the fix.

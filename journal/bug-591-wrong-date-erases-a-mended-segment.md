@@ -12,6 +12,6 @@
 
 **What is left.** A segment of annotations that is still missing under the wrong date can't be put back later.
 
-**Cost.** A segment of spans that is really lost fails flushes for up to a day after it has expired in a stop.
+**Cost.** A segment of spans that is really lost fails flushes, backups and some writes for up to a day after it has expired in a stop ([bug 618](bug-618-lost-segment-on-probation-refuses-writes.md)).
 
 **Test.** `a_wrong_date_erases_no_segment_that_was_put_back_during_the_stop` in the simulation's `retention/probation.rs`.

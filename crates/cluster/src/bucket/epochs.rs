@@ -41,21 +41,29 @@ impl Mark {
             Err(StoreError::Corrupt(_)) => return Ok(true),
             number => return Ok(number? == Some(self.number)),
         }
-        Ok(last_reached(store).await? >= Some(self.epoch))
+        Ok(last_of_checkpoints(store, &folder_of_checkpoints(store).await?).await? >= Some(self.epoch))
     }
 }
 
 /// The highest epoch that was claimed, or 0. A claim is written once, so a rule that expires old objects may have taken its record.
 pub async fn last(store: &Store) -> Result<Epoch, StoreError> {
-    let (claimed, reached) = futures::try_join!(last_in(store, FOLDER), last_reached(store))?;
+    last_beside(store, &folder_of_checkpoints(store).await?).await
+}
+
+/// The same in one round trip, for a cluster that knows the bucket to be its own.
+pub async fn last_for(store: &Store, charter: &Charter) -> Result<Epoch, StoreError> {
+    last_beside(store, &charter.name("checkpoints/")).await
+}
+
+async fn last_beside(store: &Store, checkpoints: &str) -> Result<Epoch, StoreError> {
+    let (claimed, reached) = futures::try_join!(last_in(store, FOLDER), last_of_checkpoints(store, checkpoints))?;
     Ok(claimed.max(reached.unwrap_or(0)))
 }
 
-/// The highest epoch of the checkpoints that a restore would go by.
-async fn last_reached(store: &Store) -> Result<Option<Epoch>, StoreError> {
+/// That of the checkpoints that a restore would go by.
+async fn folder_of_checkpoints(store: &Store) -> Result<String, StoreError> {
     let deed = bucket::sound(Deed::read(store).await)?;
-    let folder = deed.map(|deed| deed.title.origin().charter.name("checkpoints/")).unwrap_or_default();
-    last_of_checkpoints(store, &folder).await
+    Ok(deed.map(|deed| deed.title.origin().charter.name("checkpoints/")).unwrap_or_default())
 }
 
 async fn last_in(store: &Store, folder: &str) -> Result<Epoch, StoreError> {

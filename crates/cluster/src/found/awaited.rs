@@ -33,7 +33,7 @@ pub async fn refuse_if_awaited(view: &View, filter: &Filter, work: &Work) -> Out
             }
         }
         return Err(Fault::unavailable(
-            "spans of that time wait in the lost and found for a missing or corrupt object; put it back, or discard them",
+            "spans of that time wait in the lost and found; if the status names a missing or corrupt object, put it back, or discard them",
         ));
     }
     Ok(())

@@ -95,7 +95,7 @@ impl LedgerClient {
     async fn leave(&self, token: Token) -> Outcome<()> {
         let (store, file) = (self.cx.engine.store(), bucket::encode(&token));
         let in_bucket = async {
-            let epoch = async { Ok(u64::from(epochs::last(store).await?)) };
+            let epoch = async { Ok(u64::from(epochs::last_for(store, &self.bucket.charter).await?)) };
             let ((), epoch) = futures::try_join!(self.bucket.check_alone(), epoch)?;
             Ok(store.create_named(&record(&self.bucket, "stops", token.id), bucket::encode(&epoch)).await?)
         };
@@ -122,7 +122,7 @@ impl LedgerClient {
         }
         let is_first = store.create_named(&start, bucket::encode(&mark)).await?;
         // A loss that was accepted meanwhile may have been this node's.
-        Ok(is_first && u64::from(epochs::last(store).await?) == epoch)
+        Ok(is_first && u64::from(epochs::last_for(store, &self.bucket.charter).await?) == epoch)
     }
 
     fn mark(&self) -> u64 {

@@ -64,9 +64,15 @@ impl Members {
                 return Ok(nodes);
             }
             seen.check(&roster.version)?;
-            // The first restart would end the reservation for both.
+            let copies = self.copies(&placement).await?;
+            let mut failed = self.failed(roster, &copies).await;
+            // A node of 0.3.0 names no owner, and its yes may have been for an earlier try of this request.
+            let is_ours = |held: Option<u64>| {
+                owner.is_some() && (held == owner || (held.is_none() && tidewrack_format::current() < 6))
+            };
+            // The first restart would end the reservation for both. A dead node that is not missed may never restart.
             let is_taken =
-                |node: &&Addr| roster.may_stop(node) && (owner.is_none() || roster.stop_owner(node) != owner);
+                |node: &&Addr| roster.may_stop(node) && failed.contains_key(node) && !is_ours(roster.stop_owner(node));
             if let Some(node) = nodes.iter().find(is_taken) {
                 let cause = format!(
                     "{asked} may not stop: another request has reserved a stop of {node}. Wait until that has started \
@@ -74,8 +80,6 @@ impl Members {
                 );
                 return Err(Error::Conflict(cause).into());
             }
-            let copies = self.copies(&placement).await?;
-            let mut failed = self.failed(roster, &copies).await;
             failed.retain(|node, _| !nodes.contains(node));
             if !can_spare(&placement, &copies, &failed.keys().copied().chain(&nodes).collect()) {
                 return Err(refusal(asked, &failed).into());

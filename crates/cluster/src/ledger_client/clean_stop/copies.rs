@@ -112,7 +112,7 @@ pub async fn check_copy(disk: &dyn Disk, bucket: &Bucket, store: &Store) -> Resu
             // After an accepted loss the operator has chosen which history counts.
             if let Some(epoch) = get("stops").await?
                 && get("starts").await? != Some(mark)
-                && u64::from(epochs::last(store).await?) == epoch
+                && u64::from(epochs::last_for(store, &bucket.charter).await?) == epoch
             {
                 return Ok(true);
             }
