@@ -301,6 +301,9 @@ def test_removed_spans_leave_the_journals_and_the_bucket_while_others_are_listed
     site = with_ledger_nodes(rig, "--seal-after", "10s", "--memory-cache", 0, disk_cache="0", latency="0", fail=0)
     key, node, began = site.team("acme"), site.at(3), time.time_ns()
     texts, starts = [b"zqcanaryofthesavedspan", b"zqcanaryofthewaitingspan"], [began - 3 * DAY, began - 2 * DAY, began]
+    if removal == "expiry":
+        # What a first retention expires after a loss is only hidden at first.
+        node.retain("acme", 30 * 86400)
     node.put(key, [span(n, 1, start=starts[n - 1]) for n in (2, 3)])
     site.flush()
     segment, path = site.largest_object()

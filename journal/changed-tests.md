@@ -202,8 +202,10 @@ The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machi
 | Test | What was wrong | Now |
 |---|---|---|
 | `log.rs`, `a_request_of_very_many_spans_…` | It took a large message to a follower for a large record, and allowed one. Both followers may rest in turn, so it failed on 2% of seeds | It measures the proposals that the leader gets, and allows no large one |
-| Two of `histories.rs` | Their common setup failed if a checkpoint was on its way when it cut the leader off from the bucket | Checkpoints are held from before the merge, and none may have landed since then |
-| `work_ends_with_its_caller_on_every_node` | On a busy machine its caller could leave during a request's last long step, which is then counted whole | A call that was left after a quarter of its work is made again, up to five times. The limit is the same |
+| Two of `histories.rs` | Their common setup failed if a checkpoint was on its way when it cut the leader off from the bucket | The merge's upload is held until the checkpoint of its start has landed. None may land after that. Holding the checkpoints did not work, since a held request lands in the end |
+| `…_keep_a_tiny_store_throttling_…`, which is expected to fail | At one timing it showed bug 560 only by luck | It tries six timings |
+| `test_removed_spans_leave_…[expiry]` | It wanted a first retention after a loss to erase at once. Since bug 592 that hides first, within the promised time | The team has a retention of 30 days before the loss, which is then shortened. The limit is the same |
+| `work_ends_with_its_caller_on_every_node` | On a busy machine its caller could leave during a long step, which is then counted whole | A call that was left after a quarter of its work, or whose hedge began to rebuild a tail, is made again, up to five times. The limit is the same |
 
 ### Floods
 

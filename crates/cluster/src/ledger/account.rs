@@ -305,7 +305,6 @@ impl Account {
         for request in idle.map(|(&request, _)| request).collect::<Vec<_>>() {
             self.unstage(request);
         }
-        self.turns.tick(now);
         self.repeated_in_bulk.tick();
         self.last_resends.tick(tick.from, now);
         self.raise_floor(now);

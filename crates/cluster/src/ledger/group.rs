@@ -219,11 +219,12 @@ impl Ledger {
             return;
         }
         self.clock += tick.elapsed;
-        let is_dated = self.calendar.is_kept();
+        let (is_dated, has_terms) = (self.calendar.is_kept(), self.terms.is_some());
         self.edit_all(|account| {
             if is_dated {
                 account.note_setback(tick);
             }
+            account.age_turns(tick, has_terms);
             account.tick(tick)
         });
         if self.retired.front().is_some_and(|&(at, _)| at + RETIRED_MS < self.clock) {

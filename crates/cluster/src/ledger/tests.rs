@@ -213,6 +213,28 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
 }
 
 #[test]
+fn one_long_tick_takes_no_place_in_line_once_there_are_terms() {
+    for (has_terms, ticks, is_kept) in [(true, 1, true), (true, 2, false), (false, 1, false)] {
+        let mut team = Team::new();
+        if has_terms {
+            team.ledger.apply(Command::Terms(allowance::Terms { is_full: false })).unwrap();
+        }
+        let extent = team.open();
+        team.save(extent, 1, version(5, 1)).unwrap();
+        team.seen = Some(0);
+        assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Overtaken(_))));
+        for _ in 0..ticks {
+            let from = team.ledger.clock;
+            let tick = Tick { from, elapsed: 1_001, now: None, budget: 1_000, writer_rate: 1 << 20, trims: true };
+            team.ledger.apply(Command::Tick(tick)).unwrap();
+        }
+        team.seen = None;
+        let waits = matches!(team.save(extent, 1, version(5, 3)).unwrap(), Done::Overtaken(_));
+        assert_eq!(waits, is_kept, "{has_terms}, {ticks}");
+    }
+}
+
+#[test]
 fn the_next_try_of_a_single_span_takes_its_place_in_line() {
     let mut team = Team::new();
     let extent = team.open();

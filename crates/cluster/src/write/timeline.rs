@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tidewrack_engine::Share;
 use tidewrack_mesh::Addr;
 use tokio::{
     task::yield_now,
@@ -92,9 +93,11 @@ impl Call for Timeline {
 }
 
 pub async fn record(writing: Arc<Writing>) {
+    let charge = writing.cx.engine.charge(Share::Ledger, 0);
     loop {
         let ledgers = (0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.local(group));
         writing.timelines.note(&Vec::from_iter(ledgers));
+        charge.set(writing.timelines.0.lock().values().map(Line::bytes).sum());
         writing.cx.tasks.pause_until_awake(ROUND).await;
     }
 }

@@ -192,6 +192,17 @@ fn cpu_of_searches() -> Duration {
 }
 
 impl Trial {
+    async fn tail_replays(&self) -> u64 {
+        let mut sum = 0;
+        for node in 0..3 {
+            let metrics = self.client.call_at(node, &Call::get("/metrics", "")).await.unwrap();
+            let metrics = String::from_utf8_lossy(&metrics);
+            let count = metrics.lines().find_map(|line| line.strip_prefix("tidewrack_tail_replays_total "));
+            sum += count.unwrap().parse::<u64>().unwrap();
+        }
+        sum
+    }
+
     /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, and what it took afterwards.
     async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, Duration) {
         let before = cpu_of_searches();
@@ -221,7 +232,7 @@ fn work_ends_with_its_caller_on_every_node() {
             trial.client.flush(ADMIN_TOKEN).await.unwrap();
             trial.call(&requests::exports(&team, half)[0].1).await;
         }
-        let mut judged = 0;
+        let (mut judged, mut replays) = (0, trial.tail_replays().await);
         for (what, call) in requests::reads(&team, &spans[0], &mut trial.rng) {
             let before = cpu_of_searches();
             trial.call(&call).await;
@@ -230,13 +241,18 @@ fn work_ends_with_its_caller_on_every_node() {
             if whole < Duration::from_millis(40) {
                 continue;
             }
-            // On a busy machine the caller may be too late to leave early, and a last long step would be under way.
-            let (mut done, mut after) = trial.leave(&call, whole / 20).await;
-            for _ in 0..5 {
-                if done > whole / 4 {
-                    (done, after) = trial.leave(&call, whole / 20).await;
+            // A long step that is under way is counted whole. On a busy machine that may be the request's last one, or that of a
+            // hedge which rebuilds a tail.
+            let mut tries = 0;
+            let (done, after) = loop {
+                let (done, after) = trial.leave(&call, whole / 20).await;
+                let earlier = std::mem::replace(&mut replays, trial.tail_replays().await);
+                tries += 1;
+                if (done <= whole / 4 && replays == earlier) || tries == 6 {
+                    break (done, after);
                 }
-            }
+                println!("{what}: left at {done:.0?}, with {} rebuilds, and {after:.0?} came after", replays - earlier);
+            };
             judged += 1;
             println!("{what}: {after:.0?} of {whole:.0?} after its caller left at {done:.0?}");
             trial.broken.extend((after > whole / 2).then(|| format!("{what} went on for {after:?} of {whole:?}")));

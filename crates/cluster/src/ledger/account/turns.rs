@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 
 use super::Account;
-use crate::ledger::{Done, Part, Refusal, Version};
+use crate::ledger::{Done, Part, Refusal, Tick, Version};
 
 /// The most requests in a team's line, and the most spans that each waits for. Any others race.
 const MOST: (usize, usize) = (256, 32);
@@ -86,13 +86,16 @@ impl Turns {
     pub fn leave(&mut self, request: u64) {
         self.0.retain(|waiting| waiting.request != request);
     }
-
-    pub fn tick(&mut self, clock: u64) {
-        self.0.retain(|waiting| clock <= waiting.tried + PATIENCE_MS);
-    }
 }
 
 impl Account {
+    /// A try bears the time of the tick before it, so one tick alone must take no place, however long it is.
+    /// It does until the group has terms, since release 0.3.0 applies it so.
+    pub fn age_turns(&mut self, tick: &Tick, has_terms: bool) {
+        let clock = tick.from + if has_terms { tick.elapsed.min(PATIENCE_MS) } else { tick.elapsed };
+        self.turns.0.retain(|waiting| clock <= waiting.tried + PATIENCE_MS);
+    }
+
     /// Has a request of today's format committed, unless it must wait for another.
     pub fn in_turn(
         &mut self,

@@ -88,6 +88,12 @@ impl Line {
         self.resent.len()
     }
 
+    /// About how much memory it takes. A hash table has an eighth more slots than its capacity, and a byte for each.
+    pub fn bytes(&self) -> usize {
+        let (times, resent) = (self.reached.capacity() + 2 * self.waited.len(), self.resent.capacity() * 8 / 7);
+        times * size_of::<(u64, Instant)>() + resent * (size_of::<(u64, Instant)>() + 1)
+    }
+
     /// Forgets at least half of them.
     pub fn halve_resent(&mut self) {
         let mut times = Vec::from_iter(self.resent.values().copied());

@@ -405,12 +405,12 @@ fn a_node_that_stays_without_the_bucket_costs_its_witnesses_few_requests() {
 }
 
 /// The store takes so many times what the nodes need while the leader relieves them. Otherwise they ask for six times that.
-fn a_small_store_recovers_from_an_outage(margin: u32) {
+fn a_small_store_recovers_from_an_outage(margin: u32, delay_ms: u64) {
     play(3, Config { replicas: Some(3), ledger_groups: 1, ..calm() }, async |world| {
         let roles = tidewrack_cluster::Roles { ledger: false, ..world.config.roles };
         (0..17).for_each(|_| world.add_machine().roles.set(roles));
         world.start_all().await;
-        wait(15_000).await;
+        wait(15_000 + delay_ms).await;
         let rate = Some(margin * world.requests_of_bucket().await as u32 / 20);
         world.bucket.throttle(rate);
         world.bucket.outage(seconds(8)).await;
@@ -424,14 +424,14 @@ fn a_small_store_recovers_from_an_outage(margin: u32) {
 
 #[test]
 fn the_nodes_own_looks_do_not_keep_a_small_store_throttling_after_an_outage() {
-    a_small_store_recovers_from_an_outage(4);
+    a_small_store_recovers_from_an_outage(4, 0);
 }
 
 /// Bug 560: the leader's rounds never get through in time to relieve the others.
 #[test]
 #[should_panic(expected = "reads were refused")]
 fn the_nodes_own_looks_do_not_keep_a_tiny_store_throttling_after_an_outage() {
-    a_small_store_recovers_from_an_outage(2);
+    (0..6).for_each(|step| a_small_store_recovers_from_an_outage(2, 700 * step));
 }
 
 /// A node that is awake tests its links twice a second, and a dozing one every four seconds.

@@ -16,11 +16,14 @@ impl World {
         let third = zone.pop().unwrap();
         self.sim.power_loss(&third.addr);
         wait(10_000).await;
-        // One that was on its way at the cut would still land.
-        self.bucket.hold(|verb, path| verb == Verb::Put && path.contains("checkpoints"));
+        // The checkpoint of the merge's start comes first. If it were on its way at the cut, it would still land.
+        self.bucket.hold(|verb, path| verb == Verb::Put && path.contains("data/"));
+        self.admin("a merge begins", async |node| node.compact().await).await;
+        self.until_held().await;
+        wait(7_000).await;
         let checkpoints = async || named(&self.bucket, "checkpoints").await;
         let before = checkpoints().await;
-        self.admin("a merge begins", async |node| node.compact().await).await;
+        self.bucket.release();
         let is_merged = || zone.iter().any(|machine| machine.counter("merged_bytes") > 0);
         while !is_merged() {
             wait(5).await;
@@ -28,9 +31,7 @@ impl World {
         zone.iter().for_each(|machine| self.bucket.set_access(&machine.addr, Access::Expired));
         self.isolate(&third);
         self.boot(&third);
-        wait(29_000).await;
-        self.bucket.release();
-        wait(1_000).await;
+        wait(30_000).await;
         assert_eq!(checkpoints().await.last(), before.last());
         (zone, third)
     }

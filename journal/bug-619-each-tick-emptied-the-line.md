@@ -1,0 +1,21 @@
+# Bug 619: Updates that only waited in a long line were refused
+
+**Found by** CI on a very busy machine, in `test_many_clients_can_update_one_span_with_equal_end_times`. The fix of [bug 544](bug-544-waiting-in-line-lets-a-write.md) brought it out.
+
+**How it showed.** 32 clients update one span with equal ends. Once the line takes about 0.8 s, some get a 503 that says that they were held up.
+With four busy loops on the cluster's two cores that was 78 of 351 writes, and none of 590 before that fix.
+
+**Cause.** A place lapses when the group's clock is over 1,000 ms past its last try. That clock moves only with ticks, and a tick counts a sleep of a second, which on a real machine is 1,001 ms or more.
+So each tick emptied the line, and it formed again in any order. Later requests then went ahead of earlier ones, which were rightly refused. Voters also forgot since when each had waited.
+The unit tests tick by exactly 1,000 ms. Release 0.3.0 empties its lines too, but refuses nobody for it.
+
+**Fix** (`ledger/account/turns.rs`). A tick counts for at most a second there, so a place goes only if it was not tried between two ticks. What a request may replace is decided as before.
+Commands must apply as in 0.3.0 until the format is raised, so this holds once the group has its terms.
+
+**Wrong guesses.** A full line (it has 256 places, and 32 is the number of spans in each), and a newcomer that passes it (its first proposal has seen nothing, so it lines up).
+
+**Cost.** A place whose request is gone holds up others for one to two seconds, as was meant. It was up to one.
+
+**Left.** Until the format is raised, such lines still get refusals. So does a request that takes over 0.6 s to reach the ledger at all, or whose node stands still.
+
+**Tests.** `one_long_tick_takes_no_place_in_line_once_there_are_terms`, whose last case is the old rule, and the fault test above.
