@@ -130,6 +130,13 @@ fn import_fails_for_what_is_out_of_place() {
     let mut lines = Vec::from(slips.map(|slip| json!({"resourceSpans": [sound, slip]}).to_string()));
     lines.push(format!(r#"{{"resourceSpans": [{sound}], "annotations": [{{"trace_id": "{TRACE}"}}]}}"#));
     lines.push(json!({"resourceSpans": [sound], "parent": spans[0]}).to_string());
+    for time in ["start_time", "startTime"] {
+        let stray = json!({"traceId": TRACE, "spanId": "0000000000000002", "name": "lost", time: 1});
+        lines.push(json!({"resourceSpans": [sound], "more": {"first": stray}}).to_string());
+    }
+    let mut logged = sound.clone();
+    logged["scopeSpans"][0]["spans"][0]["logs"] = json!([{"timeUnixNano": "1", "body": {"stringValue": "lost"}}]);
+    lines.push(json!({"resourceSpans": [logged]}).to_string());
     for line in lines {
         cluster.write("slip", &line);
         assert!(fails(cluster.run(&["import", "slip"])).contains("line 1: 1 rejected"), "{line}");

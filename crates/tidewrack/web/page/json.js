@@ -18,8 +18,12 @@ const ESCAPE = /\\(u[0-9a-fA-F]{4}|["\\/nrt])/g;
 const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
 /** In valid JSON: a string; a number or a name; or a bracket. */
 const LEXEME = /"[^"\\]*(?:\\.[^"\\]*)*"|[\w.+-]+|[[\]{}]/g;
-/** A string, which the end of the text may cut. */
-const OPEN_STRING = /"[^"\\]*(?:\\.?[^"\\]*)*("|$)/gs;
+/** The escapes that bear on where a string ends. */
+const ESCAPED_DELIMITER = /\\["\\]/g;
+/** A string without those, which the end of the text may cut. */
+const OPEN_STRING = /"[^"]*("|$)/g;
+/** What a program may add where it has cut a text. */
+const CUT_MARK = /(…|\.\.\.|truncated).{0,40}$/is;
 /** The letters that JSON and Python's notation have outside strings, and those of a word that was cut. */
 const NAMES = /\b(true|false|null|none|nan|infinity)\b|\de|\b[a-z]{1,4}$/gi;
 
@@ -69,8 +73,11 @@ function structureOf(valid) {
 }
 
 /** @type {(text: string) => boolean} whether it starts like JSON, and has no prose between its strings */
-const isCutJson = (text) =>
-  STARTS_LIKE_JSON.test(text) && !/\p{L}/u.test(text.replace(OPEN_STRING, "").replace(NAMES, ""));
+const isCutJson = (text) => {
+  if (!STARTS_LIKE_JSON.test(text)) return false;
+  const between = text.replace(ESCAPED_DELIMITER, "").replace(OPEN_STRING, "");
+  return !/\p{L}/u.test(between.replace(CUT_MARK, "").replace(NAMES, ""));
+};
 
 /** @type {(text: string) => string} */
 const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));

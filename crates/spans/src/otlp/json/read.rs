@@ -464,8 +464,7 @@ fn place(frames: &[Frame], item: Option<Message>) -> Place {
     let mut around = frames.iter().rev().take(4).skip_while(|frame| matches!(frame, Frame::UnknownObject));
     match (frames.last(), item) {
         (Some(Frame::Object { message, .. }), _) if message.is_item() => Place::Item,
-        (_, Some(Message::LogRecord)) => Place::InRecord,
-        (_, Some(_)) => Place::InSpan,
+        (_, Some(_)) => Place::InItem,
         (Some(Frame::Object { message, .. }), None) if message.is_group() => Place::Listed,
         _ if matches!(around.next(), Some(Frame::UnknownArray)) => Place::Listed,
         _ => Place::Alone,

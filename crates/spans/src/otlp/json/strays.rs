@@ -13,7 +13,7 @@ const TIME: u8 = 64;
 const LIST: u8 = 128;
 
 /// What a member's name says of its object, whatever its case and underscores, and with what weight.
-const CLUES: [(&str, u8, u8); 11] = [
+const CLUES: [(&str, u8, u8); 12] = [
     ("spanid", SPAN_ID, PROOF),
     ("traceid", TRACE_ID, 2),
     ("body", BODY, 2),
@@ -26,6 +26,7 @@ const CLUES: [(&str, u8, u8); 11] = [
     ("attributes", ATTRIBUTES, 1),
     ("starttimeunixnano", START | TIME, 0),
     ("endtimeunixnano", TIME, 0),
+    ("starttime", TIME, 0),
 ];
 const PROOF: u8 = 3;
 /// The ids under these only refer to spans.
@@ -40,8 +41,8 @@ fn is_spelt(name: &[u8], plain: &str) -> bool {
 pub(super) enum Place {
     /// It is a span or log record in its list.
     Item,
-    InSpan,
-    InRecord,
+    /// It is inside one of those.
+    InItem,
     /// It is in some other list, or in an object that is.
     Listed,
     Alone,
@@ -62,8 +63,7 @@ impl Suspect {
         match self.place {
             Place::Item => false,
             // Links and events have some of the members.
-            Place::InSpan => has(SPAN_ID | START),
-            Place::InRecord => has(SPAN_ID | START) || has(BODY | TIME),
+            Place::InItem => has(SPAN_ID | START) || has(BODY | TIME),
             Place::Listed | Place::Alone => self.weight >= PROOF && has(TIME),
         }
     }
@@ -103,7 +103,7 @@ impl Strays {
             return;
         }
         if let Some(&(_, clues, weight)) = CLUES.iter().find(|(clue, ..)| is_spelt(name, clue)) {
-            self.note(depth, if self.is_in_reference { Place::InSpan } else { place() }, clues, weight);
+            self.note(depth, if self.is_in_reference { Place::InItem } else { place() }, clues, weight);
         } else if REFERENCES.iter().any(|reference| is_spelt(name, reference)) {
             // A whole span there is in no other that refers to it.
             if depth == 1 { self.is_in_reference = true } else { self.excuse(depth) }
@@ -142,7 +142,7 @@ impl Strays {
             match place {
                 Place::Listed if clues != TRACE_ID | ATTRIBUTES => self.certain += 1,
                 Place::Listed | Place::Alone => self.doubtful += 1,
-                Place::Item | Place::InSpan | Place::InRecord => {}
+                Place::Item | Place::InItem => {}
             }
         }
         self.counted.take_if(|counted| *counted == depth);
