@@ -640,6 +640,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [542](bug-542-unrelated-resend-refuses-a-slow-update.md) | A large resend of other spans got a slow update refused |
 | [543](bug-543-fast-clock-of-a-peer-refuses.md) | One voter whose clock ran fast got updates refused on the others |
 | [544](bug-544-waiting-in-line-lets-a-write.md) | A write that waited in line undid a later version of another of its spans |
+| [545](bug-545-root-leader-dozes.md) | The root leader dozed off before it had removed itself |
 | [550](bug-550-pages-shrink-under-a-limit.md) | An export of a limited team hardly moved |
 | [551](bug-551-new-name-is-called-taken.md) | Making a team got a false 409, and left it without a key |
 | [560](bug-560-looks-keep-a-tiny-store-throttled.md) | The nodes' looks keep a tiny store throttled |
@@ -669,6 +670,15 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [598](bug-598-backup-without-deeds.md) | `backup` refused a destination whose deeds had expired |
 | [605](bug-605-dead-node-stays-reserved.md) | With a dead node in a zone, `may-stop --zone` worked only once |
 | [606](bug-606-lost-yes-in-an-upgrade.md) | During an upgrade, a lost yes made `may-stop` refuse itself |
+| [607](bug-607-transcript-invents-messages.md) | A transcript invented what inner spans passed along |
+| [608](bug-608-parallel-calls-repeat-their-input.md) | A transcript repeated the input of calls side by side |
+| [609](bug-609-count-of-paired-tools-is-refused.md) | A count of many paired tools got a 400 |
+| [610](bug-610-follower-needs-a-temporary-folder.md) | `search --follow` failed without a temporary folder |
+| [611](bug-611-import-drops-strays-with-other-times.md) | `import` dropped strays with a `start_time`, and log records inside a span |
+| [612](bug-612-page-leaves-escapes-in-cut-json.md) | The page left escapes in JSON whose cut was marked |
+| [613](bug-613-sweeps-read-foreign-uploads.md) | Sweeps read another program's files under `uploads/` |
+| [614](bug-614-minio-lists-no-upload.md) | On MinIO with a prefix, deleted text stayed in an unfinished upload |
 | [617](bug-617-no-clean-stop-with-a-slowish-bucket.md) | With a bucket of 350 ms no stop was clean |
 | [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refuses some writes, and backups |
+| [619](bug-619-each-tick-emptied-the-line.md) | Updates that only waited in a long line were refused |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |

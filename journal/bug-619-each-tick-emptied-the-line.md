@@ -14,8 +14,10 @@ Commands must apply as in 0.3.0 until the format is raised, so this holds once t
 
 **Wrong guesses.** A full line (it has 256 places, and 32 is the number of spans in each), and a newcomer that passes it (its first proposal has seen nothing, so it lines up).
 
-**Cost.** A place whose request is gone holds up others for one to two seconds, as was meant. It was up to one.
+**Cost.** A place whose request is gone holds up others for one to two seconds, as was meant. It was up to one. A line that keeps its order also moves more slowly, by a fifth to a half in these runs.
 
 **Left.** Until the format is raised, such lines still get refusals. So does a request that takes over 0.6 s to reach the ledger at all, or whose node stands still.
+Beside 20 busy loops on two cores most writes still fail, where 12% did before the fix of bug 544.
 
 **Tests.** `one_long_tick_takes_no_place_in_line_once_there_are_terms`, whose last case is the old rule, and the fault test above.
+A binary in which only the patience was longer refused none of 2,226 writes, of 64 clients or of 32 beside up to 10 busy loops. Without that it refused 9 to 48%.
