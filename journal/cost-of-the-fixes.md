@@ -1,7 +1,15 @@
 # What the fixes since 0.3.0 cost
 
-Release 0.3.0 (`c1d3b2bc`) was timed against `cfaa5471`, 57 commits later. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
-[303](bug-303-sealing-into-a-replica.md), [312](bug-312-write-from-before-a-pause.md), [413](bug-413-refused-after-the-work.md) and [417](bug-417-backlog-of-writes.md). They were not timed apart, and later commits not at all.
+Release 0.3.0 (`c1d3b2bc`) was timed against three later commits, three runs each. The latest, `0d6f730e`, and `91f077c6`, from before the fixes of bugs 414-420, ran [plain and slowed fleets](#plain-and-slowed-fleets):
+
+- On three plain nodes, acknowledgments and searches were as fast as in 0.3.0. The median CPU a MB of `0d6f730e` was 5% higher (18.1 against 17.3 ms), inside the range of 0.3.0's runs. A cost of that size is neither shown nor ruled out.
+- **On six slowed nodes, a burst that overloads them usually went worse with the fixes.** Its median p99 was 4.7 s with `0d6f730e` against 1.6 s, and 3.2 s with `91f077c6` against 1.4 s.
+  Searches were refused in all six runs with the fixes, and in two of the six of 0.3.0. But the worst run was one of 0.3.0 (6.0 s), and the ranges overlap. The cause was not traced.
+- The small bursts' median p99 on those nodes was 243 ms with `0d6f730e` against 217, and 232 ms with `91f077c6` against 230. No search failed in any run, and no checked answer was wrong.
+- **Not timed:** counts by `@call`, updates with equal ends, limited teams and TLS handshakes. Flushes and freezes were timed only at `cfaa5471`.
+
+The third commit, `cfaa5471`, is 57 commits after the release. The sections before the last are about it. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
+[303](bug-303-sealing-into-a-replica.md), [312](bug-312-write-from-before-a-pause.md), [413](bug-413-refused-after-the-work.md) and [417](bug-417-backlog-of-writes.md). They were not timed apart.
 
 - At 135 MB/s, the writes' p99 25-35 s after a freeze fell from 34-40 s to 92-117 ms. At 100 MB/s both builds had recovered by then.
 - No cost showed in CPU, acknowledgments or bursts. One of a few percent would not: a build's CPU differed by 15-40% between its own runs, and rose with what the host took.
@@ -81,3 +89,46 @@ The host took more from 0.3.0, which favours the fixes. The fairest pair is the 
 | | 84 | 1.96; 3.04; 2.88 | 1.94; **5.03**; 1.91 |
 
 No search failed, and none that the small `--scan` checked was wrong. These bursts overload no node, so they don't show what the refusals of bug 413 cost under an overload.
+
+## Plain and slowed fleets
+
+Two benchmarks, each on a virtual machine of 32 AMD EPYC cores that ran nothing else. The builds were made as above, and ran in turn, 0.3.0 first, three times each, with no warm-up. No run is left out.
+The later commit's harness drove both builds. Data was on tmpfs, so fsyncs cost nothing. Each run had two fresh clusters side by side, on 16 cores each.
+
+The plain one had three nodes of two cores:
+
+```sh
+taskset -c 16-31 tidewrack-harness fleet --binary target/release/tidewrack --out report.json --base-port 12000 \
+  --nodes 3 --node-cores 16-21 --nodes-apart --store-cores 22-24 --load-cores 25-31 --disk-cache 100MB \
+  --teams 60 --connections 1500 --rate 45MB --seconds 90 --burst-at 30,40,50,60 --scan 0.5GB --finish-merges
+```
+
+The slowed one had six nodes of two cores, and was run by a script that is not in this repository. Every 490 µs, real-time threads took 50% of each node's cores, and 60% of the sixth's. That time doesn't count in the nodes' CPU.
+Each node ingested 15 MB/s, nearly half from one team. Four small bursts had 120 searches a node, and a large one had 360. Ingest then had 37 s to recover. This models slow cores, but not networks, disks or wide fan-out, and its runs vary widely.
+
+A cell has the three runs in their order. In the first benchmark, the first run of 0.3.0 waited 17 s for its host's CPUs, which favours the fixes. Every other run of either waited under 1 s. A dash is a figure that was not kept.
+
+| three plain nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` |
+|---|---|---|---|---|
+| ingest, CPU-ms a MB | 21.1; 16.8; 17.8 | 17.9; 19.0; 17.9 | 19.3; 16.7; 17.3 | 18.1; 18.1; 18.3 |
+| acknowledgments' p50, ms | 31; 29; 30 | 31; 31; 29 | 31; 30; 30 | 30; 31; 31 |
+| their p99, ms | 64; 58; 61 | 60; 60; 57 | 61; 61; 60 | 58; 59; 57 |
+| their maximum, ms | - | - | 450; 350; 350 | 400; 400; 350 |
+| top 20's p99, ms | 180; 172; 179 | 183; 179; 177 | 178; 175; 180 | 177; 178; 176 |
+| counts' p99, ms | 187; 189; 184 | 185; 188; 180 | 184; 194; 185 | 178; 191; 192 |
+| merges finished, s later | 17; 15; 17 | 17; 17; 14 | 20; 19; 19 | 14; 14; 20 |
+| refusals | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+
+| six slowed nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` |
+|---|---|---|---|---|
+| ingest, CPU-ms a MB | 29.5; 24.5; 26.0 | 26.1; 27.4; 25.7 | 28.7; 25.7; 24.8 | 26.2; 25.8; 27.5 |
+| small bursts' p99, ms | 304; 209; 230 | 233; 232; 211 | 337; 217; 210 | 247; 243; 221 |
+| **the large burst's p99, ms** | 1,356; 4,387; 1,090 | 1,690; 4,635; 3,216 | 6,001; 815; 1,574 | 2,451; 4,996; 4,703 |
+| **refusals of searches** | 0; 979; 0 | 6; 1,266; 766 | 1,502; 0; 0 | 249; 1,132; 1,254 |
+| searches sent more than once | - | - | 683; 2; 145 | 353; 649; 675 |
+| acknowledgments' p99 with ingest alone, ms | - | - | 159; 80; 82 | 88; 86; 90 |
+| their worst p99 before the large burst, ms | 250; 95; 112 | 86; 113; 94 | 171; 86; 93 | 113; 107; 131 |
+| in it | 166; 186; 113 | 152; 181; 164 | 500; 110; 188 | 195; 182; 159 |
+| at the end | 93; 96; 83 | 96; 98; 94 | 92; 113; 82 | 87; 87; 88 |
+
+In the second benchmark, a plain run checked 591-593 of its 2,549 answers, and accounted for every acknowledged span. A slowed run checked about 3,220 of 5,220, and ended at the full rate of ingest.
