@@ -209,6 +209,9 @@ The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machi
 
 Another model read these. The first three ask as much as before. The test of leaving is a little weaker: it also tries again if a rebuild began after its caller had left. The last no longer covers a first retention after a loss.
 
+`writes_go_on_while_extents_pile_up_…` limits the offers of seals in four seconds in which no node has room. On one seed in eight, before this round's fixes too, a seal failed just then and made room.
+The limit of 600 now holds for the first such stretch that no failure is in or just before. Earlier ones have the limit from before offers were slowed, 1,500.
+
 ### Floods
 
 Every flood is judged from its first second, and the start of one is no longer the middle of three. A round over 4x for three seconds on a quiet machine fails at once. One round over 2x is still forgiven if four keep it.

@@ -110,7 +110,11 @@ fn refused_writes_leave_no_extents_behind_whatever_keeps_the_majority_away() {
 fn writes_go_on_while_extents_pile_up_and_a_node_loses_its_power() {
     play(3, Config { seal_after: seconds(1), ..calm() }, async |world| {
         let writes = async {
+            let mut failed = Vec::new();
             for write in 0..150 {
+                if write == 142 {
+                    failed.push(world.total("failed_jobs"));
+                }
                 if write == 100 {
                     world.sim.power_loss(&world.machines()[0].addr);
                     wait(3_000).await;
@@ -120,9 +124,18 @@ fn writes_go_on_while_extents_pile_up_and_a_node_loses_its_power() {
                 assert!(world.write_new().await, "write {write}");
                 wait(500).await;
             }
-            let offers = world.count_messages(Service::Assign);
-            wait(4_000).await;
-            assert!(offers.load(Relaxed) < 600, "{offers:?} messages offer seals that no node has room for");
+            // A seal that fails makes room for another, and offers then come in every round for a few seconds.
+            let offers = loop {
+                failed.push(world.total("failed_jobs"));
+                let offers = world.count_messages(Service::Assign);
+                wait(4_000).await;
+                let offers = offers.load(Relaxed);
+                assert!(offers < 1_500, "{offers} messages offer seals for one free place");
+                if world.total("failed_jobs") == failed[failed.len() - 2] {
+                    break offers;
+                }
+            };
+            assert!(offers < 600, "{offers} messages offer seals that no node has room for");
             let sealed = world.total("seals");
             world.sim.intercept(|message| only_if(is(message, Service::Append), Verdict::Lose));
             assert!(!world.write_new().await);
