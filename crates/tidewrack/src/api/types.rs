@@ -92,7 +92,7 @@ pub struct Search {
     pub service: Option<String>,
     /// Only spans that lasted at least this many milliseconds.
     pub min_duration_ms: Option<f64>,
-    /// The previous page's `next_cursor`. The other members must be as they were.
+    /// The previous page's `next_cursor`. Only `limit` and what is counted may change.
     pub cursor: Option<String>,
     /// An earlier reply's `snapshot`, to search in place of the newest. It lasts ten minutes.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -59,7 +59,7 @@ pub struct Args {
     /// Leave out the text around matches
     #[arg(long)]
     no_snippets: bool,
-    /// Wait for matching spans that are saved from now on, whatever their times, and show each once
+    /// Wait for matching spans that are saved from now on, whatever their times, and show each when it is saved or replaced
     #[arg(long, short, conflicts_with_all = ["count", "count_by", "sum", "TableArgs", "histogram", "order", "at"])]
     follow: bool,
     /// Go on from this `next_cursor` of an earlier line of JSON, with the same query and --after
