@@ -7,20 +7,19 @@ annotation on the other two nodes, after pauses of 9 s. CONTROL=1 leaves the clo
 Goes wrong: a node believes any one witness that has counted 0.5 s more, and takes itself to have stood still.
 """
 
-import glob
 import time
 
-from rigs.base import CONTROL, call, untested, verdict
+from rigs.base import CONTROL, call, libfaketime, verdict
 from rigs.surroundings import Place
 
-LIBRARY = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed")
+LIBRARY = libfaketime()
 
 
 class Slewed(Place):
     def spawn(s, name, *args):
         env = s.env
         if name == "node2":
-            s.env = {**env, "LD_PRELOAD": LIBRARY[0], "FAKETIME": "+0 x1" if CONTROL else "+0 x1.08"}
+            s.env = {**env, "LD_PRELOAD": LIBRARY, "FAKETIME": "+0 x1" if CONTROL else "+0 x1.08"}
         try:
             return super().spawn(name, *args)
         finally:

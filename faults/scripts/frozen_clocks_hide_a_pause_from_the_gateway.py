@@ -11,11 +11,10 @@ versions replace the acknowledged ones.
 CONTROL=1: its clocks run on during the pause.
 """
 
-import glob
 import signal
 import time
 
-from rigs.base import CONTROL, PORT, call, now, request, span, threads, untested, verdict
+from rigs.base import CONTROL, PORT, call, libfaketime, now, request, span, threads, untested, verdict
 from rigs.surroundings import Dated, Place, Proxy
 
 PAUSE = 12
@@ -23,15 +22,12 @@ PAUSE = 12
 
 class Guest(Dated):
     def spawn(s, name, *args):
-        lib, env = (
-            glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed"),
-            s.env,
-        )
+        lib, env = libfaketime(), s.env
         if name == "node2":
             s.date(f"+{PAUSE}", name)
             s.env = {
                 **env,
-                "LD_PRELOAD": lib[0],
+                "LD_PRELOAD": lib,
                 "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "0",

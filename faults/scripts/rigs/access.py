@@ -2,13 +2,11 @@
 (that needs libfaketime).
 """
 
-import glob
 import os
 import subprocess
 import sys
-import time
 
-from rigs.base import Cluster, E, call, now, request, untested
+from rigs.base import E, Skewed, request, untested
 
 CONTROL, ADMIN = bool(E("CONTROL")), "cd" * 32
 
@@ -17,36 +15,9 @@ def tid(t):
     return "%032x" % t
 
 
-class Teams(Cluster):
+class Teams(Skewed):
     def __init__(s, clocks=None, latency="0-1", fail=0, **more):
-        """clocks: {node: offset}, such as {0: '-2h'}."""
-        super().__init__(latency=latency, fail=fail, **more)
-        s.clocks = clocks or {}
-
-    def start(s, i):
-        env = s.env
-        if s.clocks.get(i):
-            lib = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed")
-            s.env = {**env, "LD_PRELOAD": lib[0], "FAKETIME": s.clocks[i], "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-        try:
-            return super().start(i)
-        finally:
-            s.env = env
-
-    def ask(s, method, path, key, body=None, node=None, secs=30, headers=None):
-        """Retries 429s, 503s and broken connections for so long."""
-        end = now() + secs
-        while True:
-            r = call(s.port() if node is None else s.ports[node], method, path, key, body, headers, 70)
-            if (isinstance(r[0], int) and r[0] not in (429, 503)) or now() > end:
-                return r
-            time.sleep(0.3)
-
-    def must(s, *a, **k):
-        st, r, _ = s.ask(*a, **k)
-        if st != 200:
-            untested(f"{a[0]} {a[1]} got {st} {r}")
-        return r
+        super().__init__(clocks, latency=latency, fail=fail, **more)
 
     def op(s, method, path, body=None, **k):
         return s.must(method, "/v1/admin" + path, ADMIN, body, **k)

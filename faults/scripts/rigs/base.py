@@ -3,6 +3,7 @@
 """
 
 import collections
+import glob
 import http.client
 import json
 import os
@@ -111,6 +112,20 @@ def call(port, method, path, token, body=None, headers=None, timeout=60):
                 return type(e).__name__, None, now() - t
 
 
+def libfaketime():
+    return (glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed"))[0]
+
+
+def insist(send, secs):
+    """Repeats `send` for so long after a 429, a 503 or a broken connection."""
+    end = now() + secs
+    while True:
+        r = send()
+        if (isinstance(r[0], int) and r[0] not in (429, 503)) or now() > end:
+            return r
+        time.sleep(0.3)
+
+
 class Cluster:
     def __init__(s, memory="1GiB", flags=(), latency="30-100", fail=0.005):
         s.bin, s.dir = sys.argv[1], f"{tempfile.gettempdir()}/stress-{PORT}-{os.getpid()}"
@@ -159,22 +174,12 @@ class Cluster:
             *s.flags,
         )
 
+    def start_store(s):
+        place = ["--dir", f"{s.dir}/store", "--listen", f"127.0.0.1:{s.store}"]
+        s.extra.append(s.spawn("store", LOAD, "store", *place, "--latency-ms", s.latency, "--fail-rate", s.fail))
+
     def __enter__(s):
-        s.extra.append(
-            s.spawn(
-                "store",
-                LOAD,
-                "store",
-                "--dir",
-                f"{s.dir}/store",
-                "--listen",
-                f"127.0.0.1:{s.store}",
-                "--latency-ms",
-                s.latency,
-                "--fail-rate",
-                s.fail,
-            )
-        )
+        s.start_store()
         s.nodes = [s.start(i) for i in range(3)]
         if not s.ready():
             s.__exit__()
@@ -203,6 +208,17 @@ class Cluster:
     def port(s):
         s.turn += 1
         return s.ports[s.turn % 3]
+
+    def ask(s, method, path, key, body=None, node=None, secs=30, headers=None, timeout=70):
+        return insist(
+            lambda: call(s.port() if node is None else s.ports[node], method, path, key, body, headers, timeout), secs
+        )
+
+    def must(s, *a, **k):
+        st, r, _ = s.ask(*a, **k)
+        if st != 200:
+            untested(f"{a[0]} {a[1]} got {st} {r}")
+        return r
 
     def admin(s, method, path, body=None, timeout=60):
         return call(s.port(), method, "/v1/admin" + path, "cd" * 32, body, timeout=timeout)
@@ -315,6 +331,22 @@ def verdict(bad, figure):
 
 
 CONTROL = bool(E("CONTROL"))
+
+
+class Skewed(Cluster):
+    def __init__(s, clocks=None, **more):
+        """clocks: {node: offset}, such as {0: '-2h'}."""
+        super().__init__(**more)
+        s.clocks = clocks or {}
+
+    def start(s, i):
+        env = s.env
+        if s.clocks.get(i):
+            s.env = {**env, "LD_PRELOAD": libfaketime(), "FAKETIME": s.clocks[i], "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+        try:
+            return super().start(i)
+        finally:
+            s.env = env
 
 
 def untested(why):

@@ -1,12 +1,11 @@
 """One date for all processes of a `Lab`, which a script can step while they run. It needs libfaketime."""
 
-import glob
 import os
 import time
 from pathlib import Path
 
 from .backups import ENV
-from .base import untested
+from .base import libfaketime
 
 
 def shared_date(lab):
@@ -18,7 +17,7 @@ def shared_date(lab):
         time.sleep(2.5)
 
     date("+0")
-    lib = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed")
-    ENV.update(LD_PRELOAD=lib[0], FAKETIME_TIMESTAMP_FILE=lab.dir + "/date")
+    lib = libfaketime()
+    ENV.update(LD_PRELOAD=lib, FAKETIME_TIMESTAMP_FILE=lab.dir + "/date")
     ENV.update(FAKETIME_CACHE_DURATION="1", FAKETIME_DONT_FAKE_MONOTONIC="1")
     return date

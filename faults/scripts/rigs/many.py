@@ -49,21 +49,7 @@ class Many(Cluster):
     def __enter__(s):
         if E("TIDEWRACK_LOG"):
             s.env["TIDEWRACK_LOG"] = E("TIDEWRACK_LOG")
-        s.extra.append(
-            s.spawn(
-                "store",
-                LOAD,
-                "store",
-                "--dir",
-                f"{s.dir}/store",
-                "--listen",
-                f"127.0.0.1:{s.store}",
-                "--latency-ms",
-                s.latency,
-                "--fail-rate",
-                s.fail,
-            )
-        )
+        s.start_store()
         s.nodes = [s.start(i) for i in range(len(s.ports))]
         if not s.ready(60):
             s.__exit__()

@@ -10,7 +10,7 @@ import subprocess
 import sys
 import threading
 
-from rigs.base import LOAD, NODE, PORT, Cluster, E, call, now, prose, request, span, untested, wait
+from rigs.base import NODE, PORT, Cluster, E, call, now, prose, request, span, untested, wait
 
 ADMIN = "cd" * 32
 
@@ -89,21 +89,7 @@ class Site(Cluster):
         return wait(lambda: all(s.readyz(i)[0] == 200 for i in nodes), secs)
 
     def __enter__(s):
-        s.extra.append(
-            s.spawn(
-                "store",
-                LOAD,
-                "store",
-                "--dir",
-                f"{s.dir}/store",
-                "--listen",
-                f"127.0.0.1:{s.store}",
-                "--latency-ms",
-                s.latency,
-                "--fail-rate",
-                s.fail,
-            )
-        )
+        s.start_store()
         wait(lambda: call(s.store, "GET", "/_stats", "")[0] == 200, 10)
         s.start(*range(s.n))
         if not s.ready(*range(s.n), secs=90):

@@ -2,11 +2,9 @@
 needs libfaketime).
 """
 
-import glob
 import subprocess
-import time
 
-from rigs.base import Cluster, call, now, request, untested
+from rigs.base import Skewed, request
 
 
 def tid(t):
@@ -21,37 +19,7 @@ def note(trace, name, value, span=None, **more):
     return {"trace_id": tid(trace), "span_id": sid(span), "name": name, "value": value, **more}
 
 
-class Noted(Cluster):
-    def __init__(s, clocks=None, **more):
-        """clocks: {node: offset}, such as {0: '-40d'}."""
-        super().__init__(**more)
-        s.clocks = clocks or {}
-
-    def start(s, i):
-        env = s.env
-        if s.clocks.get(i):
-            lib = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed")
-            s.env = {**env, "LD_PRELOAD": lib[0], "FAKETIME": s.clocks[i], "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-        try:
-            return super().start(i)
-        finally:
-            s.env = env
-
-    def ask(s, method, path, key, body=None, node=None, secs=30, timeout=70):
-        """Retries 429s, 503s and broken connections for so long."""
-        end = now() + secs
-        while True:
-            r = call(s.port() if node is None else s.ports[node], method, path, key, body, timeout=timeout)
-            if (isinstance(r[0], int) and r[0] not in (429, 503)) or now() > end:
-                return r
-            time.sleep(0.3)
-
-    def must(s, *a, **k):
-        st, r, _ = s.ask(*a, **k)
-        if st != 200:
-            untested(f"{a[0]} {a[1]} got {st} {r}")
-        return r
-
+class Noted(Skewed):
     def save(s, key, spans, **k):
         return s.must("POST", "/v1/traces", key, request(spans), **k)
 

@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from rigs.base import LOAD, NODE, NOW, PORT, Cluster, E, call, now, request, span, untested, wait
+from rigs.base import NODE, NOW, PORT, Cluster, E, call, request, span, untested, wait
 
 CONTROL, ADMIN, SECOND = bool(E("CONTROL")), "cd" * 32, 10**9
 VOTING, HOLDING = ["--roles", "ledger"], ["--roles", "ingest,search,compact"]
@@ -33,21 +33,7 @@ class Site(Cluster):
 
     def __enter__(s):
         signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-        s.extra.append(
-            s.spawn(
-                "store",
-                LOAD,
-                "store",
-                "--dir",
-                f"{s.dir}/store",
-                "--listen",
-                f"127.0.0.1:{s.store}",
-                "--latency-ms",
-                s.latency,
-                "--fail-rate",
-                s.fail,
-            )
-        )
+        s.start_store()
         s.start(*range(len(s.ports)))
         if not s.ready(60):
             s.__exit__()
@@ -109,21 +95,6 @@ class Site(Cluster):
         s.turn += 1
         up = sorted(s.run) or [0]
         return s.ports[up[s.turn % len(up)]]
-
-    def ask(s, method, path, key, body=None, node=None, secs=30, headers=None):
-        """Retries 429s, 503s and broken connections for so long."""
-        end = now() + secs
-        while True:
-            r = call(s.port() if node is None else s.ports[node], method, path, key, body, headers, timeout=70)
-            if (isinstance(r[0], int) and r[0] not in (429, 503)) or now() > end:
-                return r
-            time.sleep(0.3)
-
-    def must(s, *a, **k):
-        st, r, _ = s.ask(*a, **k)
-        if st != 200:
-            untested(f"{a[0]} {a[1]} got {st} {r}")
-        return r
 
     def save(s, key, spans, **k):
         return s.must("POST", "/v1/traces", key, request(spans), **k)

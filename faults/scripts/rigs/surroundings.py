@@ -8,28 +8,15 @@ import http.server
 import os
 import subprocess
 import threading
-import time
 import urllib.parse
 
-from rigs.base import call, now, request, span, untested
+from rigs.base import call, insist, libfaketime, request, span
 from rigs.members import Site
 
 
 class Place(Site):
     def ask(s, method, path, key, body=None, via=None, secs=30, headers=None):
-        """Retries 429s, 503s and broken connections for so long."""
-        end = now() + secs
-        while True:
-            r = call(s.port() if via is None else s.api(via), method, path, key, body, headers, timeout=30)
-            if (isinstance(r[0], int) and r[0] not in (429, 503)) or now() > end:
-                return r
-            time.sleep(0.3)
-
-    def must(s, *a, **k):
-        st, r, _ = s.ask(*a, **k)
-        if st != 200:
-            untested(f"{a[0]} {a[1]} got {st} {r}")
-        return r
+        return insist(lambda: call(s.port() if via is None else s.api(via), method, path, key, body, headers, 30), secs)
 
     def save(s, key, numbers, text="hello", **k):
         return s.must("POST", "/v1/traces", key, request([span(n, n, {"text": text}) for n in numbers]), **k)
@@ -112,15 +99,12 @@ class Dated(Place):
             os.rename(f"{s.dir}/date", f"{s.dir}/{name}.date")
 
     def spawn(s, name, *args):
-        lib, env = (
-            glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or untested("libfaketime is not installed"),
-            s.env,
-        )
+        lib, env = libfaketime(), s.env
         if not os.path.exists(f"{s.dir}/{name}.date"):
             s.date("+0", name)
         s.env = {
             **env,
-            "LD_PRELOAD": lib[0],
+            "LD_PRELOAD": lib,
             "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "1",
