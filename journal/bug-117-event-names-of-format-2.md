@@ -19,3 +19,5 @@ This has no fix, and [the docs](../docs/sending-traces.md#log-records) state it 
 So with an observed time of its own, nothing tells the record from a span, and any rule gives a wrong answer for one of the two.
 
 Without one the id could prove it. But a search judges the content that many spans share, without their ids or resources, so that needs the old segments rewritten, and merges have kept no mark of which those are.
+
+`logs::a_record_of_format_2_with_neither_body_nor_severity_is_known_as_an_event` is expected to fail.

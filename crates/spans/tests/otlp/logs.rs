@@ -241,3 +241,19 @@ fn spans_that_may_be_exported_records_of_format_2_are_noticed() {
     let spans = [("choice", "other", 0, 1000), ("log", "body", 1, 1000), ("log", "body", 0, 1001)];
     assert_eq!(spans.map(|(name, key, kind, end)| last_former(name, key, kind, end)), [None; 3]);
 }
+
+/// This is what format 2 made of a record with the times 1000 and 1234, and an event's name.
+#[test]
+#[should_panic(expected = "bug 117")]
+fn a_record_of_format_2_with_neither_body_nor_severity_is_known_as_an_event() {
+    let span = trace::Span {
+        trace_id: vec![1; 16],
+        span_id: 0x1da0_aab4_7fc6_5357_u64.to_be_bytes().into(),
+        name: "gen_ai.choice".into(),
+        start_time_unix_nano: 1000,
+        end_time_unix_nano: 1000,
+        ..trace::Span::default()
+    };
+    let span = otlp::Span::new(Default::default(), span.encode_to_vec().into()).unwrap();
+    assert!(span.is_former_event(), "bug 117: it is taken for a span");
+}

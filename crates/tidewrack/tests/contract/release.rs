@@ -168,6 +168,17 @@ fn log_records_of_format_2_are_found_by_event_name_and_never_doubled() {
 
 #[test]
 fn log_records_of_format_2_are_not_doubled_in_a_team_that_imported_them() {
+    assert_eq!(count_after_moving_records_of_format_2(false), 8, "they are doubled");
+}
+
+#[test]
+#[should_panic(expected = "bug 655")]
+fn log_records_of_format_2_are_not_doubled_by_an_import_into_a_team_that_was_sent_them() {
+    assert_eq!(count_after_moving_records_of_format_2(true), 8, "bug 655");
+}
+
+/// A new team gets the sample's eight records both ways: as they were sent, and as its export.
+fn count_after_moving_records_of_format_2(sent_first: bool) -> u64 {
     let sample = committed_sample(2).with_file_name("logs-v2");
     let dir = copy_of(&sample);
     let (_up, cluster) = start_at(13_216, dir.path());
@@ -179,13 +190,18 @@ fn log_records_of_format_2_are_not_doubled_in_a_team_that_imported_them() {
         output.stdout
     };
     fs::write(dir.path().join("moved.jsonl"), run(&old, &["export", "heron"])).unwrap();
-    run(&new.key, &["import", "moved.jsonl"]);
+    let import = || _ = run(&new.key, &["import", "moved.jsonl"]);
+    let send = || {
+        for logs in serde_json::from_slice::<Vec<Value>>(&fs::read(sample.join("requests.json")).unwrap()).unwrap() {
+            new.call(Method::POST, "/v1/logs", |request| request.header("content-type", JSON).body(logs.to_string()))
+                .ok();
+        }
+    };
+    let [first, second]: [&dyn Fn(); 2] = if sent_first { [&send, &import] } else { [&import, &send] };
+    first();
     assert_eq!(new.count("heron"), 8);
-
-    for logs in serde_json::from_slice::<Vec<Value>>(&fs::read(sample.join("requests.json")).unwrap()).unwrap() {
-        new.call(Method::POST, "/v1/logs", |request| request.header("content-type", JSON).body(logs.to_string())).ok();
-    }
-    assert_eq!(new.count("heron"), 8, "they are doubled");
+    second();
+    new.count("heron")
 }
 
 #[test]
