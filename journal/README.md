@@ -144,6 +144,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [ci-time](ci-time.md) | Run the steps of CI side by side, and give those with real clocks their own cores |
 | [open-bugs-in-ci](open-bugs-in-ci.md) | Run a script for each open bug, and expect it to fail |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.3.0 cost |
+| [admitted-limits](admitted-limits.md) | Which limits have no fix, and why |
 | [switches](switches.md) | What is off by default, and why |
 | [coverage](coverage.md) | What checks each promise |
 | [benchmark-methods](benchmark-methods.md) | How each benchmark counts |
@@ -681,4 +682,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [617](bug-617-no-clean-stop-with-a-slowish-bucket.md) | With a bucket of 350 ms no stop was clean |
 | [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refuses some writes, and backups |
 | [619](bug-619-each-tick-emptied-the-line.md) | Updates that only waited in a long line were refused |
-| [419](bug-419-long-usage-text.md) | A long usage text held a thread |
+| [655](bug-655-imported-record-of-format-2.md) | An import doubles log records of format 2 that the team was sent before |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
