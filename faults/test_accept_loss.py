@@ -294,15 +294,15 @@ def test_an_acknowledged_request_with_an_outdated_version_survives_a_loss(rig, h
     expect(got == 10, f"of 10 acknowledged spans, {got} are left")
 
 
-@takes(110)
-@pytest.mark.parametrize("removal", ["deletion", "expiry"])
+@takes(170)
+@pytest.mark.parametrize("removal", ["deletion", "expiry", "first retention"])
 def test_removed_spans_leave_the_journals_and_the_bucket_while_others_are_listed(rig, removal):
     """Bug 245. A segment is missing. One removed span was saved again. The other is listed, as is one that stays."""
     site = with_ledger_nodes(rig, "--seal-after", "10s", "--memory-cache", 0, disk_cache="0", latency="0", fail=0)
     key, node, began = site.team("acme"), site.at(3), time.time_ns()
-    texts, starts = [b"zqcanaryofthesavedspan", b"zqcanaryofthewaitingspan"], [began - 3 * DAY, began - 2 * DAY, began]
+    texts = [b"zqcanaryofthesavedspan", b"zqcanaryofthewaitingspan"]
+    starts = [began - 3 * DAY, began - 2 * DAY, began + 600 * SECOND * (removal == "first retention")]
     if removal == "expiry":
-        # What a first retention expires after a loss is only hidden at first.
         node.retain("acme", 30 * 86400)
     node.put(key, [span(n, 1, start=starts[n - 1]) for n in (2, 3)])
     site.flush()
@@ -324,6 +324,10 @@ def test_removed_spans_leave_the_journals_and_the_bucket_while_others_are_listed
     assert any(path.startswith("store0") for path in left())
     if removal == "expiry":
         node.retain("acme", 86400)
+    elif removal == "first retention":
+        # After a loss, what that expires is only hidden for a quarter of it.
+        node.retain("acme", 240)
+        time.sleep(60)
     else:
         for trace in 2, 11, 12:
             node.delete(key, trace)

@@ -18,6 +18,7 @@ from rig import background, expect, missed, now, side_by_side, sleep_until, take
 from rig.client import PROTOBUF, call, open_trace, raw_post
 from rig.load import Strangers, expect_within_2x, judge_rounds, searching, steady
 from rig.otlp import prose, random_ids, request, span
+from rig.proxies import HOLD, StoreProxy
 
 MARK = 0x1122334455667788
 
@@ -254,16 +255,15 @@ def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
 
 @takes(30, cores=3)
 def test_giant_seals_that_wait_for_the_store_stop_no_other_teams_writes(rig):
-    """Each has its tail in use until its uploads have ended, and two such tails are more than all may take."""
-    site = rig.single(latency="0", fail=0)
+    """Two such tails are more than all may take. Seals once kept theirs in use until their uploads had ended."""
+    site = rig.site(seeds=1, latency="0", fail=0)
+    proxy = rig.enter_context(contextlib.closing(StoreProxy(site.spare_port, site.store_port())))
+    site.serve(0, bucket=proxy.url("/live"))
     loud, quiet = site.teams(4, "loud"), site.team("quiet")
     giants = [request([span(1, 1, {"output.value": random_ids(22_000_000)})]) for _ in loud]
-    assert call(site.store_port(), "PUT", "/_faults", body={"latency_ms": "2000"}).ok
-    for key, giant in zip(loud, giants, strict=True):
-        background(site.ask, "POST", "/v1/traces", key, giant, None, 20)
-    ceiling = 1.5 * site.metric('tidewrack_budget_limit{budget="tail_bytes"}')
-    if not wait(lambda: site.metric('tidewrack_budget_used{budget="tail_bytes"}') > ceiling, 40):
-        missed("two giant tails were never in use together")
+    proxy.rule = lambda method, target: HOLD if method in ("PUT", "POST") and "/data/" in target else None
+    sent = [background(site.put, key, giant) for key, giant in zip(loud, giants, strict=True)]
+    assert wait(lambda: proxy.held and sum(each.done() for each in sent) >= 2, 120), "no giant seal waits"
     replies = []
     for n in range(1, 21):
         replies.append(site.post(quiet, [span(n, n, {"text": prose(50)})]))

@@ -7,6 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from rig import bug, expect, takes
+from rig.api import ADMIN
 from rig.otlp import request
 from test_lost_and_found import listed, texts, version
 
@@ -108,19 +109,36 @@ def test_annotations_and_a_lost_and_found_of_format_5_open_whole(network, rig):
     expect(texts(site, key) == ["sealed", "refused", "unsealed"], "the listed version was not imported")
 
 
-@bug(461, strict=True)
-@takes(20)
-def test_a_second_rescue_in_format_5_replaces_what_the_first_has_moved(network, rig):
+def restored_samples(rig, nodes):
+    """Each node is a cluster on its own copy of the sample's bucket."""
     site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])
     site.kill("store0")
     shutil.unpack_archive(SAMPLE, site.dir)
-    key = (site.dir / "api-key").read_text()
     site.wipe(0)
     site.start_store()
-    copy = site.store_url("copy")
-    site.must("backup", "--store-url", site.bucket, "--to", copy)
-    site.must("restore", "--store-url", copy, "--yes")
-    site.serve(0, bucket=copy)
+    for node in range(nodes):
+        copy = site.store_url(f"copy{node}")
+        site.must("backup", "--store-url", site.bucket, "--to", copy)
+        site.must("restore", "--store-url", copy, "--yes")
+        site.serve(node, seeds=[node], bucket=copy)
+    return site
+
+
+@bug(381, strict=True)
+@takes(20)
+def test_two_clusters_in_format_5_make_different_keys_for_one_request(network, rig):
+    site, request_id = restored_samples(rig, 2), {"Idempotency-Key": "once" * 8}
+    made = [site.at(n).ask("POST", "/v1/admin/teams/acme/keys", ADMIN, {"scope": "full"}, request_id) for n in (0, 1)]
+    assert all(reply.ok for reply in made), made
+    reply = site.at(1).ask("POST", "/v1/search", made[0].json["api_key"], {})
+    expect(reply.status == 401, f"one cluster's key gets a {reply.status} from the other")
+
+
+@bug(461, strict=True)
+@takes(20)
+def test_a_second_rescue_in_format_5_replaces_what_the_first_has_moved(network, rig):
+    site = restored_samples(rig, 1)
+    key = (site.dir / "api-key").read_text()
     for text in "draft", "final":
         site.must("import", "-", "--keep", "since-restore", "--key", key, node=0, stdin=request([version(9, text)]))
         assert site.count(key, "draft OR final") == 1

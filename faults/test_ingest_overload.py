@@ -5,7 +5,7 @@ import math
 import os
 import time
 
-from rig import background, bug, expect, missed, now, side_by_side, sleep_until, takes
+from rig import background, bug, expect, now, side_by_side, sleep_until, takes
 from rig.client import raw_post
 from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
@@ -124,8 +124,7 @@ def test_starved_nodes_do_not_take_each_other_for_dead(rig):
 def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(rig):
     write = starve(rig, rig.cluster(8))
     usual = write(24, 20)
-    if usual[200] < 50:
-        missed(f"the nodes were too starved to compare with: 24 connections got {usual}")
+    expect(usual[200] >= 50, f"even 24 connections got only {usual}")
     flooded = write(200, 20)
     expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
 

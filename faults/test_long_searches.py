@@ -1,5 +1,6 @@
 """A search that fits the limit of 60 s is answered on an idle cluster."""
 
+import functools
 import random
 import time
 
@@ -145,30 +146,38 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
     expect(disturbed < 1.19 * usual, f"it took {disturbed / usual:.2f} times the CPU, in {kept} tries")
 
 
-@takes(60, cores=3)
+@takes(70, cores=3)
 def test_a_count_that_starts_again_has_every_change_or_none(rig):
-    """Its second pass, for the traces of each value, finds the log sealed. Of its segments only one is as it was."""
+    """Its second pass, for the traces of each value, finds the log sealed. Of its segments only one is as it was.
+    That log stays for up to 8 s, so the text is scaled until each pass takes about 10 s."""
     site = rig.single(latency="0", fail=0, flags=["--segment-max-spans", 100])
-    key = site.team("acme")
-    for first in (1000, 2000, 3000):
-        site.put(key, [span(n, n, {"text": b"old " + random_words(7500, 5)}) for n in range(first, first + 100)])
+    q, words = f"old NOT {SLOW}", 7500
+    for attempt in range(6):
+        key = site.team(f"acme{attempt}")
+        for first in (1000, 2000, 3000):
+            site.put(key, [span(n, n, {"text": b"old " + random_words(words, 5)}) for n in range(first, first + 100)])
+            site.flush()
+        site.put(key, [span(1, 1, {"text": "old"})])
+        count = background(
+            functools.partial(site.search, key, 90, q=q, count=True, group_by="trace", count_by=["name"])
+        )
+        time.sleep(1)
+        site.put(key, [span(n, n, {"text": "replaced"}, end=NOW + SECOND) for n in (2000, 2001)])
+        site.delete(key, 1000)
+        site.put(key, [span(n, n, {"text": "old"}) for n in range(100, 200)])
         site.flush()
-    site.put(key, [span(1, 1, {"text": "old"})])
-    count = background(lambda: site.search(key, q=f"old NOT {SLOW}", count=True, group_by="trace", count_by=["name"]))
-    time.sleep(1)
-    site.put(key, [span(n, n, {"text": "replaced"}, end=NOW + SECOND) for n in (2000, 2001)])
-    site.delete(key, 1000)
-    site.put(key, [span(n, n, {"text": "old"}) for n in range(100, 200)])
-    site.flush()
-    reply = count.result()
-    if reply.status == 400:
-        missed("this machine is too slow for the count")
-    expect(reply.ok, f"the count got {reply}")
-    seen = {reply.json["total"], *(reply.json["counts"]["name"]["values"][0][of] for of in ("count", "traces"))}
-    print(seen, reply.json["stats"])
-    expect(seen in [{301}, {299}, {298}, {398}], f"it counted {seen}, which the team never had")
-    if seen != {398}:
-        missed("the count did not start again")
+        reply = count.result()
+        if not reply.ok and (reply.status == 400 or reply.seconds > 55):
+            words = words * 2 // 3
+            continue
+        expect(reply.ok, f"the count got {reply}")
+        seen = {reply.json["total"], *(reply.json["counts"]["name"]["values"][0][of] for of in ("count", "traces"))}
+        print(words, reply.seconds, seen, reply.json["stats"])
+        expect(seen in [{301}, {299}, {298}, {398}], f"it counted {seen}, which the team never had")
+        if seen == {398}:
+            return
+        words = int(words * max(1.2, 20 / reply.seconds))
+    raise AssertionError("no count started again")
 
 
 @takes(30, cores=2)

@@ -107,7 +107,11 @@ def test_no_try_of_a_refused_request_is_saved_after_a_loss(rig):
                     site.at(gateway).once("POST", "/v1/traces", key, body, {"Tidewrack-Revision": "0"}).status
                 )
 
-        for gateway in range(3):
+        for turn in range(45):
+            if turn >= 3 and any(site.at(node).metric("tidewrack_write_retries_total") for node in range(3)):
+                print(turn, "pauses")
+                break
+            gateway = turn % 3
             paused.clear()
             clients = [background(update, gateway, number) for number in numbers]
             time.sleep(0.3)
@@ -118,8 +122,8 @@ def test_no_try_of_a_refused_request_is_saved_after_a_loss(rig):
             for client in clients:
                 client.result()
             time.sleep(1)
-        if not any(site.at(node).metric("tidewrack_write_retries_total") for node in range(3)):
-            missed("no request was written twice")
+        else:
+            pytest.fail("no request was written twice")
         site.kill(0, 1, 2)
         for node in range(3):
             shutil.rmtree(site.folder(node) / "ledger")

@@ -1,11 +1,12 @@
 """The documented ways to get spans out of a cluster, or back into one."""
 
 import re
+import shutil
 import time
 from contextlib import closing
 from random import Random
 
-from rig import expect, takes, wait
+from rig import bug, expect, takes, wait
 from rig.manual import paste
 from rig.otlp import DAY, NOW, SECOND, attribute, batch, field, prose, request, span
 from rig.proxies import StoreProxy
@@ -216,6 +217,33 @@ def test_a_repeated_rescue_replaces_what_it_had_moved_and_nothing_else(rig):
     for revision, status in ("keep-since-restore 0", 412), ("keep-since-restore", 200):
         reply = new.once("POST", "/v1/annotations", key, late, headers={"Tidewrack-Revision": revision})
         expect((reply.status, verdicts(new, key)[1]) == (status, "final"), f"a late try got {reply}")
+
+
+@bug(461, strict=True)
+@takes(20)
+def test_a_rescue_keeps_what_clients_sent_before_a_loss_on_the_restored_cluster(rig):
+    site = rig.single(latency="0", fail=0)
+    key, copy = site.team("acme"), site.store_url("backup")
+    site.must("backup", "--store-url", site.bucket, "--to", copy, node=0)
+    site.must("restore", "--store-url", copy, "--yes")
+    site.kill(0)
+    site.wipe(0)
+    site.serve(0, bucket=copy)
+    site.put(key, [version(1, "newest")])
+
+    def rescue():
+        site.must("import", "-", "--keep", "since-restore", "--key", key, node=0, stdin=request([version(1, "draft")]))
+        return texts(site, key)
+
+    assert rescue() == ["newest"]
+    site.flush()
+    site.kill(0)
+    shutil.rmtree(site.folder(0) / "ledger")
+    site.start(0, bucket=copy)
+    time.sleep(3)
+    site.must("accept-loss", "--yes", node=0)
+    assert texts(site, key) == ["newest"]
+    expect(rescue() == ["newest"], "the rescue has replaced the client's version")
 
 
 @takes(25)

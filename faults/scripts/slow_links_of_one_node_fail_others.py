@@ -1,0 +1,109 @@
+"""Promised: "with three nodes any one may fail ... without ... stopping service". What one of three nodes sends to its
+peers, and gets from them, is delayed by 150 ms each way. Clients use only the two others, at a light load.
+
+What goes wrong: their requests get 503s for as long as that lasts, and the slow node stays ready. The control cuts
+that node off altogether. It needs root.
+"""
+
+import asyncio
+import collections
+import random
+import time
+
+from rigs.record import CONTROL, HTTP, HUB, PEER, E, Lab, enter, now, say, sleep, span, verdict
+
+enter()
+lag = 0
+
+
+async def pipe(r, w):
+    q = asyncio.Queue()
+
+    async def out():
+        while (x := await q.get())[1]:
+            await sleep(x[0] - now())
+            w.write(x[1])
+        w.close()
+
+    t = asyncio.create_task(out())
+    try:
+        while b := await r.read(1 << 16):
+            q.put_nowait((now() + lag, b))
+    except OSError:
+        pass
+    q.put_nowait((0, b""))
+    await t
+
+
+async def relay(to, r, w):
+    try:
+        r2, w2 = await asyncio.open_connection(to.ip, PEER)
+        await asyncio.gather(pipe(r, w2), pipe(r2, w))
+    except (OSError, asyncio.CancelledError):
+        w.close()
+
+
+class Slow(Lab):
+    def start(s, n):
+        n.inside(
+            "nft",
+            "-f",
+            "-",
+            stdin="add table ip n\nadd chain ip n o { type nat hook output priority -100; }\n"
+            + "".join(
+                f"add rule ip n o ip daddr {m.ip} tcp dport {PEER} dnat to {HUB}:{HTTP + 20 + m.i}\n"
+                for m in s.nodes
+                if m is not n and (0 in (m.i, n.i) or E("ALL"))
+            ),
+        )
+        super().start(n)
+
+
+async def main():
+    global lag
+    lab = Slow(3)
+    [
+        await asyncio.start_server(lambda r, w, i=i: relay(lab.nodes[i], r, w), "0.0.0.0", HTTP + 20 + i)
+        for i in range(3)
+    ]  # Inside the script's own network namespace.
+    async with lab:
+        ks = [await lab.team(f"t{i}") for i in range(12)]
+        log, ts = [], []
+
+        async def one():
+            n, k, t, s, write = (
+                random.choice(lab.nodes[1:]),
+                random.randrange(12),
+                time.time_ns(),
+                now(),
+                random.random() < 0.4,
+            )
+            st, b = await (lab.put(n, ks[k], [span(t, 1, t, t, {"a": "b"})]) if write else lab.search(n, ks[k], q="b"))
+            log.append((s, "write" if write else "search", k, st, str(b)[:120] * (st != 200)))
+
+        async def load(d):
+            end = now() + d
+            while now() < end:
+                ts.append(asyncio.create_task(one()))
+                await sleep(0.025)
+
+        await load(8)
+        t0 = now()
+        lag = 1000 if CONTROL else float(E("DELAY", 0.15))
+        await load(45)
+        ready = await lab.call(lab.nodes[0], "GET", "/readyz")
+        await asyncio.gather(*ts)
+        late = [x for x in log if x[0] > t0 + 10]
+        bad = [x for x in late if x[3] != 200]
+        say(
+            "refusals by 5 s",
+            sorted(collections.Counter(int((x[0] - t0) // 5) for x in log if x[3] != 200).items()),
+            *collections.Counter(x[1:] for x in bad).most_common(6),
+        )
+        return len(bad), len(late), ready
+
+
+bad, n, ready = asyncio.run(main())
+verdict(
+    bad > 2, f"from 10 s into the fault, the healthy nodes failed {bad} of {n} requests; /readyz of the third: {ready}"
+)
