@@ -654,7 +654,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [576](bug-576-label-counts-as-a-span.md) | `import` failed for a label beside the spans |
 | [577](bug-577-page-mixes-up-teams-and-spans.md) | The page mixed up teams, spans and columns |
 | [578](bug-578-small-faults-of-the-page.md) | The page showed small things wrongly, and lost some input |
-| [579](bug-579-structured-answer-loses-members.md) | A structured answer that looks like a message loses members (open) |
+| [579](bug-579-structured-answer-loses-members.md) | A structured answer that looked like a message lost members |
 | [585](bug-585-kept-extent-has-a-deleted-trace.md) | A kept extent gave out a deleted trace |
 | [586](bug-586-expired-epoch-is-claimed-again.md) | An epoch whose record had expired was claimed again |
 | [587](bug-587-replay-passes-for-a-write.md) | A restored cluster took its own replay for a client's write |
@@ -682,5 +682,13 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [617](bug-617-no-clean-stop-with-a-slowish-bucket.md) | With a bucket of 350 ms no stop was clean |
 | [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refuses some writes, and backups |
 | [619](bug-619-each-tick-emptied-the-line.md) | Updates that only waited in a long line were refused |
+| [625](bug-625-calls-twice-inside-trace.md) | A `@call` inside `TRACE` counted twice, whatever the time range |
+| [626](bug-626-calls-twice-under-openinference.md) | Calls counted twice under two instrumentations of OpenInference |
+| [627](bug-627-transcript-doubles-wrapped-tools.md) | A transcript had the tools of LangChain, ADK and LlamaIndex twice |
+| [628](bug-628-answer-twice-after-a-failed-tool.md) | A transcript had an answer twice after a tool had failed |
+| [629](bug-629-empty-result-shown-as-the-user.md) | A transcript showed a tool's empty result as the user's message |
+| [630](bug-630-no-hint-after-sparse-pairs.md) | A count that stopped comparing had no hint, though it had found pairs |
+| [631](bug-631-respelt-arguments.md) | A transcript had a call twice if its SDK respelt the arguments |
+| [632](bug-632-invented-messages-under-a-bare-root.md) | A transcript invented messages under a root that has none |
 | [655](bug-655-imported-record-of-format-2.md) | An import doubles log records of format 2 that the team was sent before |
 | [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |

@@ -12,3 +12,4 @@ Where a key may hold either, other evidence decides: if a model's input has the 
 **Still open.** An attribute such as `input.value` may be nothing but a JSON list of messages, with no type beside it and no model's span that has it as a message. It is read as messages, since an SDK's record has the very same bytes.
 
 **Test.** `a_transcript_invents_nothing_and_hides_nothing` in `crates/tidewrack/tests/contract/conversations.rs`, and `crates/tidewrack/web/test/speakers.test.js`.
+`typed_messages_stay_text_if_no_model_is_recorded` in `crates/tidewrack/tests/contract/transcripts.rs` shows what is left, and is expected to fail.

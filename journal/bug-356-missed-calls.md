@@ -11,3 +11,4 @@ A model tester found it. LiteLLM's Messages route and ADK with the stable conven
 **Still open.** With the stable conventions, a call whose model reports no version is missed. It equals the inner span of ADK 1.26, whose counts would otherwise be exact only within the search's limit.
 
 **Test.** `one_span_tells_its_call` in `crates/tidewrack/tests/contract/calls.rs`, and `two_spans_of_one_call_count_once_and_two_calls_twice` in `crates/tidewrack/tests/contract/calls.rs`.
+`a_call_of_adk_counts_though_its_model_reports_no_version` there shows what is left, and is expected to fail.

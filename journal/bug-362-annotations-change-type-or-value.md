@@ -14,3 +14,4 @@ The command and the page have one rule, and a choice of type. No rule can tell t
 **Left.** Wide integers that 0.3.0 saved are still searched as doubles, and their exports still import. MCP's library rounds an integer beyond 64 bits before the check sees it.
 
 **Test.** `a_typed_value_…` and `an_annotation_that_searches_…` in `crates/tidewrack/tests/cli/values.rs`. `web/test/typed.test.js` puts the same cases to the page.
+The last two tests in `values.rs` show what is left, and are expected to fail.

@@ -14,3 +14,4 @@ Only the rows and values that are left at the end count as results. Until then, 
 **What is left.** One span is still read whole, so the distinct values among millions in one array can get a 400. So can one group's percentile of over 59 MiB of numbers, if their spans all start in the same nanosecond.
 
 **Tests.** `a_percentile_of_long_arrays_is_answered` and `only_the_rows_that_are_left_at_the_end_count_as_results` in `scans`.
+`a_percentile_of_long_arrays_with_one_start_time_is_answered` there shows what is left, and is expected to fail.

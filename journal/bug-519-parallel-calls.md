@@ -9,3 +9,4 @@ A model tester found it. Ten overlapping calls with answers of equal length coun
 **Cost.** A tracer's span without an id that only runs beside the client's counts too, and the reply has a hint. An earlier test wanted one call there, and now wants two.
 
 **Test.** `calls_are_paired_one_to_one_and_a_doubt_is_told` in `crates/tidewrack/tests/contract/calls.rs`.
+`a_tracer_without_ids_beside_the_client_records_the_same_call` there shows what is left, and is expected to fail.

@@ -9,3 +9,4 @@ A model tester found it. With a tool or a retriever before the model, a typed li
 **Cost.** Up to 1,024 spans or 8 MiB of memory wait. Past that, or if only a later model gets the text, it is still read as messages.
 
 **Test.** `typed_messages_stay_text_if_a_step_comes_before_the_model` in `crates/tidewrack/tests/contract/transcripts.rs`.
+`typed_messages_stay_text_if_only_a_later_model_gets_them` there shows what is left, and is expected to fail.

@@ -7,8 +7,19 @@ A model tester found it. 20 payments through MCP had 40 hits and no hint, since 
 **Fix** (`cluster/src/read/repeats/mod.rs`). Where those calls are over 50,000, only the hits' tools are read, and then fewer traces or less time at once. The limit of a count applies to its matches. A reading that is cut always gives the hint.
 
 **Cost.** A page or a count may read up to 500,000 spans for this, where it stopped at 50,000. One whose first 8,000 are not all makes one more count.
-Among 200 runs at once, each with 2,000 calls that have response ids and no pairs, a count took 7.5 s of CPU in place of 0.8, and a table of 50,000 rows 33 s in place of 4.6. Of six such counts at once, five got a 429, where three had been answered.
 
-**Left.** Past 500,000, or with over 50,000 calls in one trace that no name or time sets apart, calls may count twice, with the hint. Bug 358 stays open.
+**A regression, and its fix** (`repeats/alone.rs`). That also read all those calls where none had a pair. So where they are too many, the spans that overlap a hit are read first, and those above an MCP server's. Only hits that one of them could pair with go on to the wide reading.
 
-**Tests.** `a_tool_counts_once_however_many_others_its_run_has` and `calls_count_once_however_many_others_their_runs_have` in `crates/tidewrack/tests/contract/calls.rs`.
+| Seconds of CPU, among 200 runs at once of 2,000 calls with ids and no pairs | With the regression (release build) | Now (debug build) |
+|---|---|---|
+| A count | 5.2 | 0.6 |
+| A page of 200 with `call.model` | 3.9 | 0.3 |
+| A page of 10,000 | 3.8 | 0.8 |
+| A page of 600 from three times | 5.5 | 1.2 |
+
+Of six such counts at once, four got a 429, and now none does.
+
+**Left.** Hits that have pairs still need the wide reading. Past 500,000, or with over 50,000 calls in one trace that no name or time sets apart, they may count twice, with the hint. Bug 358 stays open.
+
+**Tests.** `a_tool_counts_once_however_many_others_its_run_has`, `calls_count_once_however_many_others_their_runs_have` and `calls_without_pairs_are_judged_without_the_rest_of_their_run` in `crates/tidewrack/tests/contract/calls.rs`.
+`a_tool_counts_once_however_many_of_its_name_its_run_has` there is expected to fail, after it has checked the hint.

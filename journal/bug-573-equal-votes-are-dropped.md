@@ -11,3 +11,4 @@ A model tester found it, also with LangChain's named runs. Three judges asked on
 **Cost.** Two instrumentations under one scope, with no id and side by side, have their answers twice, as counts have their calls. Two equal votes at once through two differently traced SDKs are shown as one.
 
 **Test.** `equal_votes_are_all_there_unless_two_instrumentations_record_one` in `crates/tidewrack/tests/contract/transcripts.rs`. The twins in `conversations.rs` had no scopes, so nothing told them from votes. They now have two.
+`equal_votes_through_two_sdks_are_both_there` in `transcripts.rs` shows what is left, and is expected to fail.

@@ -17,3 +17,4 @@ Model testers found these in Chromium.
 **Left.** A chart's line for the key NaN may lack points once the chart is cut at 10,000, as its caption then says. No query finds NaN alone.
 
 **Tests.** The last five in `crates/tidewrack/web/test/screens.test.js`, the last two in `annotating.test.js`, and `typed.test.js`.
+"the line of NaN has all its points too" in `screens.test.js` shows what is left, and is expected to fail.

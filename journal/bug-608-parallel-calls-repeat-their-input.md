@@ -9,3 +9,4 @@ A model tester found it in the fix of bug 574, before any release. Three calls g
 **Cost.** Equal results side by side are one if neither their tools' spans nor any history tell them apart, as in 0.3.0.
 
 **Test.** `the_input_of_calls_side_by_side_is_there_once` in `crates/tidewrack/tests/contract/transcripts.rs`.
+`equal_results_side_by_side_are_both_there_without_a_history` there shows what is left, and is expected to fail.

@@ -6,6 +6,9 @@ A model tester found it in the fix of bug 571, before any release. In the chart'
 
 **Fix** (`cli/search.rs`). That part is undone: each page is printed as it comes.
 
-**Left.** As in 0.3.0, the command can end with a 410 if its reader takes over ten minutes for one burst. No test waits that long.
+**The slow reader** (`cli/printed.rs`). After a 410 the command reads the burst again in a newer snapshot. It leaves out the hits up to the last one that it printed, unless a further search shows that they were saved since.
+A queue in memory would only have moved the limit.
 
-**Test.** `a_follower_prints_a_burst_of_several_pages_in_order_without_a_temporary_folder` in `crates/tidewrack/tests/cli/export.rs`.
+**Cost.** Each such 410 reads the printed part of the burst once more. One that comes before any further hit still ends the command.
+
+**Tests.** `a_follower_prints_a_burst_of_several_pages_in_order_without_a_temporary_folder` and `a_follower_whose_cursors_expire_prints_each_hit_once` in `crates/tidewrack/tests/cli/export.rs`.

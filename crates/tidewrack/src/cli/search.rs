@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
+use reqwest::StatusCode;
 use tidewrack_index::Order;
 use tidewrack_spans::{Status, query::Query, text::first_match};
 
 use super::{
-    client::{AsTeam, Client},
+    client::{AsTeam, Client, status_of},
     pages::Pages,
+    printed::Printed,
     terminal::{self, Style, count, line, note, print},
 };
 use crate::api::{
@@ -188,18 +190,28 @@ async fn follow(client: &Client, mut search: Search, mut left: usize, json: bool
     }
     (search.order, search.wait_ms) = (Some(Order::Oldest), Some(WAIT_MS));
     note(&format!("Waiting for spans after the snapshot {}.", search.after.as_deref().unwrap_or_default()));
-    let mut warnings = Warnings::default();
+    let (mut warnings, mut printed, mut last_cursor) = (Warnings::default(), Printed::default(), None);
     while left > 0 {
-        let mut pages = Pages::new(client, search.clone(), left);
+        let mut pages = Pages::new(client, search.clone(), if printed.is_read_again() { usize::MAX } else { left });
         let mut is_first = search.cursor.take().is_none();
-        while !pages.are_all_read() {
-            let mut page = pages.next(|request| request).await?;
+        while left > 0 && !pages.are_all_read() {
+            let mut page = match pages.next(|request| request).await {
+                // Whatever reads the output may have taken longer than a cursor lasts.
+                Err(error) if status_of(&error) == Some(StatusCode::GONE) && printed.break_off() => break,
+                page => page?,
+            };
+            printed.sift(client, &search, &mut page).await?;
+            let (is_cut, own_cursor) =
+                (page.hits.len() > left, std::mem::replace(&mut last_cursor, page.next_cursor.clone()));
+            page.hits.truncate(left);
             left -= page.hits.len();
             // Only a line without a cursor says that its snapshot is done with.
-            if json && left == 0 && page.next_cursor.is_some() && pages.is_nothing_left().await? {
+            if is_cut {
+                page.next_cursor = own_cursor;
+            } else if json && left == 0 && page.next_cursor.is_some() && pages.is_nothing_left().await? {
                 page.next_cursor = None;
             }
-            let is_idle = std::mem::take(&mut is_first) && page.hits.is_empty();
+            let is_idle = std::mem::take(&mut is_first) && page.hits.is_empty() && !printed.is_read_again();
             // That nothing has come yet needs no advice.
             page.hint.take_if(|_| is_idle);
             warnings.take(&page);
@@ -208,7 +220,9 @@ async fn follow(client: &Client, mut search: Search, mut left: usize, json: bool
                 true => terminal::print_text(&serde_json::to_string(&page)?)?,
                 false => page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?,
             }
-            search.after = Some(page.snapshot);
+            if pages.are_all_read() {
+                (search.after, printed) = (Some(page.snapshot), Printed::default());
+            }
         }
     }
     Ok(())

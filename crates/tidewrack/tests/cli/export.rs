@@ -6,7 +6,7 @@ use std::{
     process::Output,
 };
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     TRACE, request,
@@ -45,6 +45,16 @@ pub fn run_through(
     protocol: &str,
     mut cuts: impl FnMut(&str) -> bool + Send,
 ) -> io::Result<Output> {
+    relayed(cluster, command, protocol, |request| Ok(cuts(request)))
+}
+
+/// The same, where `cuts` may also refuse a request, with a status and a message.
+fn relayed(
+    cluster: &Cluster,
+    command: &[&str],
+    protocol: &str,
+    mut cuts: impl FnMut(&str) -> Result<bool, (u16, &'static str)> + Send,
+) -> io::Result<Output> {
     let key = succeeds(cluster.run(&["key", "create", "default", "--scope", "full"]));
     let (relay, node) =
         (TcpListener::bind("127.0.0.1:0")?, cluster.described["nodes"][0]["url"].as_str().expect("a URL"));
@@ -62,7 +72,14 @@ pub fn run_through(
             let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
             let (mut body, mut reply) = (vec![0; length.unwrap_or(0)], Vec::new());
             client.read_exact(&mut body)?;
-            let cut = cuts(&[head.lines().next().unwrap_or_default(), &String::from_utf8_lossy(&body)].concat());
+            let cut = match cuts(&[head.lines().next().unwrap_or_default(), &String::from_utf8_lossy(&body)].concat()) {
+                Ok(cut) => cut,
+                Err((status, message)) => {
+                    let error = json!({"error": {"code": "invalid_request", "message": message}});
+                    write!(client.get_mut(), "HTTP/1.1 {status} Refused\r\nconnection: close\r\n\r\n{error}")?;
+                    continue;
+                }
+            };
             let mut node = TcpStream::connect(node.trim_start_matches("http://"))?;
             node.write_all(head.replacen("HTTP/1.1", &format!("{protocol}\r\nconnection: close"), 1).as_bytes())?;
             node.write_all(&body)?;
@@ -267,4 +284,38 @@ fn a_follower_prints_a_burst_of_several_pages_in_order_without_a_temporary_folde
     let output = tidewrack().args(follow).arg("--dir").arg(dir).env("TMPDIR", dir.join("missing")).output().unwrap();
     let ids = Vec::from_iter(succeeds(output).lines().flat_map(hits).map(|hit| hit["span_id"].clone()));
     assert!(ids == Vec::from_iter((2..10_102).map(|id| format!("{id:016x}"))));
+}
+
+#[test]
+fn a_follower_whose_cursors_expire_prints_each_hit_once() {
+    let cluster = with_traces(1);
+    let before = cluster.json(&["search"]);
+    let save = |ids: &[u64], name| {
+        cluster.write("burst.jsonl", String::from_iter(ids.iter().map(|&id| format!("{}\n", request(id, name, "")))));
+        succeeds(cluster.run(&["import", "burst.jsonl"]));
+    };
+    save(&[10, 20, 30, 40, 50, 60, 70, 80, 90, 100], "step");
+    // Pages have up to three hits. The cursors expire after 60, and then after 12.
+    let mut cursors = 0;
+    let expire = |request: &str| {
+        let search = request.find('{').map_or(Value::Null, |at| request[at..].parse().unwrap());
+        if search["limit"].as_u64() > Some(3) {
+            return Err((400, "ask for fewer hits"));
+        }
+        let goes_on = search["cursor"].is_string() && search["at"].is_null();
+        cursors += u64::from(goes_on);
+        match cursors {
+            3 if goes_on => save(&[5, 12, 20, 75], "later"),
+            4 if goes_on => save(&[7, 55], "later"),
+            _ => return Ok(false),
+        }
+        Err((410, "the cursor has expired"))
+    };
+    let follow = ["search", "--follow", "--json", "-n", "15", "--after", before["snapshot"].as_str().unwrap()];
+    let output = succeeds(relayed(&cluster, &follow, "HTTP/1.1", expire).unwrap());
+    let lines = Vec::from_iter(output.lines().map(|line| line.parse::<Value>().unwrap()));
+    let hits = lines.iter().flat_map(|line| line["hits"].as_array().unwrap());
+    let ids = Vec::from_iter(hits.map(|hit| u64::from_str_radix(hit["span_id"].as_str().unwrap(), 16).unwrap()));
+    assert_eq!(ids, [10, 20, 30, 40, 50, 60, 5, 12, 7, 20, 55, 70, 75, 80, 90]);
+    assert!(lines.iter().all(|line| line["next_cursor"].is_string()), "{output}");
 }

@@ -134,9 +134,17 @@ fn import_fails_for_what_is_out_of_place() {
         let stray = json!({"traceId": TRACE, "spanId": "0000000000000002", "name": "lost", time: 1});
         lines.push(json!({"resourceSpans": [sound], "more": {"first": stray}}).to_string());
     }
-    let mut logged = sound.clone();
-    logged["scopeSpans"][0]["spans"][0]["logs"] = json!([{"timeUnixNano": "1", "body": {"stringValue": "lost"}}]);
-    lines.push(json!({"resourceSpans": [logged]}).to_string());
+    let body = json!({"stringValue": "lost"});
+    let (timed, graded) = (json!({"timeUnixNano": "1", "body": body}), json!({"severityText": "INFO", "body": body}));
+    for (member, record) in
+        [("logs", &timed), ("logs", &graded), ("events", &timed), ("events", &json!({"body": body}))]
+    {
+        let mut logged = sound.clone();
+        logged["scopeSpans"][0]["spans"][0][member] = json!([record]);
+        lines.push(json!({"resourceSpans": [logged]}).to_string());
+    }
+    let timeless = json!({"traceId": TRACE, "spanId": "0000000000000002", "name": "lost", "attributes": []});
+    lines.extend([timeless, graded].map(|stray| json!({"resourceSpans": [sound], "more": stray}).to_string()));
     for line in lines {
         cluster.write("slip", &line);
         assert!(fails(cluster.run(&["import", "slip"])).contains("line 1: 1 rejected"), "{line}");
@@ -154,7 +162,14 @@ fn a_label_beside_the_spans_is_no_span() {
         format!("{line}\n")
     };
     let run = json!({"trace_id": TRACE, "attributes": {"env": "prod"}});
+    let more = |name: &str, value: &str| json!({"trace_id": TRACE, "span_id": ids["span_id"], name: value});
+    let mut scope = more("name", "tracer");
+    scope["attributes"] = json!([]);
     let lines = [
+        labelled("", "metadata", &more("name", "nightly")),
+        labelled("/resourceSpans/0/scopeSpans/0", "scope", &scope),
+        labelled("/resourceSpans/0/scopeSpans/0/spans/0", "links", &json!([more("startTimeUnixNano", "1")])),
+        labelled("/resourceSpans/0/scopeSpans/0/spans/0", "events", &json!([{"timeUnixNano": "1", "body": null}])),
         labelled("", "metadata", &run),
         labelled("", "runs", &json!([run])),
         labelled("", "metadata", &json!({"body": "nightly", "attributes": {}})),
@@ -167,7 +182,18 @@ fn a_label_beside_the_spans_is_no_span() {
         labelled("/resourceSpans/0/scopeSpans/0/spans/0", "links", &json!([ids])),
     ];
     cluster.write("labelled", lines.concat());
-    assert!(succeeds(cluster.run(&["import", "labelled"])).starts_with("Imported 10 spans"));
+    assert!(succeeds(cluster.run(&["import", "labelled"])).starts_with("Imported 14 spans"));
+}
+
+#[test]
+#[should_panic(expected = "bug 576")]
+fn import_fails_for_a_lone_span_that_has_only_ids_and_a_name() {
+    let (cluster, mut line) = (Cluster::new("1"), request(1, "good", ""));
+    line["more"] = json!({"traceId": TRACE, "spanId": "0000000000000002", "name": "lost"});
+    cluster.write("slip", line.to_string());
+    let output = cluster.run(&["import", "slip"]);
+    assert_eq!(crate::total(&cluster, "good"), 1);
+    assert!(!output.status.success(), "bug 576");
 }
 
 #[test]

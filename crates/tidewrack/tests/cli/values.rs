@@ -230,3 +230,26 @@ fn a_search_that_asks_again_keeps_its_hint() {
     let notes = String::from_utf8(output.unwrap().stderr).unwrap();
     assert!(notes.contains("twice"), "{notes}");
 }
+
+#[test]
+#[should_panic(expected = "bug 362")]
+fn a_wide_integer_that_an_earlier_release_saved_is_found_by_its_value() {
+    let (cluster, wide) = (Cluster::new("1"), u64::MAX - 1);
+    let exported = json!({"trace_id": TRACE, "name": "n", "value": wide, "key_id": "ab", "time_unix_nano": "1"});
+    import(&cluster, [request(1, "step", ""), json!({"annotations": [exported]})]);
+    assert_eq!(total(&cluster, "@note.n:*"), 1);
+    assert_eq!(total(&cluster, &format!("@note.n:={wide}")), 1, "bug 362");
+}
+
+#[test]
+#[should_panic(expected = "bug 362")]
+fn mcp_does_not_round_an_integer_beyond_64_bits() {
+    let cluster = Cluster::new("1");
+    import(&cluster, [request(1, "step", "")]);
+    let call = json!({"name": "annotate", "arguments": {"trace_id": TRACE, "name": "n", "number": "WIDE"}});
+    let body = json!({"jsonrpc": "2.0", "id": 1, "method": "tools/call", "params": call}).to_string();
+    let request = post(&cluster, "/mcp").header("accept", "application/json, text/event-stream");
+    let request = request.header("content-type", "application/json");
+    assert_eq!(request.body(body.replace("\"WIDE\"", "100000000000000000001")).send().unwrap().status(), 200);
+    assert_eq!(total(&cluster, "@note.n:=1e20"), 0, "bug 362");
+}

@@ -293,15 +293,77 @@ fn listed_and_counted(team: &Client, q: &str) -> Value {
     json!([page["hits"].as_array().unwrap().len(), count["total"], page["hint"], count["hint"]])
 }
 
+/// A team with one run, which starts with a tool that MCP records again, and goes on with 60,000 of `ls`.
+fn with_long_run(first: &str) -> Client {
+    let (team, ran) = (SHARED.team(), |name| json!({"gen_ai.tool.name": name}));
+    let served = with(ran(first), json!({"mcp.method.name": "tools/call"}));
+    team.save([timed(1, [1, 0], "agent", 1, ran(first)), timed(1, [2, 1], "server", 1, served)]);
+    team.save((3..60_000).map(|number| timed(1, [number, 0], "agent", number, ran("ls"))));
+    team
+}
+
 #[test]
 fn a_tool_counts_once_however_many_others_its_run_has() {
-    let (team, ran) = (SHARED.team(), |name| json!({"gen_ai.tool.name": name}));
-    let served = with(ran("pay"), json!({"mcp.method.name": "tools/call"}));
-    team.save([timed(1, [1, 0], "agent", 1, ran("pay")), timed(1, [2, 1], "server", 1, served)]);
-    team.save((3..60_000).map(|number| timed(1, [number, 0], "agent", number, ran("ls"))));
+    let team = with_long_run("pay");
     assert_eq!(listed_and_counted(&team, "@call.tool:=pay"), json!([1, 1, null, null]));
-    let cut = team.search(json!({"q": "@call.tool:=ls", "limit": 1}));
-    assert!(cut["hint"]["message"].as_str().unwrap().contains("may count twice"));
+    let last = team.search(json!({"q": "@call.tool:=ls", "limit": 1}));
+    assert_eq!((numbers(&last["hits"]), &last["hint"]), (vec![59_999], &Value::Null));
+}
+
+#[test]
+#[should_panic(expected = "bug 570")]
+fn a_tool_counts_once_however_many_of_its_name_its_run_has() {
+    let first = with_long_run("ls").search(json!({"q": "@call.tool:=ls", "limit": 2, "order": "oldest"}));
+    let is_hinted = first["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice"));
+    assert!(is_hinted || numbers(&first["hits"]) == [1, 3], "{first}");
+    assert_eq!(numbers(&first["hits"]), [1, 3], "bug 570");
+}
+
+#[test]
+fn calls_without_pairs_are_judged_without_the_rest_of_their_run() {
+    let team = SHARED.team();
+    let call = |id: u64, is_picked: bool| json!({"gen_ai.response.model": "small", "gen_ai.response.id": id.to_string(), "picked": is_picked});
+    team.save((1..=60_000).map(|at| timed(1, [at, 0], "chat", 600_000 + 9 * at, call(at, at % 5_000 == 0))));
+    assert_eq!(listed_and_counted(&team, "@call.model:* @picked:=true"), json!([12, 12, null, null]));
+
+    // Only the newest have a pair, and the rest are too many to compare.
+    let pair = |number, name| timed(9, [number, 0], name, 2_000_000, call(0, false));
+    team.save([pair(1, "tracer"), pair(2, "sdk")]);
+    let all = team.search(json!({"q": "@call.model:*", "limit": 0, "count": true}));
+    assert!(all["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice")), "{all}");
+
+    // Each repeat's original started so long before it. The last is still running.
+    for (trace, lead) in (2..).zip([500, 5_000, 30_000, 300_000, 400_000]) {
+        let (start, end) = (800_000 - lead, if trace == 6 { 0 } else { 800_001_000_000_u64 });
+        let original = with(timed(trace, [1, 0], "tracer", start, call(0, false)), json!({"endTimeUnixNano": end}));
+        team.save([original, timed(trace, [2, 0], "sdk", 800_000, call(0, true))]);
+    }
+    let served = json!({"gen_ai.tool.name": "pay", "mcp.method.name": "tools/call", "picked": true});
+    team.save([
+        timed(7, [1, 0], "agent", 1, json!({"gen_ai.tool.name": "pay"})),
+        timed(7, [2, 1], "client", 2, json!({"mcp.method.name": "tools/call"})),
+        timed(7, [3, 2], "server", 3, served.clone()),
+        timed(7, [4, 0], "plain client", 4, served),
+    ]);
+    assert_eq!(listed_and_counted(&team, "@call.model:* @picked:=true"), json!([12, 12, null, null]));
+    assert_eq!(listed_and_counted(&team, "(@call.model:* OR @call.tool:*) @picked:=true"), json!([13, 13, null, null]));
+}
+
+#[test]
+fn calls_inside_a_trace_count_once_however_many_other_traces_follow() {
+    let (team, ran) = (SHARED.team(), json!({"gen_ai.tool.name": "pay"}));
+    let served = with(ran.clone(), json!({"mcp.method.name": "tools/call"}));
+    team.save([
+        timed(1, [1, 0], "run", 1, json!({})),
+        timed(1, [2, 1], "agent", 10, ran),
+        timed(1, [3, 2], "server", 11, served.clone()),
+    ]);
+    team.save((1..=51_000).map(|at| timed(2 + at / 10, [at, 0], "server", 3_600_000 + at, served.clone())));
+    let twice = "TRACE(@call.tool:=pay THEN @call.tool:=pay)";
+    for search in [json!({"q": twice, "end": "1970-01-01T00:00:00.005Z"}), json!({"q": format!("@name:run {twice}")})] {
+        let reply = team.search(with(search, json!({"count": true, "hint": false})));
+        assert_eq!((&reply["total"], &reply["hint"]), (&json!(0), &Value::Null));
+    }
 }
 
 #[test]
@@ -334,4 +396,40 @@ fn a_count_of_many_paired_tools_is_not_refused_for_their_memory() {
     let count = team.search(json!({"q": "@call.tool:=sh", "limit": 0, "count": true}));
     let is_hinted = count["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice"));
     assert!(count["total"] == 200 * 167 || is_hinted, "{count}");
+}
+
+#[test]
+#[should_panic(expected = "bug 356")]
+fn a_call_of_adk_counts_though_its_model_reports_no_version() {
+    let own = json!({"gen_ai.system": "gemini", "gcp.vertex.agent.event_id": "e", "gen_ai.request.model": "small"});
+    let (team, used) = (SHARED.team(), json!({"gen_ai.usage.input_tokens": 100, "gen_ai.usage.output_tokens": 10}));
+    team.save(agent(vec![leaf("generate_content small", with(own, used))]).spans(1));
+    assert_eq!(team.count("@call.model:small"), 1, "bug 356");
+}
+
+#[test]
+#[should_panic(expected = "bug 519")]
+fn a_tracer_without_ids_beside_the_client_records_the_same_call() {
+    let (team, own) = (SHARED.team(), reply("anthropic.messages.create", "a", vec![]));
+    team.save(agent(vec![leaf("ChatAnthropic", chat(json!({}))), own]).spans(1));
+    assert_eq!(team.count("@call.model:*"), 1, "bug 519");
+}
+
+#[test]
+fn a_call_counts_once_if_openinference_records_its_client_too() {
+    let llm = |model, tokens: &[u64]| {
+        let used = ["llm.token_count.prompt", "llm.token_count.completion"].into_iter().zip(tokens.iter().copied());
+        with(Value::from_iter(used), json!({"openinference.span.kind": "LLM", "llm.model_name": model}))
+    };
+    let request = |name| leaf(name, llm("gpt-4o-2024-08-06", &[100, 10]));
+    let around = |tokens, inside| Tree("generation", llm("gpt-4o", tokens), inside);
+    let (one, two) = ([1, 100, 10, 0], [2, 200, 20, 0]);
+    check(vec![
+        ("a chat", around(&[100, 10], vec![request("ChatCompletion")]), one),
+        ("a response", around(&[100, 10], vec![request("Response")]), one),
+        ("no tokens above", around(&[], vec![request("ChatCompletion")]), one),
+        ("other tokens", around(&[70, 10], vec![request("ChatCompletion")]), [2, 170, 20, 0]),
+        ("two requests", around(&[100, 10], vec![request("ChatCompletion"); 2]), two),
+        ("side by side", agent(vec![request("ChatCompletion"); 2]), two),
+    ]);
 }

@@ -212,6 +212,25 @@ fn a_percentile_of_long_arrays_is_answered() {
 }
 
 #[test]
+#[should_panic(expected = "bug 378")]
+fn a_percentile_of_long_arrays_with_one_start_time_is_answered() {
+    let cluster = Cluster::start(&["--nodes", "1"]);
+    let (team, number) = (cluster.team(), |item: i64| AnyValue { value: Some(Any::IntValue(item % 100)) });
+    let array = Any::ArrayValue(ArrayValue { values: (0..1_000).map(number).collect() });
+    for first in (1..=8_000).step_by(500) {
+        save(
+            &team,
+            (first..first + 500).map(|at| Span { start_time_unix_nano: 1, ..protobuf_span(at, at, array.clone()) }),
+        );
+    }
+    let search = json!({"limit": 0, "aggregate": {"measures": ["p50(@output.value)"]}});
+    let status = eventually("an answer", || {
+        Some(team.post("/v1/search", search.clone()).status).filter(|it| [200, 400].contains(it))
+    });
+    assert_eq!(status, 200, "bug 378");
+}
+
+#[test]
 fn only_the_rows_that_are_left_at_the_end_count_as_results() {
     let cluster = Cluster::start(&["--nodes", "1"]);
     let (team, named) = (cluster.team(), |at, name| Span { name, ..protobuf_text(at, at, "") });

@@ -394,6 +394,8 @@ fn plain_functions_inside_a_run_invent_no_messages() {
     assert_eq!(shown(9, "Why?", false, &[(2, 3, 1, "embed", "q", ""), (4, 5, 1, "embed", "Why?", "")]), with_query);
     let kept = shown(10, "Why?", true, &[(6, 7, 1, "remember", "q", "So.")]);
     assert_eq!(kept, ["user Why?", "assistant So.", "user q"]);
+    let retried = shown(11, "Why?", false, &[(2, 3, 1, "draft", "Why?", "Hm."), (4, 5, 1, "draft", "Why?", "So.")]);
+    assert_eq!(retried, ["user Why?", "assistant Hm.", "assistant So."]);
 }
 
 #[test]
@@ -424,4 +426,202 @@ fn a_turn_may_repeat_the_input_of_its_session() {
     let agent = |number, gave| step(1, number, json!({"input.value": "next", "output.value": gave}));
     team.save([under(until(agent(1, "two"), 9), 0, "session"), agent(2, "one"), agent(3, "two")]);
     assert_eq!(transcript(&team, 1), ["user next", "assistant one", "user next", "assistant two"], "bug 607");
+}
+
+#[test]
+fn an_answer_that_looks_like_a_message_keeps_its_members() {
+    let (team, scored) = (SHARED.team(), json!({"type": "ai", "content": "Paid", "score": 0.93}));
+    let answers = [
+        scored.clone(),
+        json!([scored]),
+        json!({"role": "assistant", "text": "Paid", "to": ["Eve"]}),
+        json!({"role": "model", "content": "", "status": "failed"}),
+        json!({"role": "assistant", "content": ["Paid"], "score": 1}),
+    ];
+    for (trace, answer) in (1..).zip(answers) {
+        let history = [said("assistant", &answer.to_string()), said("user", "Why?")];
+        team.save([chat(trace, 2, json!({"output.value": answer})), chat(trace, 3, json!({"input.value": history}))]);
+        assert_eq!(transcript(&team, trace), [format!("assistant {answer}"), "user Why?".into()]);
+    }
+    team.save([step(6, 2, json!({"output.value": scored}))]);
+    assert_eq!(transcript(&team, 6), [format!("assistant {scored}")]);
+
+    let of_sdks = [
+        json!({"output.value": {"type": "ai", "content": "Paid", "additional_kwargs": {}, "example": false}}),
+        json!({"output.value": {"role": "assistant", "content": "Paid", "refusal": null, "novel": 1}}),
+        json!({"output.value": {"role": "assistant", "content": [{"type": "text", "text": "Paid"}], "novel": 1}}),
+        json!({"output.value": [{"role": "assistant", "content": "Paid", "finish_reason": "stop", "name": "a"}]}),
+        json!({"output.value": scored, "llm.output_messages.0.message.content": "Paid"}),
+        json!({"gen_ai.output.messages": [scored]}),
+    ];
+    for (trace, own) in (11..).zip(of_sdks) {
+        team.save([chat(trace, 2, own)]);
+        assert_eq!(transcript(&team, trace), ["assistant Paid"], "{trace}");
+    }
+}
+
+/// The transcript of some spans of trace 1.
+fn shown(spans: impl IntoIterator<Item = Value>) -> Vec<String> {
+    let team = SHARED.team();
+    team.save(spans);
+    transcript(&team, 1)
+}
+
+#[test]
+#[should_panic(expected = "bug 579")]
+fn an_answer_keeps_its_members_beside_one_of_an_sdk() {
+    let answer = json!({"role": "assistant", "content": "Paid", "refusal": null, "score": 0.93});
+    assert_eq!(shown([chat(1, 2, json!({"output.value": answer}))]), [format!("assistant {answer}")], "bug 579");
+}
+
+#[test]
+#[should_panic(expected = "bug 351")]
+fn typed_messages_stay_text_if_no_model_is_recorded() {
+    let typed = json!([said("system", "Pay")]);
+    assert_eq!(shown([step(1, 2, json!({"input.value": typed}))]), [format!("user {typed}")], "bug 351");
+}
+
+#[test]
+#[should_panic(expected = "bug 521")]
+fn typed_messages_stay_text_if_only_a_later_model_gets_them() {
+    let typed = json!([said("system", "Pay")]).to_string();
+    let model = |number, given| chat(1, number, json!({"input.value": [said("user", given)], "output.value": "No"}));
+    let all = shown([until(step(1, 2, json!({"input.value": typed})), 9), model(3, "Busy?"), model(4, &typed)]);
+    assert!(all.contains(&format!("user {typed}")), "{all:?}");
+    assert!(!all.contains(&"system Pay".into()), "bug 521: {all:?}");
+}
+
+#[test]
+#[should_panic(expected = "bug 573")]
+fn equal_votes_through_two_sdks_are_both_there() {
+    let (team, own) = (SHARED.team(), json!({"input.value": [said("user", "Pay?")], "output.value": "yes"}));
+    for (number, sdk) in [(2, "one"), (3, "other")] {
+        save_in_scope(&team, sdk, vec![under(until(chat(1, number, own.clone()), 9), 1, sdk)]);
+    }
+    assert_eq!(transcript(&team, 1), ["user Pay?", "assistant yes", "assistant yes"], "bug 573");
+}
+
+#[test]
+#[should_panic(expected = "bug 574")]
+fn an_answer_is_there_once_if_two_instrumentations_send_log_records() {
+    let team = SHARED.team();
+    for (number, scope) in [(2, "tracer"), (3, "sdk")] {
+        let choice = step(1, number + 2, json!({"body": {"message": said("assistant", "yes")}}));
+        let choice = until(under(choice, number, "gen_ai.choice"), number + 2);
+        save_in_scope(&team, scope, vec![under(until(chat(1, number, json!({})), 9), 1, scope), choice]);
+    }
+    let all = transcript(&team, 1);
+    assert!(all.contains(&"assistant yes".into()), "{all:?}");
+    assert_eq!(all, ["assistant yes"], "bug 574");
+}
+
+#[test]
+#[should_panic(expected = "bug 607")]
+fn a_retry_is_no_turn() {
+    let draft = |number, gave| step(1, number, json!({"input.value": "Why?", "output.value": gave}));
+    let root = under(until(step(1, 1, json!({"output.value": "So."})), 9), 0, "run");
+    let all = shown([root, draft(2, "Hm."), draft(3, "So.")]);
+    assert_eq!(all, ["user Why?", "assistant Hm.", "assistant So."], "bug 607");
+}
+
+#[test]
+#[should_panic(expected = "bug 608")]
+fn equal_results_side_by_side_are_both_there_without_a_history() {
+    let call =
+        |number, gave| until(chat(1, number, json!({"input.value": [said("tool", "ok")], "output.value": gave})), 9);
+    let all = shown([call(2, "Paid A"), call(3, "Paid B")]);
+    assert!(all.contains(&"tool_result ok".into()), "{all:?}");
+    assert_eq!(all.iter().filter(|line| *line == "tool_result ok").count(), 2, "bug 608: {all:?}");
+}
+
+/// The transcript of a run that asks for a tool, has a span of it with an input and an output, and goes on with a part for its result.
+fn around_tool(asked: &str, [given, gave]: [Value; 2], result: Value) -> Vec<String> {
+    let call = json!({"role": "assistant", "parts": [{"type": "tool_call", "name": "sh", "arguments": asked}]});
+    let result = with(json!({"type": "tool_call_response", "id": "c1", "name": "sh"}), result);
+    shown([
+        chat(1, 2, json!({"output.value": call})),
+        tool(1, 3, json!({"input.value": given, "output.value": gave})),
+        chat(1, 4, json!({"input.value": [call, {"role": "user", "parts": [result]}]})),
+    ])
+}
+
+#[test]
+fn a_tool_is_there_once_however_its_sdk_wraps_it() {
+    let to = json!({"to": "Bob"});
+    let told = json!({"input_str": "{'to': 'Bob'}", "tags": ["a"], "metadata": {}, "inputs": to, "kwargs": {"color": "green"}});
+    let message = json!({"content": "paid", "type": "tool", "name": "sh", "tool_call_id": "c1", "status": "success"});
+    let serialized = json!({"lc": 1, "type": "constructor", "id": ["langchain", "ToolMessage"], "kwargs": message});
+    let blocks = json!({"blocks": [{"text": "paid"}], "tool_name": "sh", "raw_output": "paid", "is_error": false});
+    let run = |own| around_tool(&to.to_string(), own, json!({"result": "paid"}));
+    for own in [
+        [told, json!({"output": serialized, "kwargs": {"color": "green"}})],
+        [json!("Bob"), json!("paid")],
+        [to.clone(), json!({"id": "c1", "name": "sh", "response": {"result": "paid"}})],
+        [to.clone(), blocks],
+    ] {
+        let all = run(own);
+        assert!(all.len() == 2 && all[0] == format!("tool_call sh {to}") && all[1].contains("paid"), "{all:?}");
+    }
+    let (other, data) = (json!({"from": "Bob"}), json!({"id": "7", "name": "Eve", "response": {"result": "paid"}}));
+    let all = run([other.clone(), data.clone()]);
+    assert_eq!(all[1..3], [format!("tool_call sh {other}"), format!("tool_result sh {data}")]);
+}
+
+#[test]
+fn a_call_is_there_once_if_its_arguments_are_only_spelt_otherwise() {
+    let calls = |asked, run: &str| around_tool(asked, [run.into(), "ok".into()], json!({"result": "ok"})).len() - 1;
+    let asked = r#"{"to": [{"b": 1, "a": 2}, 5], "sum": 19.90, "times": 30.0}"#;
+    assert_eq!(calls(asked, r#"{"sum":19.9,"times":30,"to":[{"a":2,"b":1},5]}"#), 1);
+    for (asked, run) in [
+        (r#"{"sum": 100}"#, r#"{"sum": 1}"#),
+        (r#"{"sum": 1.5e10}"#, r#"{"sum": 1.5e1}"#),
+        (r#"{"to": [1, 2]}"#, r#"{"to": [2, 1]}"#),
+        (r#"{"a": 1, "b": 2}"#, r#"{"b": 1, "a": 2}"#),
+        (r#"{"a": 1, "a": 2}"#, r#"{"a": 2, "a": 1}"#),
+        ("{,}}{[,},]", "{[}],,}"),
+    ] {
+        assert_eq!(calls(asked, run), 2, "{run}");
+    }
+}
+
+#[test]
+fn a_part_without_its_result_is_no_message_of_the_user() {
+    assert_eq!(around_tool("{}", [json!({}), Value::Null], json!({})), ["tool_call sh {}", "tool_result sh null"]);
+}
+
+#[test]
+fn an_answer_is_there_once_if_parent_and_child_word_a_result_differently() {
+    let call =
+        |number, result| chat(1, number, json!({"input.value": [said("tool", result)], "output.value": "Sorry"}));
+    let all = shown([until(call(2, "no funds"), 9), under(call(3, "Error: no funds"), 2, "request")]);
+    assert_eq!(all, ["tool_result no funds", "tool_result Error: no funds", "assistant Sorry"]);
+}
+
+#[test]
+fn plain_functions_under_a_root_without_messages_invent_none() {
+    let function = |number, name, given, gave| {
+        under(step(1, number, json!({"input.value": given, "output.value": gave})), 1, name)
+    };
+    let round = |first: u64, asked, answer| {
+        [
+            function(first, "clean", asked, asked),
+            step(1, first + 1, json!({})),
+            chat(1, first + 2, json!({"input.value": [said("user", asked)], "output.value": answer})),
+            function(first + 3, "format", answer, answer),
+            function(first + 4, "send", answer, ""),
+        ]
+    };
+    let all = shown([round(2, "Why?", "So."), round(7, "And?", "No.")].concat());
+    assert_eq!(all, ["user Why?", "assistant So.", "user And?", "assistant No."]);
+    let echoes =
+        shown([function(2, "turn", "Hi", "Hi"), function(3, "turn", "Hi", "Hi"), function(4, "turn", "Hi", "")]);
+    assert_eq!(echoes, ["user Hi", "assistant Hi", "user Hi", "assistant Hi", "user Hi"]);
+}
+
+#[test]
+fn a_structured_answer_of_strands_keeps_its_members() {
+    let answer = json!({"text": "Paid", "reason": "It was due"}).to_string();
+    let events = json!({"events": [{"name": "gen_ai.choice", "attributes": [text("message", &answer)]}]});
+    let all = shown([with(step(1, 2, json!({"gen_ai.system": "strands-agents"})), events)]);
+    assert_eq!(all, [format!("assistant {answer}")]);
 }

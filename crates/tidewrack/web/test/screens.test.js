@@ -25,17 +25,34 @@ shows("the live mode shows a replaced span once", ["finished heron"], async (pag
   return texts(page, ".hit .head a");
 });
 
-shows("a line has all its points beside many other groups", 96, async (page, open) => {
+/**
+ * Returns how many of its 96 points the line of the leading group has, beside 149 other groups.
+ * @param {Page} page
+ * @param {(link: string) => Promise<void>} open
+ * @param {string} name the spans'
+ * @param {string} key that group's
+ * @param {number} trace the first
+ */
+async function pointsOfLine(page, open, name, key, trace) {
   const calls = Array.from({ length: 150 * 96 }, (_, n) => {
     const [tool, hour] = [n % 150, Math.floor(n / 150)];
     const [start, millis] = [1700000000000 + hour * 3600000, tool ? 100 : hour % 10 ? 5 : 60000];
     const times = { startTimeUnixNano: `${start}000000`, endTimeUnixNano: `${start + millis}000000` };
-    return { ...span(100 + hour, n + 1, 0, "dunlin", { bird: `b${tool}` }), ...times };
+    return { ...span(trace + hour, n + 1, 0, name, { bird: tool ? `b${tool}` : key }), ...times };
   });
   for (let at = 0; at < calls.length; at += 2400) await demo.send(calls.slice(at, at + 2400));
-  await open("#q=dunlin&by=@bird&measures=p95(@span.duration_ms)");
+  await open(`#q=${name}&by=@bird&measures=p95(@span.duration_ms)`);
   await page.locator(".lines circle").first().waitFor();
   return page.locator(".series-0 circle").count();
+}
+
+shows("a line has all its points beside many other groups", 96, (page, open) =>
+  pointsOfLine(page, open, "dunlin", "b0", 100),
+);
+
+pageTest("bug 578, expected to fail: the line of NaN has all its points too", async (page, open) => {
+  const points = await pointsOfLine(page, open, "sanderling", "NaN", 1000);
+  assert.ok(points > 0 && points < 96, `it has ${points}`);
 });
 
 shows("a table is made for the query that is typed", "egret", async (page, open) => {

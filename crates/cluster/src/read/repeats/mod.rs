@@ -10,6 +10,7 @@
 //!
 //! See `journal/bug-358-calls-recorded-twice.md`.
 
+mod alone;
 mod names;
 mod pairs;
 
@@ -57,6 +58,7 @@ const SUSPECTS: [&[&str]; 2] = [
         ADK,
         "@name:anthropic_messages",
         "@name:openai_response",
+        "@name:=ChatCompletion OR @name:=Response",
         "@gen_ai.operation.name:* (@name:embeddings OR @name:rerank)",
         "@gen_ai.response.id:*",
     ],
@@ -146,9 +148,12 @@ fn starts(keys: &[SpanKey]) -> Option<RangeInclusive<u64>> {
 /// A query for the spans with some ids.
 fn with_ids(ids: impl Iterator<Item = (TraceId, SpanId)> + Clone) -> Query {
     // Only a set of traces can rule segments out.
-    let traces = BTreeSet::from_iter(ids.clone().map(|(trace, _)| trace)).into_iter().collect();
-    let sets = [Traces::Among(traces), Traces::Spans(BTreeSet::from_iter(ids).into_iter().collect())];
-    Query::And(sets.map(Query::InTraces).into())
+    let traces = in_traces(ids.clone().map(|(trace, _)| trace));
+    Query::And(vec![traces, Query::InTraces(Traces::Spans(BTreeSet::from_iter(ids).into_iter().collect()))])
+}
+
+fn in_traces(traces: impl IntoIterator<Item = TraceId>) -> Query {
+    Query::InTraces(Traces::Among(BTreeSet::from_iter(traces).into_iter().collect()))
 }
 
 /// What a request has found out about repeats.
@@ -164,6 +169,8 @@ pub struct Repeats<'a> {
     /// How many hits have been judged, and how many spans were read for that.
     hits: usize,
     records: usize,
+    /// How many traces the query lists whose matches are being judged.
+    traces: usize,
     /// How often the repeats stand in the query.
     uses: usize,
     room: Room<'a>,
@@ -184,7 +191,7 @@ impl<'a> Repeats<'a> {
         let sides = named.filter_map(|it| Some(usize::from(it.base().call_field()? == CallField::Tool))).collect();
         let room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, 0);
         let (judged, found, may_remain, hits, records) = Default::default();
-        Repeats { snapshot, sides, judged, found, may_remain, hits, records, uses: uses.get(), room }
+        Repeats { snapshot, sides, judged, found, may_remain, hits, records, traces: 0, uses: uses.get(), room }
     }
 
     /// Finds those that lose some `@call` fields among a query's matches. Returns the query for the other matches too.
@@ -215,25 +222,59 @@ impl<'a> Repeats<'a> {
             let narrows = !is_negated && names_calls(leaf);
             (is_slow && !narrows).then(|| if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
         };
-        let mut scopes = vec![(replaced(&search.query, false, &passing), search.filter.clone())];
-        if search.query.trace_conditions().into_iter().flat_map(Condition::queries).any(names_calls) {
-            scopes.push((Query::And(Vec::new()), Filter { trace: search.filter.trace, ..Filter::default() }));
+        let own = replaced(&search.query, false, &passing);
+        // The suspect of a pair may be the span that does not match.
+        let Filter { start, end, trace, .. } = search.filter;
+        if self.has_suspects(Query::And(Vec::new()), &Filter { trace, ..self.around(start, end) }).await? {
+            self.find_among(&own, &search.filter).await?;
         }
-        for (query, filter) in scopes {
-            // The suspect of a pair may be the span that does not match.
-            let around = Filter { trace: filter.trace, ..self.around(filter.start, filter.end) };
-            if !self.has_suspects(Query::And(Vec::new()), &around).await? {
-                continue;
+        let inner = search.query.trace_conditions().into_iter().flat_map(Condition::queries);
+        let inner = Vec::from_iter(inner.filter(|it| names_calls(it)).map(|it| replaced(it, false, &passing)));
+        let always = Filter { trace, ..Filter::default() };
+        if !inner.is_empty() && self.has_suspects(Query::And(Vec::new()), &always).await? {
+            // The calls that a `TRACE` asks about may be of any time, but only those in the matches' traces matter.
+            let traces = self.traces_of(own.within_spans(), &search.filter).await?;
+            let are_known = traces.is_some();
+            let query = Query::And(traces.into_iter().chain([Query::Or(inner)]).collect());
+            let meanwhile = Filter { start, end, ..always.clone() };
+            if !are_known && meanwhile != always {
+                self.find_among(&query, &meanwhile).await?;
             }
-            let mut kinds = self.suspects();
-            kinds.extend(self.sides.iter().map(|&side| RELATIVES[side]));
-            for kind in kinds {
-                let query = Query::And(vec![any_of([kind]), query.clone()]);
-                let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).await?;
-                self.may_remain |= !is_whole;
-            }
+            self.find_among(&query, &always).await?;
         }
+        self.traces = 0;
         self.cover(0)
+    }
+
+    async fn find_among(&mut self, query: &Query, filter: &Filter) -> Outcome<()> {
+        let mut kinds = self.suspects();
+        kinds.extend(self.sides.iter().map(|&side| RELATIVES[side]));
+        for kind in kinds {
+            let query = Query::And(vec![any_of([kind]), query.clone()]);
+            let is_whole = self.walk(Search { filter: filter.clone(), ..Search::new(query, PAGES.0) }).boxed().await?;
+            self.may_remain |= !is_whole;
+        }
+        Ok(())
+    }
+
+    /// A query for the traces of another's matches, unless those are too many.
+    async fn traces_of(&mut self, query: Query, filter: &Filter) -> Outcome<Option<Query>> {
+        let mut search = Box::new(Search { filter: filter.clone(), by_trace: true, ..Search::new(query, PAGES.0) });
+        let (mut traces, most) = (BTreeSet::new(), self.snapshot.room_for_part() / size_of::<TraceId>());
+        loop {
+            self.cover(search.limit * HIT_MEMORY + 64 * traces.len())?;
+            let (hits, _) = self.read(&search, &[]).await?;
+            traces.extend(hits.iter().map(|(_, hit)| hit.key.trace));
+            let is_last = hits.len() < search.limit;
+            if traces.len() > most || !is_last && search.after.is_none() && self.count(&search).await? > MOST_JUDGED {
+                return Ok(None);
+            }
+            if is_last {
+                self.traces = traces.len();
+                return Ok(Some(in_traces(traces)));
+            }
+            (search.after, search.limit) = (hits.last().map(|(_, hit)| hit.key), PAGES.1);
+        }
     }
 
     /// Where the other spans of the calls in a range of time may start. A tool may ask its server at any time.
@@ -252,12 +293,17 @@ impl<'a> Repeats<'a> {
         self.sides.iter().flat_map(|&side| SUSPECTS[side]).copied().collect()
     }
 
+    /// A query for the calls of the kinds that it asks about.
+    fn of_sides(&self) -> Query {
+        any_of(self.sides.iter().map(|&side| RELATIVES[side]))
+    }
+
     async fn has_suspects(&self, among: Query, filter: &Filter) -> Outcome<bool> {
         let query = Query::And(vec![among, any_of(self.suspects())]);
         Ok(!self.read(&Search { filter: filter.clone(), ..Search::new(query, 1) }, &[]).await?.0.is_empty())
     }
 
-    /// Judges a search's pages: all of them, or if they are too many, until one has no pair. Returns false if it had to stop before that.
+    /// Judges a search's pages: all of them, or if they are too many, until one has no pair. Returns false if it has met a pair, and had to stop.
     async fn walk(&mut self, mut search: Search) -> Outcome<bool> {
         let mut are_few = false;
         loop {
@@ -273,7 +319,8 @@ impl<'a> Repeats<'a> {
             if !has_pairs && !are_few {
                 are_few = self.count(&search).await? <= MOST_JUDGED;
                 if !are_few {
-                    return Ok(true);
+                    // Each earlier page has had pairs.
+                    return Ok(search.after.is_none());
                 }
             }
             if self.hits > MOST_JUDGED && !are_few {
@@ -284,7 +331,7 @@ impl<'a> Repeats<'a> {
     }
 
     async fn count(&self, search: &Search) -> Outcome<usize> {
-        let (all, total) = (Search { after: None, ..search.clone() }, Breakdown::default());
+        let (all, total) = (Search { after: None, by_trace: false, ..search.clone() }, Breakdown::default());
         let keyed = Keyed::new(self.snapshot, &total);
         Ok(self.tally_among(Query::And(Vec::new()), &all, &total, &keyed).boxed().await? as usize)
     }
@@ -296,11 +343,8 @@ impl<'a> Repeats<'a> {
             Vec::from_iter(hits.iter().map(|(_, hit)| hit.key).filter(|key| !self.judged.contains_key(&id(key))));
         new.sort_unstable_by_key(|key| (key.trace, key.start));
         let has_tools = self.sides.contains(&1);
-        let groups =
-            Vec::from_iter(new.chunk_by(|a, b| a.trace == b.trace && (has_tools || a.start / NEAR == b.start / NEAR)));
-        let (mut parts, mut is_whole) = (vec![&groups[..]], true);
-        while let Some(part) = parts.pop() {
-            let keys = part.concat();
+        let (mut parts, mut is_whole, mut is_first) = (vec![new], true, true);
+        while let Some(keys) = parts.pop() {
             let Some(mut search) = self.relatives(&keys).await? else { continue };
             if self.records > MOST_READ {
                 return Ok(false);
@@ -309,6 +353,11 @@ impl<'a> Repeats<'a> {
             let mut is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
             let mut total = if is_read { 0 } else { self.count(&search).await? };
             let most = self.most_records(hits.len());
+            if std::mem::take(&mut is_first) && total > most {
+                drop(records);
+                parts.push(self.rule_out(&keys, hits.len()).boxed().await?);
+                continue;
+            }
             if total > most
                 && let Some(named) = self.with_tools_of(&keys).await?
             {
@@ -316,13 +365,14 @@ impl<'a> Repeats<'a> {
                 records.clear();
                 total = self.count(&search).await?;
             }
-            if total > most && part.len() > 1 {
-                parts.extend(part.chunks(part.len().div_ceil(total.div_ceil(most / 2))));
+            let groups = Vec::from_iter(
+                keys.chunk_by(|a, b| a.trace == b.trace && (has_tools || a.start / NEAR == b.start / NEAR)),
+            );
+            if total > most && groups.len() > 1 {
+                parts.extend(groups.chunks(groups.len().div_ceil(total.div_ceil(most / 2))).map(<[_]>::concat));
                 continue;
             }
-            while !is_read && records.len() <= most {
-                is_read = self.read_on(&mut search, &mut records, hits.len()).await?;
-            }
+            is_read = is_read || self.read_all(&mut search, &mut records, hits.len()).await?;
             is_whole &= self.compare(&keys, records).await && is_read;
         }
         self.cover(hits.len() * HIT_MEMORY).map(|()| is_whole)
@@ -332,12 +382,11 @@ impl<'a> Repeats<'a> {
     async fn relatives(&self, keys: &[SpanKey]) -> Outcome<Option<Box<Search>>> {
         let Some(starts) = starts(keys) else { return Ok(None) };
         let filter = self.around(*starts.start(), Some(*starts.end()));
-        let traces = BTreeSet::from_iter(keys.iter().map(|key| key.trace));
-        let traces = Query::InTraces(Traces::Among(traces.into_iter().collect()));
+        let traces = in_traces(keys.iter().map(|key| key.trace));
         if !self.has_suspects(traces.clone(), &filter).await? {
             return Ok(None);
         }
-        let query = Query::And(vec![traces, any_of(self.sides.iter().map(|&side| RELATIVES[side]))]);
+        let query = Query::And(vec![traces, self.of_sides()]);
         Ok(Some(Box::new(Search { filter, ..Search::new(query, (8 * keys.len()).clamp(256, PAGES.1)) })))
     }
 
@@ -377,6 +426,16 @@ impl<'a> Repeats<'a> {
         Ok(is_last)
     }
 
+    /// Reads on for as long as there is room. Returns whether that was all.
+    async fn read_all(&mut self, search: &mut Search, records: &mut Vec<Record>, hits: usize) -> Outcome<bool> {
+        while records.len() <= self.most_records(hits) {
+            if self.read_on(search, records, hits).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Notes the verdicts on some hits. Returns false if they have more repeats than a query can list.
     async fn compare(&mut self, keys: &[SpanKey], mut records: Vec<Record>) -> bool {
         let (most, starts) = (self.snapshot.room_for_part() / REPEAT_BYTES / self.uses, starts(keys));
@@ -385,7 +444,7 @@ impl<'a> Repeats<'a> {
         let repeats = verdicts.iter().filter(|it| it.original.is_some()).count();
         let keeps_all = self.judged.len() + records.len() <= MOST_JUDGED && self.found.len() + repeats <= most / 2;
         let mut is_whole = true;
-        for (record, Verdict { original, is_in_doubt }) in records.iter().zip(verdicts) {
+        for (record, Verdict { original, is_in_doubt, .. }) in records.iter().zip(verdicts) {
             let (own, original) = (id(&record.key), original.map(|at| id(&records[at].key)));
             let is_hit = hits.contains(&own);
             (self.hits, self.may_remain) = (self.hits + usize::from(is_hit), self.may_remain || is_in_doubt);
@@ -409,7 +468,9 @@ impl<'a> Repeats<'a> {
 
     /// The bytes of its verdicts, and of the queries that list the repeats.
     fn held(&self) -> usize {
-        64 * self.judged.len() + self.found.len() * REPEAT_BYTES * (1 + self.uses * self.snapshot.copies())
+        let copies = self.snapshot.copies();
+        let traces = self.traces * size_of::<TraceId>() * copies;
+        64 * self.judged.len() + self.found.len() * REPEAT_BYTES * (1 + self.uses * copies) + traces
     }
 
     /// Covers what it holds, and so many bytes more.

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::HashMap, sync::LazyLock};
 
 use tidewrack_index::{Hit, Scalar, Values, pause};
-use tidewrack_spans::{SpanId, SpanKey, Status, query::Fields};
+use tidewrack_spans::{SpanId, SpanKey, Status, TraceId, query::Fields};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::names::is_same_model;
@@ -23,7 +23,7 @@ pub const NEAR: u64 = 600_000_000_000;
 /// The most spans that record one response.
 const MOST_OF_CALL: usize = 8;
 /// So many spans of MCP may lie between two that record a tool's run.
-const MOST_BETWEEN: usize = 3;
+pub const MOST_BETWEEN: usize = 3;
 
 /// What a span says of its call. Most texts are hashed.
 pub struct Record {
@@ -38,7 +38,7 @@ pub struct Record {
     ids: [Option<u64>; 2],
     is_mcp: bool,
     has_failed: bool,
-    /// Whether Anthropic's client made it. It does so for every request, whatever else records that.
+    /// Whether Anthropic's client made it, or OpenInference for OpenAI's. They do so for every request, whatever else records that.
     is_clients: bool,
     is_embedding: bool,
 }
@@ -64,9 +64,20 @@ impl Record {
             ids: [hash(4), hash(5)],
             is_mcp: first(6).is_some(),
             has_failed: hit.status == Status::Error,
-            is_clients: hit.name.starts_with("anthropic.") && hit.name.contains("messages."),
+            is_clients: hit.name.starts_with("anthropic.") && hit.name.contains("messages.")
+                || ["ChatCompletion", "Response"].contains(&&*hit.name),
             is_embedding: hit.name.starts_with("embeddings ") || hit.name.starts_with("rerank "),
         }
+    }
+
+    /// If it tells of a model's call: the latest start of a span that overlaps it.
+    pub fn reach(&self) -> Option<u64> {
+        (self.values() != 0).then(|| self.end.min(self.key.start.saturating_add(NEAR)).saturating_add(LATEST_RECORD))
+    }
+
+    /// Its parent, if a tool that MCP records again may be there or further up.
+    pub fn leads_to(&self) -> Option<(TraceId, SpanId)> {
+        self.parent.filter(|_| self.is_mcp || self.tool.is_none()).map(|parent| (self.key.trace, parent))
     }
 
     /// A bit for each value that it has of a model's call.
@@ -136,7 +147,11 @@ impl Record {
     fn has_response_of(&self, other: &Record) -> bool {
         let is_child = |child: &Record, parent: &Record| {
             let has_id = child.ids != [None; 2] || parent.ids != [None; 2];
-            let is_equal = has_id && matches!(child.has_tokens_of(parent), [None | Some(true), Some(true)]);
+            let is_equal = match child.has_tokens_of(parent) {
+                [Some(true), Some(true)] => has_id || child.is_clients,
+                [None, Some(true)] => has_id,
+                _ => false,
+            };
             // The span of a stream's request ends before the response is known.
             let only_asks = child.is_empty() && !child.has_failed && parent.ids[0].is_some();
             child.is_child_of(parent) && (is_equal || only_asks) && child.has_model_of(parent)
@@ -163,6 +178,8 @@ pub struct Verdict {
     pub original: Option<usize>,
     /// Whether it counts beside another that may be the same call.
     pub is_in_doubt: bool,
+    /// Whether it and another could be one call, if there were no third.
+    pub is_related: bool,
 }
 
 /// The records of each response.
@@ -170,15 +187,23 @@ struct Responses {
     /// For each record, its index in `members`.
     of: Vec<usize>,
     members: Vec<Vec<usize>>,
+    are_related: Vec<bool>,
 }
 
 impl Responses {
+    fn relate(&mut self, one: usize, other: usize) {
+        (self.are_related[one], self.are_related[other]) = (true, true);
+    }
+
     fn join(&mut self, records: &[Record], one: usize, other: usize) {
+        if !records[one].has_response_of(&records[other]) || records[one].excludes(&records[other]) {
+            return;
+        }
+        self.relate(one, other);
         let (from, to) = (self.of[one], self.of[other]);
         let (own, others) = (&self.members[from], &self.members[to]);
         if from != to
             && own.len() + others.len() <= MOST_OF_CALL
-            && records[one].has_response_of(&records[other])
             && !own.iter().any(|&a| others.iter().any(|&b| records[a].excludes(&records[b])))
         {
             for at in std::mem::take(&mut self.members[from]) {
@@ -210,12 +235,16 @@ pub async fn verdicts(records: &mut [Record]) -> Vec<Verdict> {
     let mut by_id = Vec::from_iter(0..len);
     by_id.sort_by_key(|&at| (records[at].key.trace, records[at].ids[0]));
     let (mut originals, mut is_repeated) = (vec![None; len], vec![false; len]);
-    let mut responses = Responses { of: (0..len).collect(), members: (0..len).map(|at| vec![at]).collect() };
+    let members = (0..len).map(|at| vec![at]).collect();
+    let mut responses = Responses { of: (0..len).collect(), members, are_related: vec![false; len] };
     // Parent and child go first, since ids may be shared.
     for (at, record) in records.iter().enumerate() {
         pace(at).await;
         match parent(at) {
-            Some(outer) if records[outer].wraps(record) => originals[outer] = Some(at),
+            Some(outer) if records[outer].wraps(record) => {
+                originals[outer] = Some(at);
+                responses.relate(at, outer);
+            }
             Some(outer) => responses.join(records, at, outer),
             None => {}
         }
@@ -238,22 +267,30 @@ pub async fn verdicts(records: &mut [Record]) -> Vec<Verdict> {
         originals[at] = originals[at].or(best.filter(has_all));
         if record.is_mcp && record.tool.is_some() {
             let mut above = std::iter::successors(parent(at), |&at| parent(at)).take(MOST_BETWEEN + 1);
+            let nearest = above.find(|&it| records[it].tool.is_some());
+            let same = nearest.filter(|&it| it != at && records[it].tool == record.tool);
+            same.into_iter().for_each(|it| responses.relate(at, it));
             // If an agent's tool asks the server twice, the tool has run twice.
-            let is_same = |&it: &usize| {
-                it != at && records[it].tool == record.tool && !is_repeated[it] && originals[it] != Some(at)
-            };
-            let original = above.find(|&it| records[it].tool.is_some()).filter(is_same);
+            let original = same.filter(|&it| !is_repeated[it] && originals[it] != Some(at));
             originals[at] = original.inspect(|&it| is_repeated[it] = true);
         }
     }
-    let mut verdicts = Vec::from_iter(originals.iter().map(|&original| Verdict { original, is_in_doubt: false }));
+    let mut are_in_doubt = vec![false; len];
     for (at, record) in records.iter().enumerate() {
         pace(at).await;
         for other in later(at).chain(parent(at)) {
-            if originals[at].or(originals[other]).is_none() && record.resembles(&records[other]) {
-                (verdicts[at].is_in_doubt, verdicts[other].is_in_doubt) = (true, true);
+            if record.resembles(&records[other]) {
+                responses.relate(at, other);
+                if originals[at].or(originals[other]).is_none() {
+                    (are_in_doubt[at], are_in_doubt[other]) = (true, true);
+                }
             }
         }
     }
-    verdicts
+    let verdict = |at: usize| Verdict {
+        original: originals[at],
+        is_in_doubt: are_in_doubt[at],
+        is_related: responses.are_related[at],
+    };
+    (0..len).map(verdict).collect()
 }

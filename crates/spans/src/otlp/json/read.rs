@@ -219,17 +219,18 @@ impl JsonReader {
 
     fn member(&mut self, message: Option<Message>) -> Result<(), Invalid> {
         let (key, depth) = (self.buffer.scratch_string()?, self.frames.len());
+        self.buffer.expect(b':')?;
+        let is_null = self.buffer.peek() == Some(b'n');
         let among = |fields| find(fields, self.buffer.slice(key.clone()));
         let spec = message.and_then(|message| among(message.fields()).or_else(|| among(message.older_fields())));
         self.strays.next_member(depth);
         if self.item.is_none() && spec.is_some_and(is_list_of_units) {
             self.strays.meet_list(depth);
-        } else if self.item.is_none() || spec.is_none() || message == Some(Message::Link) {
+        } else if self.may_be_clue(message, spec, is_null) {
             self.strays.meet(depth, self.buffer.slice(key.clone()), || place(&self.frames, self.item));
         }
         if let (Some(message), None) = (message, spec) {
             if !self.units.is_empty() && self.buffer.slice(key.clone()) == UNKNOWN_FIELDS.as_bytes() {
-                self.buffer.expect(b':')?;
                 self.buffer.expect(b'[')?;
                 return self.open(Frame::Fields(message));
             }
@@ -250,7 +251,6 @@ impl JsonReader {
                 b"annotations" => self.is_file && depth == 1,
                 _ => false,
             };
-        self.buffer.expect(b':')?;
         if names_items && !self.strays.is_excused() && self.buffer.eat(b'[') {
             self.strays.excuse(depth);
             return self.open(Frame::Misplaced);
@@ -261,7 +261,7 @@ impl JsonReader {
             return self.open(Frame::UnknownArray);
         }
         match spec {
-            Some(spec) if self.buffer.peek() != Some(b'n') => match spec.repeated {
+            Some(spec) if !is_null => match spec.repeated {
                 true if self.buffer.eat(b'[') => self.open(Frame::Array(spec)),
                 true if is_list_of_units(spec) => Err(self.misshapen(spec, "an array")),
                 true => self.skip_unreadable(spec, "an array"),
@@ -271,6 +271,15 @@ impl JsonReader {
                 }
             },
             _ => self.skip(),
+        }
+    }
+
+    /// Whether a member may show that its object is a stray.
+    fn may_be_clue(&self, message: Option<Message>, spec: Option<&Spec>, is_null: bool) -> bool {
+        match spec {
+            // A scope has a name of its own.
+            Some(spec) => self.item.is_none() && spec.name != "name" || message == Some(Message::Link),
+            None => self.item.is_none() || !is_null,
         }
     }
 
@@ -464,6 +473,8 @@ fn place(frames: &[Frame], item: Option<Message>) -> Place {
     let mut around = frames.iter().rev().take(4).skip_while(|frame| matches!(frame, Frame::UnknownObject));
     match (frames.last(), item) {
         (Some(Frame::Object { message, .. }), _) if message.is_item() => Place::Item,
+        (Some(Frame::Object { message: Message::Event, .. }), _) => Place::Event,
+        (Some(Frame::Object { message: Message::Link, .. }), _) => Place::Link,
         (_, Some(_)) => Place::InItem,
         (Some(Frame::Object { message, .. }), None) if message.is_group() => Place::Listed,
         _ if matches!(around.next(), Some(Frame::UnknownArray)) => Place::Listed,

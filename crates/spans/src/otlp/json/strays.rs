@@ -1,19 +1,22 @@
 //! Counts the spans and log records that are in no list of them, and so can only be known by their members. A label may have some
 //! of those too, so it takes more of them where a label is likelier.
 
-const SPAN_ID: u8 = 1;
-const TRACE_ID: u8 = 2;
-const BODY: u8 = 4;
+const SPAN_ID: u16 = 1;
+const TRACE_ID: u16 = 2;
+const BODY: u16 = 4;
 /// Any other that only a log record has.
-const OF_RECORD: u8 = 8;
-const ATTRIBUTES: u8 = 16;
-const START: u8 = 32;
-const TIME: u8 = 64;
+const OF_RECORD: u16 = 8;
+const ATTRIBUTES: u16 = 16;
+const START: u16 = 32;
+const TIME: u16 = 64;
 /// It has the list that its place calls for, and so is a request or a group.
-const LIST: u8 = 128;
+const LIST: u16 = 128;
+const NAME: u16 = 256;
+/// One that a span has, and a link lacks.
+const OF_SPAN: u16 = 512;
 
 /// What a member's name says of its object, whatever its case and underscores, and with what weight.
-const CLUES: [(&str, u8, u8); 12] = [
+const CLUES: [(&str, u16, u8); 15] = [
     ("spanid", SPAN_ID, PROOF),
     ("traceid", TRACE_ID, 2),
     ("body", BODY, 2),
@@ -25,8 +28,11 @@ const CLUES: [(&str, u8, u8); 12] = [
     ("timeunixnano", TIME, 1),
     ("attributes", ATTRIBUTES, 1),
     ("starttimeunixnano", START | TIME, 0),
-    ("endtimeunixnano", TIME, 0),
+    ("endtimeunixnano", OF_SPAN | TIME, 0),
     ("starttime", TIME, 0),
+    ("name", NAME, 0),
+    ("kind", OF_SPAN, 0),
+    ("events", OF_SPAN, 0),
 ];
 const PROOF: u8 = 3;
 /// The ids under these only refer to spans.
@@ -43,6 +49,10 @@ pub(super) enum Place {
     Item,
     /// It is inside one of those.
     InItem,
+    /// It is a span's event, which keeps no body.
+    Event,
+    /// It is a span's link, which may say when its target started.
+    Link,
     /// It is in some other list, or in an object that is.
     Listed,
     Alone,
@@ -52,18 +62,29 @@ pub(super) enum Place {
 struct Suspect {
     depth: usize,
     place: Place,
-    clues: u8,
+    clues: u16,
     weight: u8,
 }
 
 impl Suspect {
+    fn has(&self, clues: u16) -> bool {
+        self.clues & clues == clues
+    }
+
+    /// Whether it has more of one than a label would, though it has no time.
+    fn is_more_than_label(&self) -> bool {
+        self.has(BODY | OF_RECORD) || self.has(SPAN_ID | TRACE_ID | NAME) && (self.has(ATTRIBUTES) || self.has(OF_SPAN))
+    }
+
     /// Whether it is one, wherever it stands.
     fn is_complete(&self) -> bool {
-        let has = |clues| self.clues & clues == clues;
+        let has = |clues| self.has(clues);
         match self.place {
             Place::Item => false,
             // Links and events have some of the members.
-            Place::InItem => has(SPAN_ID | START) || has(BODY | TIME),
+            Place::InItem => has(SPAN_ID | START) || has(BODY | TIME) || has(BODY | OF_RECORD),
+            Place::Event => has(SPAN_ID | START) || has(BODY),
+            Place::Link => has(SPAN_ID | START) && (has(NAME) || has(OF_SPAN)) || has(BODY),
             Place::Listed | Place::Alone => self.weight >= PROOF && has(TIME),
         }
     }
@@ -116,7 +137,7 @@ impl Strays {
         self.note(depth, Place::Alone, LIST, 0);
     }
 
-    fn note(&mut self, depth: usize, place: Place, clues: u8, weight: u8) {
+    fn note(&mut self, depth: usize, place: Place, clues: u16, weight: u8) {
         let earlier = self.suspects.pop_if(|it| it.depth == depth).map_or((0, 0), |it| (it.clues, it.weight));
         let suspect = Suspect { depth, place, clues: earlier.0 | clues, weight: earlier.1.saturating_add(weight) };
         if suspect.is_complete() {
@@ -138,11 +159,12 @@ impl Strays {
     /// The object at this depth has ended.
     pub fn leave(&mut self, depth: usize) {
         let suspect = self.suspects.pop_if(|it| it.depth == depth);
-        if let Some(Suspect { place, clues, .. }) = suspect.filter(|it| it.weight >= PROOF && it.clues & LIST == 0) {
-            match place {
-                Place::Listed if clues != TRACE_ID | ATTRIBUTES => self.certain += 1,
+        if let Some(suspect) = suspect.filter(|it| it.weight >= PROOF && !it.has(LIST)) {
+            match suspect.place {
+                Place::Listed if suspect.clues & !(NAME | OF_SPAN) != TRACE_ID | ATTRIBUTES => self.certain += 1,
+                Place::Alone if suspect.is_more_than_label() => self.certain += 1,
                 Place::Listed | Place::Alone => self.doubtful += 1,
-                Place::Item | Place::InItem => {}
+                Place::Item | Place::InItem | Place::Event | Place::Link => {}
             }
         }
         self.counted.take_if(|counted| *counted == depth);

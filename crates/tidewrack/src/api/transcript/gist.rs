@@ -1,5 +1,5 @@
-//! When two pieces say the same. SDKs write the same arguments or result with other spaces, quotes and escapes, so data is compared by
-//! its tokens. All other text must be equal.
+//! When two pieces say the same. SDKs write the same arguments or result with other spaces, quotes, escapes, zeros and orders of
+//! members, so data is compared by its tokens. All other text must be equal.
 
 use std::borrow::Cow;
 
@@ -7,6 +7,10 @@ use blake3::Hasher;
 use tidewrack_spans::query::json;
 
 use super::{Kind, object::unquoted};
+
+/// Objects are compared in any order if they lie no deeper, and have no more members.
+const MAX_DEPTH: usize = 16;
+const MAX_MEMBERS: usize = 1024;
 
 pub fn digest(text: &str) -> u64 {
     short(Hasher::new().update(text.as_bytes()))
@@ -23,9 +27,17 @@ pub fn of(kind: Kind, name: &str, text: &str) -> u64 {
         return short(hasher.update(text.as_bytes()));
     }
     let text = unquoted(text);
-    let text = if kind == Kind::ToolCall && text.is_empty() { "{}" } else { &text };
+    let nothing = if kind == Kind::ToolCall { "{}" } else { "null" };
+    let text = if text.is_empty() { nothing } else { &text };
     let text = if kind == Kind::ToolResult { unwrapped(text) } else { text.into() };
     short(hasher.update(tokens(&text).as_deref().unwrap_or(text.as_bytes())))
+}
+
+/// That of a call whose only argument is a text, if the text stood alone. OpenInference records LangChain's tools so.
+pub fn of_bare_call(name: &str, arguments: &str) -> Option<u64> {
+    let mut items = json::items(Some(arguments).filter(|it| it.starts_with('{'))?);
+    let value = items.nth(1).filter(|it| it.starts_with('"') && items.next().is_none())?;
+    Some(of(Kind::ToolCall, name, &json::text(value)))
 }
 
 /// Some SDKs make a result the only member of an object.
@@ -42,7 +54,8 @@ fn wrapped(text: &str) -> Option<&str> {
 /// Those of an array or an object in JSON or in Python's notation, in bytes that no text has.
 fn tokens(text: &str) -> Option<Vec<u8>> {
     let mut rest = Some(text.trim()).filter(|it| it.starts_with(['{', '[']) && it.ends_with(['}', ']']))?;
-    let mut tokens = Vec::new();
+    // Where the items of each open array or object start.
+    let (mut tokens, mut open, mut depth) = (Vec::new(), Vec::<Vec<usize>>::new(), 0_usize);
     while let Some(first) = rest.bytes().next() {
         let len = match first {
             b'"' | b'\'' => {
@@ -56,7 +69,28 @@ fn tokens(text: &str) -> Option<Vec<u8>> {
                 tokens.extend(json::unescaped(&rest[1..len - 1]).bytes());
                 len
             }
-            b'{' | b'}' | b'[' | b']' | b',' | b':' => {
+            b'{' | b'[' => {
+                depth += 1;
+                open.extend((depth <= MAX_DEPTH).then(|| vec![tokens.len() + 2]));
+                tokens.push(first);
+                1
+            }
+            b',' => {
+                let starts = open.last_mut().filter(|it| depth <= MAX_DEPTH && it.len() <= MAX_MEMBERS);
+                starts.into_iter().for_each(|starts| starts.push(tokens.len() + 2));
+                tokens.push(first);
+                1
+            }
+            b'}' | b']' => {
+                let starts = open.pop_if(|_| depth <= MAX_DEPTH);
+                if let Some(starts) = starts.filter(|it| first == b'}' && (2..=MAX_MEMBERS).contains(&it.len())) {
+                    sort_members(&mut tokens, &starts);
+                }
+                depth = depth.saturating_sub(1);
+                tokens.push(first);
+                1
+            }
+            b':' => {
                 tokens.push(first);
                 1
             }
@@ -66,7 +100,7 @@ fn tokens(text: &str) -> Option<Vec<u8>> {
                     "true" | "True" => "true".bytes(),
                     "false" | "False" => "false".bytes(),
                     "null" | "None" => "null".bytes(),
-                    _ => word.parse::<f64>().ok().map(|_| word.bytes())?,
+                    _ => word.parse::<f64>().ok().map(|_| without_zeros(word).bytes())?,
                 });
                 word.len()
             }
@@ -75,4 +109,20 @@ fn tokens(text: &str) -> Option<Vec<u8>> {
         rest = rest[len..].trim_ascii_start();
     }
     Some(tokens)
+}
+
+/// `19.90` is `19.9`, and `3.0` is `3`.
+fn without_zeros(number: &str) -> &str {
+    let has_fraction = number.contains('.') && !number.contains(['e', 'E']);
+    if has_fraction { number.trim_end_matches('0').trim_end_matches('.') } else { number }
+}
+
+/// Orders the members at the end of some tokens by their names. Those of one name keep their order, since the last counts.
+fn sort_members(tokens: &mut Vec<u8>, starts: &[usize]) {
+    let ends = starts[1..].iter().map(|next| next - 2).chain([tokens.len()]);
+    let mut members = Vec::from_iter(starts.iter().zip(ends).map(|(&start, end)| &tokens[start..end]));
+    members.sort_by_cached_key(|member| member.split(|&byte| byte == 0xff).next());
+    let sorted = members.join(&[b',', 0xff][..]);
+    tokens.truncate(starts[0]);
+    tokens.extend(sorted);
 }

@@ -92,6 +92,8 @@ pub struct History {
     tools: VecDeque<(u64, u64)>,
     /// Until then, a span around others has messages.
     wrapped_until: Option<u64>,
+    /// Where an answer waits that equals its question, and its text. It was none if a model is asked that next.
+    echo: Option<(Turn, u64)>,
 }
 
 /// A span that is still running has no end.
@@ -120,6 +122,7 @@ impl History {
             failed: None,
             tools,
             wrapped_until,
+            echo: None,
         }
     }
 
@@ -158,7 +161,20 @@ impl History {
     }
 
     async fn take(&mut self, span: &Span, sides: Read) {
-        self.advance(span.key.start).await;
+        let has_messages = sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty()));
+        if let Some((turn, text)) = self.echo.take_if(|_| has_messages || span.status == Status::Error)
+            && let Some((Actor::Model, [given, _])) = &sides
+            && turn.0 <= span.key.start
+            && given
+                .pieces
+                .last()
+                .is_some_and(|it| it.kind == Kind::User && gist::digest(gist::unwrapped(&it.text).trim()) == text)
+        {
+            self.shown.withdraw(turn, text);
+        }
+        if self.echo.is_none() {
+            self.advance(span.key.start).await;
+        }
         self.turns.enter(span);
         let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
         self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
@@ -167,10 +183,7 @@ impl History {
         let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
         let is_of_failed =
             matches!(sides, Some((Actor::Record, _))) && self.failed.is_some_and(|it| span.parent == Some(it));
-        if !is_inside
-            && !is_of_failed
-            && sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty()))
-        {
+        if !is_inside && !is_of_failed && has_messages {
             self.shown.release_answer();
         }
         let is_model = matches!(sides, Some((Actor::Model, _)));
@@ -263,7 +276,9 @@ impl History {
             let is_child = span.parent == Some(other.span);
             // Two instrumentations record one call.
             let is_same = call.id.zip(other.id).map_or(is_child || call.has_request_of(other), |(a, b)| a == b);
-            let is_repeat = is_alike && is_same && (is_child || is_during && name != other.name);
+            // The two may word a tool's result differently.
+            let is_passed_up = is_child && call.answer == other.answer;
+            let is_repeat = is_same && (is_passed_up || is_alike && (is_child || is_during && name != other.name));
             let may_repeat =
                 call.input == other.input || call.has_other_scope_than(other) && call.answer == other.answer;
             is_again |= is_repeat || is_alike && (is_child || is_during && (may_repeat || !goes_on));
@@ -361,8 +376,15 @@ impl History {
         }
         let given = self.all_said(span, given.pieces).await;
         let message = given.last().filter(|said| said.kind() == Kind::User);
+        // The span above may have no messages, as that of an HTTP request.
+        let sends_on = span.parent.is_some()
+            && !is_inner
+            && given.len() == 1
+            && (gave.pieces.is_empty() || output == input)
+            && !self.turns.is_of_series(span)
+            && message.is_some_and(|said| self.shown.is_last_answer(said.text));
         let is_turn = match message {
-            _ if is_step || given.is_empty() => false,
+            _ if is_step || given.is_empty() || sends_on => false,
             _ if !is_inner => true,
             Some(message) if !self.inside.contains(&span.key.span) && !self.turns.is_in_tool(span) => {
                 self.is_said_anew(span, message)
@@ -385,10 +407,11 @@ impl History {
         if let Some(answer) = gave.last().filter(|said| is_asked && said.kind() == Kind::Assistant) {
             self.turns.answers_above(span).for_each(|turn| self.shown.withdraw(turn, answer.text));
         }
-        if message.is_some() && !gave.is_empty() {
+        if message.is_some() && !gave.is_empty() && !sends_on {
             self.turns.answers(span);
         }
         let answer = self.doubt(span, gave, unless, is_asked);
+        self.echo = answer.zip(output).filter(|_| output == input && span.parent.is_some());
         if let Some(message) = message {
             if is_turn {
                 self.turns.begin(span, message);

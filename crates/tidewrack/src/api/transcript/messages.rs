@@ -34,6 +34,19 @@ const RESULTS: &[&str] = &["response", "result", "output", "content"];
 const TEXTS: [&str; 2] = ["text", "content"];
 /// Members that say nothing by themselves.
 const LABELS: &[&str] = &["role", "type", "id", "index", "finish_reason", "tool_call_id", "encrypted_content"];
+/// Members by which an SDK's own record of a message is known, even if they are empty.
+const OF_SDKS: &[&str] = &[
+    "additional_kwargs",
+    "response_metadata",
+    "usage_metadata",
+    "provider_specific_fields",
+    "tool_calls",
+    "function_call",
+    "refusal",
+    "stop_reason",
+    "token_usage",
+    "from_history",
+];
 /// Those of a tool that a model is offered.
 const SCHEMA: &[&str] = &["type", "name", "description", "input_schema", "parameters", "strict", "cache_control"];
 const MAX_DEPTH: usize = 16;
@@ -106,6 +119,21 @@ pub fn result(value: &str) -> String {
         Some(parts) => parts.join("\n"),
         None => text(value).into_owned(),
     }
+}
+
+/// Whether an answer, or one in a list, only looks like a message: it has members beside its text that would not be shown, and none of an SDK's.
+pub fn has_own_members(json: &str) -> bool {
+    let has_some = |json| {
+        let answer = Object::new(json);
+        Kind::of(&answer.text(&["role", "type"])) == Some(Kind::Assistant)
+            && answer
+                .any(&TEXTS)
+                .is_some_and(|text| !text.starts_with('[') || !items(text).any(|it| it.starts_with('{')))
+            && answer.any(OF_SDKS).is_none()
+            && !answer.has_only(&[LABELS, &TEXTS, HOLDERS[1], &["name", "model"]])
+    };
+    let json = json.trim();
+    if json.starts_with('[') { items(json).take(MAX_PARTS).any(has_some) } else { has_some(json) }
 }
 
 /// Whether it is a tool's message whose parts are the results.
@@ -206,6 +234,10 @@ impl<'a> Reader<'a> {
         let read = match place.kind {
             Kind::ToolCall => self.call(&object, outer.is_listed),
             Kind::ToolResult if object.any(RESULTS).is_some() && !has_results(&object) => Some(Self::result(&object)),
+            // A part may leave out that its tool gave nothing.
+            Kind::ToolResult if own.is_some() && role.is_none() && !is_bare && object.has_only(&[LABELS, NAMES]) => {
+                Some(Some(Piece::new(Kind::ToolResult, "").named(&object.text(NAMES))))
+            }
             _ => self.holder(&object, place),
         };
         let read = read.or(is_bare.then_some(None));

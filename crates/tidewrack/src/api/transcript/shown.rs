@@ -20,6 +20,8 @@ pub struct Said {
     pub text: u64,
     /// The gist of a user's message if a tool had given it. Some agents pass results on so.
     as_result: Option<u64>,
+    /// That of a tool's call [without the name of its argument](gist::of_bare_call).
+    as_bare: Option<u64>,
 }
 
 impl Said {
@@ -31,6 +33,7 @@ impl Said {
             gist: gist::of(entry.kind, &entry.name, whole),
             text: gist::digest(gist::unwrapped(whole).trim()),
             as_result,
+            as_bare: (entry.kind == Kind::ToolCall).then(|| gist::of_bare_call(&entry.name, whole)).flatten(),
             entry,
         }
     }
@@ -92,6 +95,8 @@ pub struct Shown {
     due: Vec<(Entry, u64)>,
     /// By gist. A tool's name has the calls with any arguments.
     times: HashMap<u64, Times>,
+    /// The gists of the calls that were asked for, by those of their bare forms.
+    bare_calls: HashMap<u64, u64>,
     /// Each with whether a model said it.
     texts: HashSet<(u64, bool)>,
     /// The last of those that a model said.
@@ -108,13 +113,13 @@ pub struct Shown {
 
 impl Shown {
     pub fn memory(&self) -> usize {
-        90 * self.times.len() + 60 * self.texts.len() + self.waiting_bytes
+        90 * self.times.len() + 60 * (self.texts.len() + self.bare_calls.len()) + self.waiting_bytes
     }
 
     /// The entries that have become due, each with its gist.
     pub fn take(&mut self) -> Vec<(Entry, u64)> {
         if self.times.len().max(self.texts.len()) > MAX_REMEMBERED {
-            (self.times, self.texts) = Default::default();
+            (self.times, self.texts, self.bare_calls) = Default::default();
         }
         std::mem::take(&mut self.due)
     }
@@ -234,6 +239,7 @@ impl Shown {
     fn expect_run(&mut self, said: &Said) {
         if said.kind() == Kind::ToolCall {
             self.times(said.gist).unrun += 1;
+            self.bare_calls.extend(said.as_bare.map(|bare| (bare, said.gist)));
             self.times(gist::digest(&said.entry.name)).unrun += 1;
         }
     }
@@ -241,12 +247,14 @@ impl Shown {
     /// Takes a call that a tool ran, perhaps without its arguments. Returns whether an input has gone on from it already.
     pub fn run(&mut self, call: Said) -> bool {
         let tool = gist::digest(&call.entry.name);
-        if self.times(tool).unrun == 0 || call.len() > 0 && self.times(call.gist).unrun == 0 {
+        let named = self.bare_calls.get(&call.gist).copied();
+        let asked = named.filter(|_| self.times(call.gist).unrun == 0).unwrap_or(call.gist);
+        if self.times(tool).unrun == 0 || call.len() > 0 && self.times(asked).unrun == 0 {
             self.show(call);
             return false;
         }
         self.times(tool).unrun -= 1;
-        let times = self.times(call.gist);
+        let times = self.times(asked);
         times.unrun = times.unrun.saturating_sub(1);
         times.shown > 0 && times.unheard == 0
     }

@@ -13,8 +13,8 @@ use tidewrack_spans::{
 
 use super::{
     Kind,
-    messages::Piece,
-    object::is_json,
+    messages::{Piece, has_own_members},
+    object::{Object, is_json},
     texts::{Form, MAX_STEPS, Pace, Version, data},
 };
 
@@ -174,8 +174,12 @@ fn speaker(event: &str) -> Option<(usize, Kind)> {
 }
 
 impl<'a> Sides<'a> {
+    fn tool(&self) -> Option<&str> {
+        if let Actor::Tool { name, .. } = &self.actor { Some(name) } else { None }
+    }
+
     fn is_tool(&self) -> bool {
-        matches!(self.actor, Actor::Tool { .. })
+        self.tool().is_some()
     }
 
     fn kind(&self, side: usize) -> Kind {
@@ -191,11 +195,17 @@ impl<'a> Sides<'a> {
             let is_structure = matches!(text, Cow::Owned(_));
             let is_content = *key == "content" || *key == "body" && !text.starts_with('{');
             let is_json = !is_content || self.has_json_content || is_structure;
-            let form = if is_json { Form::Message } else { Form::Content };
-            let mut version = match self.is_tool() {
-                true => data(text, self.kind(side)),
-                false if is_structure && ["{}", "[]", "null"].contains(&&**text) => continue,
-                false => self.pace.read(text, Kind::of(key).unwrap_or(kind), form).await?,
+            // There a message is a list, and an object is a structured answer.
+            let is_data = self.has_json_content
+                && *key == "message"
+                && text.starts_with('{')
+                && !is_structure
+                && Object::new(text).get(&["role"]).is_none();
+            let form = if is_json && !is_data { Form::Message } else { Form::Content };
+            let mut version = match self.tool() {
+                Some(tool) => data(text, self.kind(side), tool),
+                None if is_structure && ["{}", "[]", "null"].contains(&&**text) => continue,
+                None => self.pace.read(text, Kind::of(key).unwrap_or(kind), form).await?,
             };
             version.pieces.retain(|piece| piece.kind != Kind::ToolCall || !calls.contains(&piece.gist()));
             calls.extend(version.pieces.iter().filter(|piece| piece.kind == Kind::ToolCall).map(Piece::gist));
@@ -232,8 +242,18 @@ impl<'a> Sides<'a> {
             _ => Form::Messages,
         };
         let kind = self.kind(side);
-        let mut version = if self.is_tool() { data(text, kind) } else { self.pace.read(text, kind, form).await? };
-        if version.is_chat && !key.ends_with("messages") && matches!(sent, Cow::Borrowed(_)) {
+        let mut version = match self.tool() {
+            Some(tool) => data(text, kind, tool),
+            None => self.pace.read(text, kind, form).await?,
+        };
+        let may_be_data = version.is_chat && !key.ends_with("messages");
+        let is_answer =
+            side == 1 && version.pieces.iter().all(|it| matches!(it.kind, Kind::Assistant | Kind::Thinking));
+        if may_be_data && is_answer && (is_root || self.actor != Actor::Step) && has_own_members(text) {
+            self.both[side].offer(Version::plain(kind, text));
+            return Some(());
+        }
+        if may_be_data && matches!(sent, Cow::Borrowed(_)) {
             version.typed = Some(text.to_string());
             let has_others = version.pieces.iter().any(|piece| matches!(piece.kind, Kind::System | Kind::User));
             if self.actor == Actor::Model && side == 1 && has_others {

@@ -91,22 +91,47 @@ impl Pace {
 }
 
 /// A tool's arguments or result in its own span. They are data, even if they look like messages, so only an SDK's wrapping is taken off.
-pub fn data(text: &str, kind: Kind) -> Version {
+pub fn data(text: &str, kind: Kind, tool: &str) -> Version {
     if !is_json(text) || !is_whole(text) {
         return Version::plain(kind, unquoted(text));
     }
-    let object = Object::new(text);
-    if kind == Kind::ToolCall {
-        // Some SDKs record a function's positional and named arguments.
-        let named =
-            object.any(&["kwargs"]).filter(|_| object.has_only(&[&["kwargs"]]) && json::items(text).nth(4).is_none());
-        return Version::plain(kind, named.unwrap_or(text));
+    match kind {
+        Kind::ToolCall => Version::plain(kind, wrapped_arguments(text).unwrap_or(text)),
+        _ => Version::plain(kind, messages::result(wrapped_result(text, tool).unwrap_or(text))),
     }
-    let is_message = |it: &Object| {
-        it.text(&["role", "type"]) == "tool" && it.get(&["tool_call_id"]).is_some() && it.has_only(&[TOOL_MESSAGE])
-    };
-    let inner =
-        object.find(&["data", "kwargs", "output"]).filter(|(name, _)| object.has_only(&[&[name, "type", "lc", "id"]]));
+}
+
+fn wrapped_arguments(json: &str) -> Option<&str> {
+    let object = Object::new(json);
+    let named = object.any(&["kwargs"])?;
+    // OpenLLMetry records all that LangChain tells it.
+    if object.get(&["input_str"]).is_some()
+        && object.has_only(&[&["input_str", "inputs", "tags", "metadata", "kwargs"]])
+    {
+        return object.any(&["inputs"]).filter(|it| it.starts_with('{'));
+    }
+    // Some SDKs record a function's positional and named arguments.
+    (object.has_only(&[&["kwargs"]]) && json::items(json).nth(4).is_none()).then_some(named)
+}
+
+fn wrapped_result<'a>(json: &'a str, tool: &str) -> Option<&'a str> {
+    let mut object = Object::new(json);
+    // Those of ADK and of LlamaIndex.
+    if object.text(&["name"]) == tool && object.has_only(&[&["id", "name", "response"]]) {
+        return object.any(&["response"]).filter(|it| it.starts_with('{'));
+    }
+    if object.text(&["tool_name"]) == tool
+        && object.has_only(&[&["blocks", "tool_name", "raw_input", "raw_output", "is_error"]])
+    {
+        return object.get(&["blocks"]);
+    }
+    if let Some(output) =
+        object.get(&["output"]).filter(|_| object.has_only(&[&["output", "kwargs", "type", "lc", "id"]]))
+    {
+        object = Object::new(output);
+    }
+    let inner = object.find(&["data", "kwargs"]).filter(|(name, _)| object.has_only(&[&[name, "type", "lc", "id"]]));
     let message = inner.map_or(object, |(_, inner)| Object::new(inner));
-    Version::plain(kind, messages::result(message.any(&["content"]).filter(|_| is_message(&message)).unwrap_or(text)))
+    let is_message = message.text(&["role", "type"]) == "tool" && message.get(&["tool_call_id"]).is_some();
+    message.any(&["content"]).filter(|_| is_message && message.has_only(&[TOOL_MESSAGE]))
 }
