@@ -164,28 +164,63 @@ fn one_witness_whose_clock_runs_ahead_gets_no_update_refused() {
 }
 
 #[test]
+#[should_panic(expected = "bug 543")]
+fn a_clock_that_begins_to_run_slow_gets_no_update_refused() {
+    play(3, calm(), async |world| {
+        let machines = world.machines();
+        assert!(world.update(&machines[0], &[span(1)]).await);
+        wait(10_000).await;
+        machines[1..].iter().for_each(|other| world.sim.jump_clock(&other.addr, Duration::from_millis(700)));
+        assert!(world.update(&machines[0], &[named(1, 1)]).await, "bug 543");
+    });
+}
+
+#[test]
+fn updates_do_not_wait_for_each_others_comparisons_of_clocks() {
+    play(3, calm(), async |world| {
+        let via = &world.any();
+        assert!(world.update(via, &Vec::from_iter((1..=4).map(span))).await);
+        world.sim.intercept(|message| only_if(is(message, Service::Uptime), Verdict::Hold));
+        let began = Instant::now();
+        join_all((1..=4).map(async |id| world.update(via, &[named(id, 1)]).await)).await;
+        assert!((seconds(1)..seconds(3)).contains(&began.elapsed()), "{:?}", began.elapsed());
+    });
+}
+
+/// Returns the update's outcome, and the name of the version that stands.
+fn lose_the_writer_before_its_receipt(is_guarded: bool, is_replaced: bool) -> (Option<Result<u64>>, u64) {
+    play(3, calm(), async |world| {
+        let (machines, gateway) = (world.machines(), world.add_gateway().await);
+        assert!(world.update(&gateway, &[span(1)]).await);
+        let (writer, from) = (Arc::new(Mutex::new(None)), gateway.addr.clone());
+        let noted = writer.clone();
+        world.sim.intercept(move |message| {
+            let is_receipt = message.from == from && is(message, Service::Receipt);
+            only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
+        });
+        let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
+        let (outcome, ()) = tokio::join!(world.send_as(&gateway, &update, sent), async {
+            let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
+            assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
+            world.sim.crash(&writer);
+            world.let_everything_pass();
+        });
+        (outcome, world.name_of(1).await)
+    })
+}
+
+#[test]
 fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_unless_another_has_replaced_it() {
     for (is_guarded, is_replaced) in [(false, false), (true, false), (false, true), (true, true)] {
-        play(3, calm(), async |world| {
-            let (machines, gateway) = (world.machines(), world.add_gateway().await);
-            assert!(world.update(&gateway, &[span(1)]).await);
-            let (writer, from) = (Arc::new(Mutex::new(None)), gateway.addr.clone());
-            let noted = writer.clone();
-            world.sim.intercept(move |message| {
-                let is_receipt = message.from == from && is(message, Service::Receipt);
-                only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
-            });
-            let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
-            let (outcome, ()) = tokio::join!(world.send_as(&gateway, &update, sent), async {
-                let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
-                assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
-                world.sim.crash(&writer);
-                world.let_everything_pass();
-            });
-            let expected = if is_replaced { (None, 2) } else { (Some(Ok(0)), 1) };
-            assert_eq!((outcome, world.name_of(1).await), expected, "guarded: {is_guarded}");
-        });
+        let expected = if is_replaced { (None, 2) } else { (Some(Ok(0)), 1) };
+        assert_eq!(lose_the_writer_before_its_receipt(is_guarded, is_replaced), expected, "guarded: {is_guarded}");
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 407")]
+fn an_update_whose_writer_dies_is_acknowledged_though_another_has_replaced_it() {
+    assert_eq!(lose_the_writer_before_its_receipt(false, true), (Some(Ok(0)), 2), "bug 407");
 }
 
 #[test]

@@ -159,6 +159,7 @@ fn a_key_and_a_retention_work_after_clocks_started_behind_without_the_bucket() {
         world.bucket.hold(|_, path| path.ends_with("clock"));
         world.machines().iter().for_each(|machine| set_clock(machine, -3));
         world.stop_for(seconds(1)).await;
+        world.retain_days(&world.any(), Some(1)).await;
         world.machines().iter().for_each(|machine| set_clock(machine, 0));
         let (_, secret) = world.key_across(&world.any(), DAY).await;
         assert_eq!(world.accepting(&secret).await, 3);
@@ -167,5 +168,44 @@ fn a_key_and_a_retention_work_after_clocks_started_behind_without_the_bucket() {
         wait(10_000).await;
         world.retain_days(&world.any(), Some(1)).await;
         assert_eq!(world.retained().await, [span(2)]);
+    });
+}
+
+#[test]
+fn a_first_retention_waits_for_the_bucket_to_judge_a_jump_of_the_clocks() {
+    for (from, to) in [(-3, 0), (0, 3)] {
+        play(3, calm(), async |world| {
+            world.offer(&[aged(1, 2), span(2)]).await;
+            world.silence_the_buckets_clock();
+            world.machines().iter().for_each(|machine| set_clock(machine, from));
+            world.stop_for(seconds(1)).await;
+            world.machines().iter().for_each(|machine| set_clock(machine, to));
+            let refusal = world.set_retention(TEAM, &world.any(), Some(DAY)).await.unwrap();
+            assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("jumped")), "{refusal:?}");
+            world.bucket.release();
+            wait(10_000).await;
+            world.retain_days(&world.any(), Some(1)).await;
+            assert_eq!(world.retained().await, [span(2)]);
+        });
+    }
+}
+
+#[test]
+fn a_key_that_only_one_of_two_clocks_has_ended_is_in_doubt_until_a_third_answers() {
+    play_every_cast(calm(), async |world, [fast, down, right]| {
+        world.key_across(&down, DAY * 30).await;
+        world.silence_the_buckets_clock();
+        set_clock(&fast, 365);
+        world.stop_for(seconds(1)).await;
+        world.sim.crash(&down.addr);
+        wait(40_000).await;
+        let listed = async |via: &Machine| via.ask(async |node| node.across_keys().await).await.unwrap();
+        for via in [&fast, &right] {
+            let refusal = listed(via).await;
+            assert!(matches!(&refusal, Err(Error::Unavailable(why)) if why.contains("clocks")), "{refusal:?}");
+        }
+        world.bucket.release();
+        wait(10_000).await;
+        assert_eq!([listed(&fast).await.unwrap().len(), listed(&right).await.unwrap().len()], [1, 1]);
     });
 }

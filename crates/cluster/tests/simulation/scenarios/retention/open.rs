@@ -1,9 +1,12 @@
-//! Open bugs. In each, nothing tells the wrong clocks from right ones.
+//! Open bugs. In most, nothing tells the wrong clocks from right ones.
+
+use tokio::time::timeout;
 
 use super::*;
+use crate::{bucket::Bucket, spans::EPOCH};
 
 impl World {
-    fn silence_the_buckets_clock(&self) {
+    pub(super) fn silence_the_buckets_clock(&self) {
         self.bucket.hold(|_, path| path.ends_with("clock"));
     }
 }
@@ -37,20 +40,6 @@ fn what_expired_in_a_stop_stays_hidden_under_a_date_from_before_it() {
 }
 
 #[test]
-#[should_panic(expected = "bug 478")]
-fn a_first_retention_follows_clocks_that_were_put_right_while_the_bucket_is_silent() {
-    play(3, calm(), async |world| {
-        world.offer(&[aged(1, 2), span(2)]).await;
-        world.silence_the_buckets_clock();
-        world.machines().iter().for_each(|machine| set_clock(machine, -3));
-        world.stop_for(seconds(1)).await;
-        world.machines().iter().for_each(|machine| set_clock(machine, 0));
-        world.retain_days(&world.any(), Some(1)).await;
-        assert_eq!(world.retained().await, [span(2)], "bug 478");
-    });
-}
-
-#[test]
 #[should_panic(expected = "bug 479")]
 fn two_wrong_dates_in_a_row_erase_nothing() {
     play(1, calm(), async |world| {
@@ -66,17 +55,19 @@ fn two_wrong_dates_in_a_row_erase_nothing() {
 
 #[test]
 #[should_panic(expected = "bug 482")]
-fn a_fast_clock_ends_no_key_on_a_node_that_started_while_the_bucket_was_silent() {
+fn a_fast_clock_dates_no_note_on_a_node_that_started_while_the_bucket_was_silent() {
     play(3, calm(), async |world| {
         let [fast, down, right] = [0, 1, 2].map(|at| world.machines()[at].clone());
-        down.ask(async |node| node.create_across_key("audit", None, DAY, None).await).await.unwrap().unwrap();
+        world.offer(&[span(1)]).await;
         world.silence_the_buckets_clock();
         set_clock(&fast, 365);
         world.stop_for(seconds(1)).await;
         world.sim.crash(&down.addr);
         wait(40_000).await;
-        let keys = right.ask(async |node| node.across_keys().await).await.unwrap().unwrap();
-        assert_eq!(keys.len(), 1, "bug 482");
+        world.annotate_via(|| right.clone(), 1, 7).await;
+        let (team, tomorrow) = (world.team_statuses().await.remove(TEAM).name, EPOCH + DAY.as_nanos() as u64);
+        let early = right.ask(async move |node| node.annotations_before(&team, tomorrow).await);
+        assert_eq!(early.await.unwrap().unwrap(), 1, "bug 482");
     });
 }
 
@@ -109,5 +100,54 @@ fn what_an_old_date_brought_back_is_hidden_again_after_a_lifted_retention_and_a_
         world.restart_on_day(30, 0).await;
         world.restart_on_day(0, 31).await;
         assert_eq!(world.retained().await, [], "bug 513");
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 591")]
+fn a_segment_of_notes_that_is_missing_under_a_wrong_date_can_be_put_back() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.annotate(1, 1).await;
+        world.flush().await;
+        let sound = world.lose_all_objects().await;
+        world.restart_on_day(0, 40).await;
+        world.annotate(2, 2).await;
+        wait(30_000).await;
+        world.put_back(&sound).await;
+        world.restart_on_day(40, 0).await;
+        assert_eq!(world.noted(1).await, 1, "bug 591");
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 618")]
+fn a_lost_segment_that_expired_in_a_stop_refuses_no_span_once_the_retention_is_lifted() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        world.flush().await;
+        world.lose_all_objects().await;
+        world.restart_on_day(0, 40).await;
+        world.retain_days(&world.any(), None).await;
+        assert!(timeout(seconds(30), world.offer(&[span(1)])).await.is_ok(), "bug 618");
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 444")]
+fn a_restore_keeps_what_a_retention_that_was_lifted_after_the_backup_was_keeping() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[aged(1, 29)]).await;
+        world.flush().await;
+        let backup = Bucket::new(world.sim.rng());
+        tidewrack_cluster::backup(&world.bucket.store(None), &backup.store(None), 1, false).await.unwrap();
+        world.retain_days(&world.any(), None).await;
+        world.restart_on_day(0, 2).await;
+        assert_eq!(world.retained().await, [aged(1, 29)]);
+        let restored = world.restore("r", backup, false).await;
+        restored.restart_on_day(0, 2).await;
+        assert_eq!(restored.retained().await, [aged(1, 29)], "bug 444");
     });
 }

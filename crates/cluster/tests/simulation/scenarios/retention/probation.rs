@@ -3,7 +3,7 @@
 use object_store::ObjectStoreExt;
 
 use super::*;
-use crate::spans::trace;
+use crate::{bucket::Bucket, spans::trace};
 
 impl World {
     async fn start_40_days_ahead(&self) {
@@ -29,6 +29,22 @@ impl World {
     fn put_the_date_right(&self) {
         self.machines().iter().for_each(|machine| set_clock(machine, 0));
         self.bucket.turn_clock_back(DAY * 40);
+    }
+
+    /// Returns a copy of the bucket from before.
+    pub(super) async fn lose_all_objects(&self) -> Bucket {
+        let copy = self.bucket.copy();
+        for object in copy.data().await {
+            self.bucket.objects().delete(&object.location).await.unwrap();
+        }
+        copy
+    }
+
+    pub(super) async fn put_back(&self, copy: &Bucket) {
+        for object in copy.data().await {
+            let bytes = copy.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
+            self.bucket.objects().put(&object.location, bytes.into()).await.unwrap();
+        }
     }
 
     async fn seal_and_merge(&self) {
@@ -169,13 +185,40 @@ fn a_lost_segment_of_notes_that_expired_in_a_stop_blocks_nothing() {
         world.retain_days(&world.any(), Some(7)).await;
         world.annotate(1, 1).await;
         world.flush().await;
-        for object in world.bucket.data().await {
-            world.bucket.objects().delete(&object.location).await.unwrap();
-        }
+        world.lose_all_objects().await;
         world.restart_on_day(0, 30).await;
         world.annotate(1, 2).await;
         world.flush().await;
     });
+}
+
+#[test]
+fn a_lost_or_corrupt_segment_of_spans_that_expired_in_a_stop_blocks_nothing() {
+    for is_corrupt in [false, true] {
+        play(1, calm(), async |world| {
+            world.retain_days(&world.any(), Some(30)).await;
+            world.offer(&[span(1)]).await;
+            world.flush().await;
+            let sound = world.lose_all_objects().await;
+            for object in sound.data().await.into_iter().filter(|_| is_corrupt) {
+                world.bucket.objects().put(&object.location, vec![0; object.size as usize].into()).await.unwrap();
+            }
+            world.start_40_days_ahead().await;
+            let future = span(2).starting(span(2).key.start + (DAY * 40).as_nanos() as u64);
+            assert_eq!(world.offer(&[finished(span(1)), future]).await, 1);
+            world.flush().await;
+            let copy = Bucket::new(world.sim.rng());
+            tidewrack_cluster::backup(&world.bucket.store(None), &copy.store(None), 1, false).await.unwrap();
+            let asked = tidewrack_cluster::Restore { confirmed: true, ..Default::default() };
+            tidewrack_cluster::restore(&copy.store(None), crate::world::SECRET, [1; 32], asked).await.unwrap();
+
+            // Nothing has given it up.
+            world.put_back(&sound).await;
+            world.put_the_date_right();
+            wait(20_000).await;
+            assert_eq!(world.retained().await, [span(1), future]);
+        });
+    }
 }
 
 #[test]
@@ -185,19 +228,13 @@ fn a_wrong_date_erases_no_segment_that_was_put_back_during_the_stop() {
         world.offer(&[span(1)]).await;
         world.annotate(1, 1).await;
         world.flush().await;
-        let (backup, objects) = (world.bucket.copy(), world.bucket.objects());
-        for object in backup.data().await {
-            objects.delete(&object.location).await.unwrap();
-        }
+        let backup = world.lose_all_objects().await;
         world.restart_all().await;
         // The deletion has both segments read.
         world.until("it is deleted", async || world.delete(TEAM, &world.any(), trace(2)).await.then_some(())).await;
         let both = async || (world.team_statuses().await[TEAM].damaged_objects.len() == 2).then_some(());
         world.until("the damage is listed", both).await;
-        for object in backup.data().await {
-            let bytes = backup.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
-            objects.put(&object.location, bytes.into()).await.unwrap();
-        }
+        world.put_back(&backup).await;
         world.start_40_days_ahead().await;
         world.put_the_date_right();
         wait(20_000).await;
