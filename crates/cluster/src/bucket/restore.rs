@@ -241,7 +241,7 @@ async fn examine(reading: &Reading<'_>, asked: Restore, now: u64) -> Result<Exam
     let (losses, read) = (found.losses(), found.checkpoints);
     let mut checkpoints = read.clone();
     for (view, _) in checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams) {
-        leave_out(view, &found.damaged);
+        leave_out(view, &found.damaged, asked.without_damaged);
         if asked.without_retention {
             Arc::make_mut(&mut view.settings).keep_as_long(None, 0, (view.sequence, 0));
         }
@@ -313,14 +313,16 @@ pub(super) fn outdated_groups(groups: &BTreeSet<u32>) -> String {
     groups.iter().map(line).collect()
 }
 
-/// A line for each loss that the damage means. A directory is none, since the nodes make it again.
+/// A line for each loss that the damage means. A directory is none, since the nodes make it again. Nor is a segment that
+/// has expired.
 pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128>) -> String {
     let mut lines = String::new();
     for (group, _) in checkpoints.iter().enumerate().filter(|(_, checkpoint)| checkpoint.is_none()) {
         _ = write!(lines, "\nLedger group {group} has no whole checkpoint, so any teams that it had are lost.");
     }
     let segments = views(checkpoints).flat_map(|view| view.segments.values().map(move |sealed| (view, sealed)));
-    let lost: Vec<_> = segments.filter(|(_, sealed)| damaged.contains(&sealed.id())).collect();
+    let lost: Vec<_> =
+        segments.filter(|(view, sealed)| damaged.contains(&sealed.id()) && !view.hides(sealed.id())).collect();
     if !lost.is_empty() {
         let spans: u64 = lost.iter().map(|(_, sealed)| u64::from(sealed.segment.standing)).sum();
         _ = write!(lines, "\nAnother {} segments, with about {spans} spans, are missing or corrupt:", lost.len());
@@ -351,8 +353,9 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 }
 
 /// Takes objects out of a view. Marks that may involve their copies are repaired as after any other loss.
-fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
-    let objects = view.objects().filter(|object| damaged.contains(&object.id));
+/// A segment that has expired stays unless the operator `gives_up` what is damaged, since the date may be wrong.
+fn leave_out(view: &mut View, damaged: &BTreeSet<u128>, gives_up: bool) {
+    let objects = view.objects().filter(|object| damaged.contains(&object.id) && (gives_up || !view.hides(object.id)));
     let objects =
         Vec::from_iter(objects.map(|part| view.directory_with(part.id).map_or(part, |whole| whole.object).id));
     let mut lost = BTreeSet::new();

@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_engine::{Class, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
-use tidewrack_spans::{SpanKey, TraceId, note};
+use tidewrack_spans::{SpanKey, note};
 use tokio::time::Instant;
 
 pub use self::deleted::among;
@@ -32,12 +32,7 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
-    ledger::{
-        Advice, Copy, Sealed, TeamId, Version, View,
-        archive::Leaf,
-        epoch::{self, Epoch},
-        object_maker,
-    },
+    ledger::{Advice, Copy, Part, Sealed, TeamId, Version, View, archive::Leaf, epoch, object_maker},
     views::{Outlines, Views},
 };
 
@@ -70,10 +65,6 @@ pub struct Checker {
     /// Of the same view.
     leaves: Arc<Vec<Leaf>>,
 }
-
-/// The sequence number checked through and its epoch, the standing sealed copy of each span that has one, and the traces
-/// that the leaves have.
-type Checked = (u64, Epoch, Vec<(u32, Copy)>, Vec<TraceId>);
 
 pub struct Checkers {
     cx: Arc<Context>,
@@ -170,7 +161,8 @@ impl Checkers {
         });
     }
 
-    pub async fn find_sealed(self: &Arc<Self>, part: &Work, advice: &Advice, keys: Arc<[SpanKey]>) -> Outcome<Checked> {
+    /// Returns a part that has only the results of the check.
+    pub async fn find_sealed(self: &Arc<Self>, part: &Work, advice: &Advice, keys: Arc<[SpanKey]>) -> Outcome<Part> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
         let work = &self.cx.engine.work(team, Class::Search).inherit(past);
@@ -178,41 +170,49 @@ impl Checkers {
             if checker.layout < advice.layout {
                 self.refresh(team);
             }
-            match self.check(&checker, &keys, part, work).await {
-                Err(Fault::Moved(_)) => {}
+            match self.check(&checker, (&keys, 0), part, work).await {
+                Err(Fault::Moved(_) | Fault::Corrupt(_)) => {}
                 outcome => return outcome,
             }
         }
-        let checker = self.publish(&self.views.latest(team).await?.view);
+        let view = self.views.latest(team).await?.view;
+        let (checker, cutoff) = (self.publish(&view), view.settings.retain_from);
+        drop(view);
         self.refresh(team);
-        self.check(&checker, &keys, part, work).await
+        // A segment that has expired may be kept for a day, and is not missed if it is lost.
+        let skips = tidewrack_format::current() >= 6 && keys.first().is_some_and(|key| key.start < cutoff);
+        self.check(&checker, (&keys, if skips { cutoff } else { 0 }), part, work).await
     }
 
-    /// The `part` is charged for the probes, and `work` makes the reads.
+    /// Keys that start before `from` may be left out. The `part` is charged for the probes, and `work` makes the reads.
     async fn check(
         self: &Arc<Self>,
         checker: &Checker,
-        keys: &Arc<[SpanKey]>,
+        (keys, from): (&Arc<[SpanKey]>, u64),
         part: &Work,
         work: &Work,
-    ) -> Outcome<Checked> {
+    ) -> Outcome<Part> {
         work.extend_to(Instant::now() + LEAST_PATIENCE);
         let deleted = deleted::archived(&checker.leaves, keys, work).await?;
-        Ok((checker.through, epoch::of(checker.layout), self.copies(checker, keys, part, work).await?, deleted))
+        let sealed = self.copies(checker, (keys, from), part, work).await?;
+        let (checked_through, checked_in) = (checker.through, epoch::of(checker.layout));
+        Ok(Part { checked_through, checked_in, checked_from: from, sealed, deleted, ..Part::default() })
     }
 
     async fn copies(
         self: &Arc<Self>,
         checker: &Checker,
-        keys: &Arc<[SpanKey]>,
+        (keys, from): (&Arc<[SpanKey]>, u64),
         part: &Work,
         work: &Work,
     ) -> Outcome<Vec<(u32, Copy)>> {
+        let wanted = &keys[keys.partition_point(|key| key.start < from)..];
         let covers = |starts: RangeInclusive<u64>| {
-            keys.get(keys.partition_point(|key| key.start < *starts.start()))
+            wanted
+                .get(wanted.partition_point(|key| key.start < *starts.start()))
                 .is_some_and(|key| key.start <= *starts.end())
         };
-        let Some((first, last)) = keys.first().zip(keys.last()) else { return Ok(Vec::new()) };
+        let Some((first, last)) = wanted.first().zip(wanted.last()) else { return Ok(Vec::new()) };
         let near = checker.outlines.within(first.start..=last.start).map(|(at, _)| &checker.outlines[at as usize]);
         let near: Vec<_> = near.filter(|sealed| sealed.segment.starts().any(covers)).cloned().collect();
         if near.is_empty() {

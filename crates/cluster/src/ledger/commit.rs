@@ -211,9 +211,11 @@ impl Account {
         Ok(())
     }
 
-    /// Succeeds if each copy of the part's spans is either among those that it names, or one that the ledger remembers.
+    /// Succeeds if each copy of the part's unexpired spans is either among those that it names, or one that the ledger remembers.
     pub(super) fn is_checked(&self, part: &Part) -> Result<(), Refusal> {
-        let is_stale = part.checked_through < self.floor || part.checked_in < self.view.epoch();
+        let is_stale = part.checked_through < self.floor
+            || part.checked_in < self.view.epoch()
+            || part.checked_from > self.view.settings.retain_from;
         if is_stale { Err(Refusal::Stale) } else { Ok(()) }
     }
 }

@@ -223,6 +223,7 @@ impl Ledger {
         self.edit_all(|account| {
             if is_dated {
                 account.note_setback(tick);
+                account.date_lost_notes(tick);
             }
             account.age_turns(tick, has_terms);
             account.tick(tick)

@@ -163,16 +163,7 @@ mod tests {
         let ids = number * RUN_SPANS as u64 / 2..(number + 2) * RUN_SPANS as u64 / 2;
         let mut spans: Vec<_> = ids.map(|id| (key(id), Version { end: number, digest: Default::default() })).collect();
         spans.sort_by_key(|(key, _)| *key);
-        Part {
-            extent: 0,
-            batch: 0,
-            bytes: 0,
-            spans,
-            checked_through: 0,
-            checked_in: 0,
-            sealed: Vec::new(),
-            deleted: Vec::new(),
-        }
+        Part { spans, ..Part::default() }
     }
 
     #[test]

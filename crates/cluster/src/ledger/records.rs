@@ -284,7 +284,7 @@ pub struct Tick {
 }
 
 /// One batch of a request, which a majority of its extent's replicas hold.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub extent: u64,
     pub batch: u32,
@@ -301,6 +301,9 @@ pub struct Part {
     /// Those of its traces that the same view's [leaves](super::archive) have, sorted.
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub deleted: Vec<TraceId>,
+    /// It did not look for the spans that start before this cutoff.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub checked_from: u64,
 }
 
 impl Part {

@@ -5,11 +5,11 @@
 //! either is wholly older than the change or has nothing to hide, and a search needs only one cutoff for each.
 //! One whose expired copies are [held](super::holds) is merged with no other meanwhile.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Bounds, Done, Settings, Tick, account::Account};
+use super::{Bounds, Done, Sealed, Settings, Swap, Tick, account::Account};
 
 /// Clocks that are further apart than these nanoseconds disagree.
 pub const SKEW: u64 = 60_000_000_000;
@@ -127,6 +127,23 @@ impl Account {
         let (least, most) = (cutoff(retention, now.earliest), cutoff(retention, now.latest));
         let fastest = before.saturating_add(2_000_000 * tick.elapsed);
         self.move_cutoff(if most.saturating_add(SKEW) < before { most } else { least.clamp(before, fastest) });
+    }
+
+    /// Format 5 did not record when a segment's last note was saved, and no rewrite can tell that of a lost one. It was by now.
+    pub fn date_lost_notes(&mut self, tick: &Tick) {
+        let settings = &self.view.settings;
+        let Some(now) = tick.now.filter(|_| settings.retention.is_some()) else { return };
+        let now = now.latest.max(settings.earliest_date());
+        let lost = self.view.segments.values().filter(|it| it.damaged && it.segment.last_noted.is_none());
+        let dated = lost.filter_map(|sealed| {
+            let (first, mut sealed) = (sealed.segment.first_noted?, Sealed::clone(sealed));
+            sealed.segment.last_noted = Some(now.max(first));
+            Some(Arc::new(sealed))
+        });
+        let new_segments = Vec::from_iter(dated);
+        if !new_segments.is_empty() {
+            self.swap(Swap { new_segments, ..Swap::default() });
+        }
     }
 
     pub fn catch_up(&mut self, time: u64) -> Done {

@@ -71,16 +71,7 @@ impl Team {
 
     fn part(&mut self, extent: u64, spans: Vec<(SpanKey, Version)>) -> Part {
         self.batches += 1;
-        Part {
-            extent,
-            batch: self.batches - 1,
-            bytes: 100,
-            spans,
-            checked_through: 0,
-            checked_in: 0,
-            deleted: Vec::new(),
-            sealed: Vec::new(),
-        }
+        Part { extent, batch: self.batches - 1, bytes: 100, spans, ..Part::default() }
     }
 
     fn commit(&mut self, part: Part) -> Result<Done, Refusal> {
@@ -213,8 +204,9 @@ fn an_overtaken_request_goes_next_until_it_leaves_or_falls_silent() {
 }
 
 #[test]
-fn one_long_tick_takes_no_place_in_line_once_there_are_terms() {
-    for (has_terms, ticks, is_kept) in [(true, 1, true), (true, 2, false), (false, 1, false)] {
+fn one_long_tick_takes_no_place_in_line_unless_the_last_release_proposes_it() {
+    let cases = [(true, false, 1), (true, false, 2), (false, false, 1), (false, false, 2), (false, true, 1)];
+    for (has_terms, is_of_0_3, ticks) in cases {
         let mut team = Team::new();
         if has_terms {
             team.ledger.apply(Command::Terms(allowance::Terms { is_full: false })).unwrap();
@@ -224,14 +216,60 @@ fn one_long_tick_takes_no_place_in_line_once_there_are_terms() {
         team.seen = Some(0);
         assert!(matches!(team.save(extent, 1, version(5, 2)), Ok(Done::Overtaken(_))));
         for _ in 0..ticks {
-            let from = team.ledger.clock;
-            let tick = Tick { from, elapsed: 1_001, now: None, budget: 1_000, writer_rate: 1 << 20, trims: true };
+            let (from, elapsed) = (team.ledger.clock, if is_of_0_3 { 1_001 } else { team.ledger.tickable(1_001) });
+            let tick = Tick { from, elapsed, now: None, budget: 1_000, writer_rate: 1 << 20, trims: true };
             team.ledger.apply(Command::Tick(tick)).unwrap();
         }
         team.seen = None;
         let waits = matches!(team.save(extent, 1, version(5, 3)).unwrap(), Done::Overtaken(_));
-        assert_eq!(waits, is_kept, "{has_terms}, {ticks}");
+        assert_eq!(waits, ticks == 1 && !is_of_0_3, "{has_terms}, {ticks}");
     }
+}
+
+#[test]
+fn a_part_is_stale_once_the_cutoff_is_back_below_the_spans_that_it_did_not_look_for() {
+    for (from, is_stale) in [(2_000, false), (2_001, true)] {
+        let mut team = Team::new();
+        let retention = Some(std::time::Duration::from_nanos(1_000));
+        team.run(TeamCommand::Retention { retention, now: at(3_000), nonce: 1 }).unwrap();
+        let extent = team.open();
+        let part = Part { checked_from: from, ..team.part(extent, vec![(key(1_000), version(5, 1))]) };
+        assert_eq!(team.commit(part).err(), is_stale.then_some(Refusal::Stale));
+    }
+}
+
+/// Whether a segment of format 5 with a note of second 1,000 is kept so long after second 1,090, if notes expire after 100.
+async fn keeps_undated_notes(is_lost: bool, seconds: u64) -> bool {
+    const SECOND: u64 = 1_000_000_000;
+    let mut team = Team::new();
+    let extent = team.open();
+    team.save(extent, 1, version(5, 1)).unwrap();
+    let Ok(Done::Id(job)) = team.begin(extent, 0) else { panic!("refused") };
+    let mut segment = Segment::placeholder(Object { id: object_id(team.id, job, 0), len: 1 });
+    (segment.first_noted, segment.last_start) = (Some(1_000 * SECOND), u64::MAX);
+    let (objects, segments) = (vec![segment.object.id], vec![(segment, scale::some_directory().await)]);
+    let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
+    let retention = Some(std::time::Duration::from_secs(100));
+    team.run(TeamCommand::Retention { retention, now: at(1_090 * SECOND), nonce: 1 }).unwrap();
+    team.ledger.apply(Command::Date(1_090 * SECOND)).unwrap();
+    if is_lost {
+        team.run(TeamCommand::Damaged { objects }).unwrap();
+    }
+    (1..=seconds).for_each(|second| team.wait(1, (1_090 + second) * SECOND, 1_000));
+    !team.view().segments.is_empty()
+}
+
+#[tokio::test]
+async fn a_lost_segment_with_notes_of_format_5_goes_a_retention_after_it_is_found_lost() {
+    assert!(keeps_undated_notes(true, 100).await && keeps_undated_notes(false, 103).await);
+    assert!(!keeps_undated_notes(true, 103).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 324")]
+async fn a_lost_segment_with_notes_of_format_5_goes_when_they_expire() {
+    assert!(!keeps_undated_notes(true, 20).await, "bug 324");
 }
 
 #[test]

@@ -450,6 +450,12 @@ impl View {
         segments.chain(leaves).chain(self.found.values().map(|found| (found.object, found.damaged)))
     }
 
+    /// Whether this is a segment in which all has expired. It is kept only for cursors, or in case the date is wrong.
+    pub fn hides(&self, id: u128) -> bool {
+        let sealed = self.segments.get(&id);
+        sealed.is_some_and(|it| it.segment.last_time() < self.settings.cutoff_for(it.segment.last_saved))
+    }
+
     /// Those, and the directories.
     pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
         let directories = self.directories.values().flat_map(|listing| listing.directory.objects());

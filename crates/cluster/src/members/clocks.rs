@@ -35,7 +35,7 @@ const BUCKET_PATIENCE: Duration = Duration::from_millis(1_000);
 const TELLING: (Duration, Duration) = (Duration::from_secs(3), Duration::from_millis(100));
 /// Clocks that are no more nanoseconds apart than these say the same.
 const NEAR: u64 = 1_000_000_000;
-/// How long a reading is counted on from before it is taken anew, and how long if it overrules this node's clock.
+/// How long a reading is counted on from before it is taken anew, and how long if it is in doubt or overrules this node's clock.
 const FRESH: (Duration, Duration) = (Duration::from_secs(30), Duration::from_secs(5));
 
 /// Asks a node for its Unix time in nanoseconds.
@@ -74,11 +74,13 @@ pub fn too_few_clocks() -> Fault {
 pub struct Reading {
     time: u64,
     at: Instant,
+    /// By how much it is ahead of another clock that may as well be right.
+    doubt: u64,
 }
 
 impl Reading {
     pub fn new(time: u64) -> Self {
-        Self { time, at: Instant::now() }
+        Self { time, at: Instant::now(), doubt: 0 }
     }
 
     fn own(cx: &Context) -> Self {
@@ -119,6 +121,14 @@ impl AgreedTime {
         self.0.now()
     }
 
+    /// Whether a time has come, unless that depends on which of two clocks is right.
+    pub fn has_reached(self, time: u64) -> Outcome<bool> {
+        match self.now().checked_sub(time) {
+            Some(past) if past < self.0.doubt => Err(Fault::unavailable("two clocks disagree, and no third answers")),
+            past => Ok(past.is_some()),
+        }
+    }
+
     /// What it was at an instant.
     pub fn at(self, instant: Instant) -> u64 {
         self.0.at(instant)
@@ -139,7 +149,7 @@ impl Told {
 
     /// A clock that the others confirm is more exact than their answers, which took a while.
     fn best(&self, own: Reading) -> Reading {
-        if self.others.is_near(own) { own } else { self.others }
+        if self.others.is_near(own) { Reading { doubt: self.others.doubt, ..own } } else { self.others }
     }
 }
 
@@ -225,7 +235,8 @@ impl Clocks {
 
     fn known_of_members(&self) -> Option<Reading> {
         let (last, own) = (*self.by_members.last.lock(), Reading::own(&self.cx));
-        let holds = |it: &Told| it.holds_at(own) && (it.others.is_near(own) || it.own.at.elapsed() < FRESH.1);
+        let is_sure = |it: &Told| it.others.is_near(own) && it.others.doubt == 0;
+        let holds = |it: &Told| it.holds_at(own) && (is_sure(it) || it.own.at.elapsed() < FRESH.1);
         last.filter(holds).map(|told| told.best(own))
     }
 
@@ -252,12 +263,15 @@ impl Clocks {
                 None => own.or(confirmed().unwrap_or(own), None),
             });
         };
-        let (earliest, latest) = (Reading { time: now.earliest, at }, Reading { time: now.latest, at });
+        let [earliest, latest] = [now.earliest, now.latest].map(|time| Reading { time, at, doubt: 0 });
         if earliest.is_near(latest) {
             *self.confirmed.lock() = Some(latest);
             return Ok(latest);
         }
-        Ok(earliest.or(latest, self.bucket_clock_if_quick().await.or_else(confirmed)))
+        Ok(match self.bucket_clock_if_quick().await.or_else(confirmed) {
+            None => Reading { doubt: now.latest - now.earliest, ..latest },
+            referee => earliest.or(latest, referee),
+        })
     }
 
     /// What the members' clocks say, unless those are further apart than this. Any member is a witness.
@@ -295,6 +309,12 @@ impl Clocks {
     pub async fn time_for_retention(&self, reached: Option<u64>) -> Outcome<(AgreedTime, u64)> {
         let Some(reached) = reached else {
             let time = self.vouched_time().await?;
+            // Following a wrong jump would expire recent spans, and passing over a right one would keep old ones.
+            if time.bucket.is_none() && time.wall - time.reached() > SKEW {
+                return Err(Fault::unavailable(
+                    "the nodes' clocks have jumped ahead, and the bucket's does not answer",
+                ));
+            }
             return Ok((AgreedTime(Reading::new(time.reached())), time.steady.min(time.bucket.unwrap_or(0))));
         };
         Ok((AgreedTime(Reading::new(reached.min(self.undisputed(SKEW).await?.latest))), reached))

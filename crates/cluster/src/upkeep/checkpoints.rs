@@ -58,7 +58,7 @@ pub enum Checkpointed {
     Unhindered,
 }
 
-/// A segment that a checkpoint lists.
+/// A segment that a checkpoint lists, and that has not expired.
 #[derive(Serialize, Deserialize)]
 pub struct Needed {
     pub object: Object,
@@ -147,7 +147,7 @@ impl Upkeep {
         drop(stored);
         // Until then a rescue takes its seals for unsealed.
         self.report(group, ledger.durable).await;
-        let needed = ledger.views().flat_map(|(view, _)| view.irreplaceable());
+        let needed = ledger.views().flat_map(|(view, _)| view.irreplaceable().filter(|(it, _)| !view.hides(it.id)));
         Ok(needed.map(|(object, was_damaged)| Needed { object, was_damaged }).collect())
     }
 

@@ -93,22 +93,16 @@ async fn tick(upkeep: Arc<Upkeep>, group: u32) {
         let now = async { if needs_time { upkeep.members.now().await } else { None } };
         let (now, (), ()) = futures::join!(now, budgeting.ask_other_groups(TICK), sleep(TICK));
         let bounds = budgeting.bounds();
-        let state =
-            upkeep.ledger.groups.local(group).map(|it| (it.budget_within(bounds.budget, bounds.allowance), it.terms));
-        let Some((budget, before)) = state else { continue };
+        let Some(ledger) = upkeep.ledger.groups.local(group) else { continue };
+        let (budget, before) = (ledger.budget_within(bounds.budget, bounds.allowance), ledger.terms);
+        // A leader that was paused, or whose clock jumped, must not age everything at once.
+        let elapsed = ledger.tickable(began.elapsed().min(2 * TICK).as_millis() as u64);
+        drop(ledger);
         let terms = Terms { is_full: bounds.is_full };
         if tidewrack_format::current() >= 6 && before != Some(terms) {
             upkeep.ledger.groups.propose(group, Command::Terms(terms)).await.ok();
         }
-        let tick = Tick {
-            from,
-            // A leader that was paused, or whose clock jumped, must not age everything at once.
-            elapsed: began.elapsed().min(2 * TICK).as_millis() as u64,
-            now,
-            budget,
-            writer_rate: upkeep.writing.writer_rate(),
-            trims: true,
-        };
+        let tick = Tick { from, elapsed, now, budget, writer_rate: upkeep.writing.writer_rate(), trims: true };
         upkeep.ledger.groups.propose(group, Command::Tick(tick)).await.ok();
     }
 }

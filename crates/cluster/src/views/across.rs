@@ -42,9 +42,14 @@ fn not_covered(name: &str) -> Error {
 impl Views {
     /// The key across teams that has this hash, or all, without those that have expired.
     pub async fn across_keys(&self, hash: Option<[u8; 32]>) -> Outcome<Vec<([u8; 32], Arc<AcrossKey>)>> {
-        let (mut keys, time) = futures::try_join!(self.ledger.stored_keys(hash), self.expiry.clocks.time())?;
-        keys.retain(|(_, key)| key.expires > time.now());
-        Ok(keys)
+        let (keys, time) = futures::try_join!(self.ledger.stored_keys(hash), self.expiry.clocks.time())?;
+        let mut working = Vec::new();
+        for (hash, key) in keys {
+            if !time.has_reached(key.expires)? {
+                working.push((hash, key));
+            }
+        }
+        Ok(working)
     }
 
     /// Like [`Query::Key`], for a key across teams.

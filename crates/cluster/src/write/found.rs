@@ -223,8 +223,7 @@ impl Writing {
         let mut spans = work.run(async move { Vec::from_iter(spans.iter().map(identity)) }).await;
         spans.sort_unstable_by_key(|&(key, _)| key);
         let (advice, keys) = (self.advice(team).await?, spans.iter().map(|&(key, _)| key).collect());
-        let (checked_through, checked_in, sealed, deleted) = self.checkers.find_sealed(&work, &advice, keys).await?;
-        Ok(Arc::new(Part { extent: 0, batch: 0, bytes: 0, spans, checked_through, checked_in, sealed, deleted }))
+        Ok(Arc::new(Part { spans, ..self.checkers.find_sealed(&work, &advice, keys).await? }))
     }
 
     async fn write_found(self: &Arc<Self>, team: TeamId, note: Note, spans: Vec<Span>) -> Outcome<Arc<Part>> {

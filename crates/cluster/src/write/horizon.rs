@@ -8,7 +8,7 @@
 //! The ledger lets a proposal replace only what it says that it has seen. That is nothing at first, and rises in just two ways: to a
 //! sequence number that was heard of before the horizon, or to one up to which a voter has found nothing later for its spans.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
@@ -36,7 +36,7 @@ impl Horizon {
 
     /// What a request's next proposal may say that it has seen, after one with `seen` was overtaken when the team was at `latest`.
     /// `None` means that it must not be saved.
-    pub async fn advance(&mut self, writing: &Writing, request: &Timeline, seen: u64, latest: u64) -> Option<u64> {
+    pub async fn advance(&mut self, writing: &Arc<Writing>, request: &Timeline, seen: u64, latest: u64) -> Option<u64> {
         if latest <= seen {
             // It only waits for its turn.
             return Some(seen);

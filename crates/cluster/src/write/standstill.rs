@@ -19,6 +19,7 @@ use crate::{
         Context,
         fault::Outcome,
         peer::{Call, Service},
+        rounds::Rounds,
     },
 };
 
@@ -38,8 +39,8 @@ pub struct Standstills {
     cx: Arc<Context>,
     started: Instant,
     state: Mutex<State>,
-    /// When the last comparison began that a witness has answered. Whoever makes the next for a request holds the lock.
-    compared: tokio::sync::Mutex<Option<Instant>>,
+    /// The comparisons that requests wait for, each with whether it had the answers that it needs.
+    comparisons: Rounds<bool>,
 }
 
 struct State {
@@ -108,7 +109,7 @@ impl Standstills {
     pub fn new(cx: &Arc<Context>) -> Self {
         let started = Instant::now();
         let state = State { pulse: (started, (cx.wall_clock)()), doubted_until: None, witnesses: BTreeMap::new() };
-        Self { cx: cx.clone(), started, state: Mutex::new(state), compared: Default::default() }
+        Self { cx: cx.clone(), started, state: Mutex::new(state), comparisons: Rounds::default() }
     }
 
     fn pulse(&self) -> Option<Instant> {
@@ -155,19 +156,16 @@ impl Writing {
 
     /// Whether a standstill before this call can't be ruled out for a request. It does not wait for the next pulse, since any
     /// task may be the first to run after one.
-    pub(super) async fn may_have_held(&self, arrival: Arrival) -> bool {
-        let (called, standstills) = (Instant::now(), &self.standstills);
-        let mut compared = standstills.compared.lock().await;
-        if *compared < Some(called) {
-            let (began, witnesses) = (Instant::now(), self.witnesses());
-            let readings = standstills.compare(&witnesses, |_, _, gap| gap.is_some_and(|gap| gap < SHORTEST)).await;
-            // Nodes of release 0.3.0 don't answer.
-            if readings.is_empty() && !witnesses.is_empty() && tidewrack_format::current() >= 6 {
-                return true;
-            }
-            *compared = Some(began);
-        }
-        Some(arrival.queued_since) <= standstills.pulse()
+    pub(super) async fn may_have_held(self: &Arc<Self>, arrival: Arrival) -> bool {
+        let is_compared = self.standstills.comparisons.join(|| self.clone().compare_for_requests()).await == Ok(true);
+        !is_compared || Some(arrival.queued_since) <= self.standstills.pulse()
+    }
+
+    async fn compare_for_requests(self: Arc<Self>) -> Outcome<bool> {
+        let witnesses = self.witnesses();
+        let readings = self.standstills.compare(&witnesses, |_, _, gap| gap.is_some_and(|gap| gap < SHORTEST)).await;
+        // Nodes of release 0.3.0 don't answer.
+        Ok(!readings.is_empty() || witnesses.is_empty() || tidewrack_format::current() < 6)
     }
 }
 

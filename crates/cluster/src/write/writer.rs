@@ -175,16 +175,13 @@ impl Writing {
                 outcome => outcome,
             }
         };
-        let (
-            Appended { extent, batch, spans, has_rival, stages },
-            ((checked_through, checked_in, sealed, deleted), checking),
-        ) = futures::try_join!(append, check).map_err(|fault| match fault {
-            Fault::Moved(cause) => Fault::Elsewhere(cause),
-            other => other,
-        })?;
+        let (Appended { extent, batch, spans, has_rival, stages }, (checked, checking)) =
+            futures::try_join!(append, check).map_err(|fault| match fault {
+                Fault::Moved(cause) => Fault::Elsewhere(cause),
+                other => other,
+            })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
-        let part =
-            Part { extent, batch, bytes: write.bytes as u64, spans, checked_through, checked_in, sealed, deleted };
+        let part = Part { extent, batch, bytes: write.bytes as u64, spans, ..checked };
         Ok(Written { part: Arc::new(part), stages, repeats: Vec::new(), has_rival })
     }
 }

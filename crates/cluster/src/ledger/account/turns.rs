@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 
 use super::Account;
-use crate::ledger::{Done, Part, Refusal, Tick, Version};
+use crate::ledger::{Done, Ledger, Part, Refusal, Tick, Version};
 
 /// The most requests in a team's line, and the most spans that each waits for. Any others race.
 const MOST: (usize, usize) = (256, 32);
@@ -88,9 +88,16 @@ impl Turns {
     }
 }
 
+impl Ledger {
+    /// How much of so many milliseconds the next tick may count. Without terms, a longer one would empty every line.
+    pub fn tickable(&self, elapsed: u64) -> u64 {
+        if self.terms.is_some() { elapsed } else { elapsed.min(PATIENCE_MS) }
+    }
+}
+
 impl Account {
     /// A try bears the time of the tick before it, so one tick alone must take no place, however long it is.
-    /// It does until the group has terms, since release 0.3.0 applies it so.
+    /// Until the group has terms, its leader [sees to that](Ledger::tickable), since ticks must apply as in release 0.3.0.
     pub fn age_turns(&mut self, tick: &Tick, has_terms: bool) {
         let clock = tick.from + if has_terms { tick.elapsed.min(PATIENCE_MS) } else { tick.elapsed };
         self.turns.0.retain(|waiting| clock <= waiting.tried + PATIENCE_MS);

@@ -108,3 +108,29 @@ impl Line {
         self.forgotten = self.forgotten.max(through);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewrack_mesh::raft::Machine;
+
+    use super::{
+        super::{MOST_RESENT, Timelines},
+        *,
+    };
+    use crate::ledger::{Command, Ledger};
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "bug 542")]
+    async fn no_number_of_resends_of_other_spans_makes_a_copy_seem_later() {
+        let (timelines, mut ledgers, sent) = (Timelines::default(), [Ledger::new(0, 1)], Instant::now());
+        ledgers[0].apply(Command::CreateTeam { name: "acme".into(), nonce: 1 }).unwrap();
+        timelines.note(&ledgers);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        for (keys, cause) in [(MOST_RESENT, "there is room for these"), (MOST_RESENT + 1, "bug 542")] {
+            let resent = (1..=keys as u64).map(|key| (key, Instant::now()));
+            timelines.0.lock().values_mut().next().unwrap().resent.extend(resent);
+            timelines.note(&ledgers);
+            assert_eq!(timelines.0.lock().values().next().unwrap().sent_by(0, 0), sent, "{cause}");
+        }
+    }
+}

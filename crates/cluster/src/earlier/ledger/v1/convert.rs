@@ -62,16 +62,7 @@ fn account(old: &old::Account) -> Account {
     let few = old.few.iter().map(|(&key, copy)| (copy.saved, vec![(key, copy.version)]));
     for (saved, spans) in few.chain(old.runs.iter().map(|(saved, part)| (*saved, part.spans.clone()))) {
         let stood = vec![true; spans.len()];
-        let part = Part {
-            extent: 0,
-            batch: 0,
-            bytes: 0,
-            spans,
-            checked_through: 0,
-            checked_in: 0,
-            sealed: Vec::new(),
-            deleted: Vec::new(),
-        };
+        let part = Part { spans, ..Part::default() };
         account.recent.add(saved, Arc::new(part), &stood);
     }
     account

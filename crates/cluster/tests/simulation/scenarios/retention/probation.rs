@@ -209,14 +209,17 @@ fn a_lost_or_corrupt_segment_of_spans_that_expired_in_a_stop_blocks_nothing() {
             world.flush().await;
             let copy = Bucket::new(world.sim.rng());
             tidewrack_cluster::backup(&world.bucket.store(None), &copy.store(None), 1, false).await.unwrap();
-            let asked = tidewrack_cluster::Restore { confirmed: true, ..Default::default() };
-            tidewrack_cluster::restore(&copy.store(None), crate::world::SECRET, [1; 32], asked).await.unwrap();
 
             // Nothing has given it up.
             world.put_back(&sound).await;
             world.put_the_date_right();
             wait(20_000).await;
             assert_eq!(world.retained().await, [span(1), future]);
+            let restored = world.restore("r", copy, false).await;
+            restored.put_back(&sound).await;
+            restored.restart_all().await;
+            wait(20_000).await;
+            assert_eq!(restored.retained().await, [span(1), future]);
         });
     }
 }
