@@ -8,8 +8,12 @@
 
 **Fix** (`index/src/segment/mod.rs`). Its record has the last time that one of its notes was saved, and the ledger and searches go by that.
 
-**Cost.** One field of format 6. A segment that was written in format 5 gets it with its next merge or rewrite, so if it is lost before that, it still blocks its team.
+**Second fix** (`ledger/retention.rs`). A segment that was written in format 5 gets that time only with a merge or rewrite, so a lost one never did. Once it is known to be damaged, a tick gives it the present time, which none of its notes was saved after.
 
-**Tests.** `a_lost_segment_of_notes_is_not_missed_…` in the simulation's `retention/kinds.rs`.
+**Turned down.** Dating all such segments at the raise would erase sound notes early if the clocks were behind just then.
 
-**What is left** shows in `faults/scripts/lost_segment_of_format_5_blocks_its_team.py`, which is expected to fail.
+**Cost.** One field of format 6.
+
+**What is left.** Such a segment blocks its team for one retention from when its loss is found, though its notes may expire sooner. Nothing else has their times.
+
+**Tests.** `a_lost_segment_of_notes_is_not_missed_…` in the simulation's `retention/kinds.rs`, and the two `a_lost_segment_with_notes_of_format_5_…` in `ledger/tests.rs`, of which one is expected to fail.

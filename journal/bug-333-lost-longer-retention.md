@@ -20,4 +20,4 @@ A longer retention is also checkpointed before it returns, if the bucket answers
 
 **Cost.** One more round for those 64 requests, and up to 20 bytes in a receipt. A longer retention waits up to 4.5 s for a checkpoint.
 
-**Tests.** `test_a_lost_longer_retention_…` and `test_a_longer_retention_is_in_the_bucket_…` in `faults/test_retention_after_loss.py`.
+**Tests.** `test_a_lost_longer_retention_…` and `test_a_longer_retention_is_in_the_bucket_…` in `faults/test_retention_after_loss.py`. What is left in format 5 shows in `faults/test_before_the_raise.py`.

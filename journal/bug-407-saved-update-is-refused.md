@@ -11,6 +11,6 @@ Whatever stops it is a 503, never a 401 or a 412, and no refusal is logged for t
 
 **Cost.** A follower of the team's changes may see those spans twice, as after any resend.
 
-**Left.** If another request updates one of the same spans just then, the 503 stays. Saving the first again would show it, then the other, and then the first once more.
+**Left.** If another request updates one of the same spans just then, the 503 stays. Saving the first again would show it, then the other, and then the first once more. A test in `resends/updates.rs` is expected to fail for that.
 
 **Tests.** `an_update_whose_writer_dies_…` in the simulation, and `faults/scripts/saved_update_is_refused_as_a_node_dies.py`.

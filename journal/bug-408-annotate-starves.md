@@ -13,6 +13,6 @@ Annotations are halved by the code that halves spans.
 
 **Cost.** Two fields in format 6.
 
-**Left.** Until the format is raised, the contested annotation itself can still starve.
+**Left.** Until the format is raised, the contested annotation itself can still starve, as `faults/test_before_the_raise.py` shows.
 
 **Tests.** `an_annotation_that_names_a_revision_…` in the simulation, and `faults/scripts/annotate_command_never_gets_its_turn.py`.

@@ -18,7 +18,7 @@ All readers of a team queued for one Tokio mutex, and whoever held it made the n
 |---|---|---|
 | A team's barrier | The team, keys across teams, its seals and writes | Rounds |
 | The members' time, and the bucket's | All teams of a node: annotations, the request log, keys across teams, retention | Rounds, and no wait while the last reading holds |
-| The comparison with witnesses after a standstill | All teams' overtaken writes, and no search | **Still a lock.** It was not shown to delay anyone, and has no test |
+| The comparison with witnesses after a standstill | All teams' overtaken writes, and no search | Rounds. With the lock, each write also waited out its own comparison while no witness answered |
 | The call that followers wait for | The team, and keys across teams | One for each who pays |
 | A lane, an extent's records, a tail's write lock | One team's writes. Its searches wait for one step | As it was |
 | The bucket's checks, replays, slots for seals | Tasks on the event loop, which need no turn to go on | As it was |
@@ -31,7 +31,7 @@ A barrier is one more task, and begins when its caller's slice ends. It runs to 
 
 ## Tests
 
-`callers_share_a_later_round_and_wait_for_nobody_who_gets_no_turn` in `rounds.rs`, and the script `overload_key_across_teams_slows_its_teams`.
+`callers_share_a_later_round_and_wait_for_nobody_who_gets_no_turn` in `rounds.rs`, `updates_do_not_wait_for_each_others_…` in the simulation, and the script `overload_key_across_teams_slows_its_teams`.
 
 The changed order of tasks made one scenario of the simulation leave five counts unjudged, since over ten writes were undecided at once. Two seeds of thirty did that before the change, and two after it.
 The checker now also tries the earliest so many of such writes, so it judges more reads and excuses none.

@@ -9,7 +9,7 @@
 **Fix.** The report names the teams with spans that would expire, and `restore --without-retention` lifts all retentions in the restored state.
 
 That is not the default. Nothing in the bucket shows that a retention was changed later, and a retention is also a promise to erase. Refusing until the operator chooses would stop nearly every restore of a team that has one.
-So an operator who restores without reading the report still loses those spans.
+So an operator who restores without reading the report still loses those spans, as a test in the simulation's `retention/open.rs` shows.
 
 **Cost.** One more option.
 

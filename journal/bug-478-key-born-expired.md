@@ -8,10 +8,10 @@
 
 **Fix** (`members/clocks.rs`, `node/admin.rs`). A key's life counts from the clocks that judge it. It gets a 503 if the bucket contradicts their jump. Setting the same retention again follows a jump that the bucket confirms, on [probation](bug-315-wrong-date-at-a-start.md).
 
-**What stays.** A first retention still follows no jump while the bucket is silent, since that would erase spans if the jump is wrong. A key that is made then lasts too long by such a wrong jump.
+**Second fix.** While the bucket is silent, nothing tells a right jump from a wrong one. Following it could expire recent spans, and passing over it kept old ones. So a first or shorter retention then gets a 503, as it does while two clocks disagree.
 
-**Cost.** Setting the retention again helps only in format 6.
+**What stays.** A key that is made then lasts too long by a wrong jump.
 
-**Tests.** `a_key_and_a_retention_work_…` in the simulation's `retention/dates.rs`.
+**Cost.** That 503, also when the jump is wrong and passing over it was right. Setting the retention again helps only in format 6.
 
-**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.
+**Tests.** `a_key_and_a_retention_work_…` and `a_first_retention_waits_…` in the simulation's `retention/dates.rs`.

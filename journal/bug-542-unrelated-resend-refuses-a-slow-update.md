@@ -10,6 +10,6 @@
 
 **Cost.** A hash of each resent span as it is committed, and up to about 13 MB on a voter.
 
-**Left.** A voter keeps 262,144 spans, and then forgets the older half of the team that has most. An update of that team which has been under way since then is still refused.
+**Left.** A voter keeps 262,144 spans, and then forgets the older half of the team that has most. An update of that team which has been under way since then is still refused, as a test in `line.rs` shows.
 
 **Tests.** `a_slow_update_is_refused_for_…` in the simulation, and `faults/scripts/unrelated_resend_refuses_a_slow_update.py`.

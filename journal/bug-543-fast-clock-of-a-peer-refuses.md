@@ -11,6 +11,6 @@ So while any witness gains over 1%, the clocks are compared every 2 s, and the d
 
 **Cost.** If the first witness shows a gap, the request waits for the others, for up to 1 s.
 
-**Left.** In those two cases a slew that begins between two comparisons can get updates refused once, for up to 2 s. A pause is missed if a witness has lost as much time since the last comparison.
+**Left.** In those two cases a slew that begins between two comparisons can get updates refused once, for up to 2 s, as a test in `resends/updates.rs` shows. A pause is missed if a witness has lost as much time since the last comparison.
 
 **Tests.** `one_witness_whose_clock_runs_ahead_…` in the simulation, and `faults/scripts/fast_clock_of_a_peer_refuses_updates.py`.

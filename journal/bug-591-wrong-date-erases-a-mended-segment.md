@@ -10,8 +10,8 @@
 
 **Turned down.** Letting the check for resends pass over a hidden segment would save a second copy if the date were then taken back.
 
-**What is left.** A segment of annotations that is still missing under the wrong date can't be put back later.
+**What is left.** A segment of annotations that is still missing under the wrong date can't be put back later. If the date is right, new annotations must be saved, and nothing tells which of its notes they replace. That shows in `retention/open.rs`.
 
-**Cost.** A segment of spans that is really lost fails flushes, backups and some writes for up to a day after it has expired in a stop ([bug 618](bug-618-lost-segment-on-probation-refuses-writes.md)).
+**Cost.** It caused [bug 618](bug-618-lost-segment-on-probation-refuses-writes.md).
 
 **Test.** `a_wrong_date_erases_no_segment_that_was_put_back_during_the_stop` in the simulation's `retention/probation.rs`.
