@@ -40,7 +40,7 @@ impl World {
         copy
     }
 
-    pub(super) async fn put_back(&self, copy: &Bucket) {
+    pub(super) async fn put_all_back(&self, copy: &Bucket) {
         for object in copy.data().await {
             let bytes = copy.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
             self.bucket.objects().put(&object.location, bytes.into()).await.unwrap();
@@ -211,12 +211,12 @@ fn a_lost_or_corrupt_segment_of_spans_that_expired_in_a_stop_blocks_nothing() {
             tidewrack_cluster::backup(&world.bucket.store(None), &copy.store(None), 1, false).await.unwrap();
 
             // Nothing has given it up.
-            world.put_back(&sound).await;
+            world.put_all_back(&sound).await;
             world.put_the_date_right();
             wait(20_000).await;
             assert_eq!(world.retained().await, [span(1), future]);
             let restored = world.restore("r", copy, false).await;
-            restored.put_back(&sound).await;
+            restored.put_all_back(&sound).await;
             restored.restart_all().await;
             wait(20_000).await;
             assert_eq!(restored.retained().await, [span(1), future]);
@@ -237,7 +237,7 @@ fn a_wrong_date_erases_no_segment_that_was_put_back_during_the_stop() {
         world.until("it is deleted", async || world.delete(TEAM, &world.any(), trace(2)).await.then_some(())).await;
         let both = async || (world.team_statuses().await[TEAM].damaged_objects.len() == 2).then_some(());
         world.until("the damage is listed", both).await;
-        world.put_back(&backup).await;
+        world.put_all_back(&backup).await;
         world.start_40_days_ahead().await;
         world.put_the_date_right();
         wait(20_000).await;
