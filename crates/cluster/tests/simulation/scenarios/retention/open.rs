@@ -105,7 +105,7 @@ fn what_an_old_date_brought_back_is_hidden_again_after_a_lifted_retention_and_a_
 
 #[test]
 #[should_panic(expected = "bug 591")]
-fn a_segment_of_notes_that_is_missing_under_a_wrong_date_can_be_put_all_back() {
+fn a_segment_of_notes_that_is_missing_under_a_wrong_date_can_be_put_back() {
     play(1, calm(), async |world| {
         world.retain_days(&world.any(), Some(30)).await;
         world.annotate(1, 1).await;
