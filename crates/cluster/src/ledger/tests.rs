@@ -231,7 +231,7 @@ fn a_part_is_stale_once_the_cutoff_is_back_below_the_spans_that_it_did_not_look_
     for (from, is_stale) in [(2_000, false), (2_001, true)] {
         let mut team = Team::new();
         let retention = Some(std::time::Duration::from_nanos(1_000));
-        team.run(TeamCommand::Retention { retention, now: at(3_000), nonce: 1 }).unwrap();
+        team.run(TeamCommand::Retention { retention, now: at(3_000), nonce: 99 }).unwrap();
         let extent = team.open();
         let part = Part { checked_from: from, ..team.part(extent, vec![(key(1_000), version(5, 1))]) };
         assert_eq!(team.commit(part).err(), is_stale.then_some(Refusal::Stale));
@@ -251,7 +251,7 @@ async fn keeps_undated_notes(is_lost: bool, seconds: u64) -> bool {
     let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
     team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
     let retention = Some(std::time::Duration::from_secs(100));
-    team.run(TeamCommand::Retention { retention, now: at(1_090 * SECOND), nonce: 1 }).unwrap();
+    team.run(TeamCommand::Retention { retention, now: at(1_090 * SECOND), nonce: 99 }).unwrap();
     team.ledger.apply(Command::Date(1_090 * SECOND)).unwrap();
     if is_lost {
         team.run(TeamCommand::Damaged { objects }).unwrap();
