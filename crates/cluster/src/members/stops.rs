@@ -21,6 +21,8 @@ use crate::{
 const ASKED_AT_ONCE: usize = 128;
 /// How many failed nodes a refusal names.
 const NAMED: usize = 5;
+/// The owner of what a request without a key reserves. No other can take that over.
+const NOBODY: u64 = 0;
 
 /// Whether the groups and extents that have these `copies`, and any that are placed later, keep a majority without the nodes
 /// that are `out`. Later ones get no copy on a node that is down or draining.
@@ -84,7 +86,8 @@ impl Members {
             if !can_spare(&placement, &copies, &failed.keys().copied().chain(&nodes).collect()) {
                 return Err(refusal(asked, &failed).into());
             }
-            let command = roster.reserving(other_stops(roster, &nodes).chain(nodes.iter().map(|node| (node, owner))));
+            let own = nodes.iter().map(|node| (node, owner.or(Some(NOBODY))));
+            let command = roster.reserving(other_stops(roster, &nodes).chain(own));
             if self.ledger.root.propose(0, command).await? {
                 return Ok(nodes);
             }

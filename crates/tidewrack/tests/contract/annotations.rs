@@ -239,6 +239,7 @@ fn a_model_annotates_with_a_key_that_may_and_follows_new_spans() {
     annotate(&team, json!({"name": "c", "flag": false, "span_id": span_id(1), "comment": long}));
     let found = mcp::call(&team, "count", json!({"q": "@note.b:=7 @note.c:false", "after": after, "wait_ms": 30_000}));
     assert_eq!(found["total"], 1);
+    assert!(listed(&team, 1).iter().any(|note| note["value"].is_f64()), "7.0 is a double");
     let pages = mcp::pages(&team, "list_annotations", json!({"trace_id": trace_id(1)}), "skip");
     assert_eq!((pages.len(), mcp::joined(&pages, "annotations").as_array().unwrap().len()), (2, 3));
     annotate(&team, json!({"name": "b", "remove": true}));

@@ -73,7 +73,8 @@ pub fn read(tool: &Tool, mut given: JsonObject) -> Result<Call> {
         }
         !is_blank(argument) || required.is_some_and(|required| required.iter().any(|it| it == name))
     });
-    given.values_mut().for_each(make_whole);
+    // An annotation's number keeps its type.
+    given.iter_mut().filter(|(name, _)| *name != "number").for_each(|(_, argument)| make_whole(argument));
     let budget = take::<Option<usize>>(&mut given, "max_bytes")?.unwrap_or(DEFAULT_BUDGET);
     if !(MIN_BUDGET..=MAX_BUDGET).contains(&budget) {
         return Err(Error::invalid(format!("max_bytes is from {MIN_BUDGET} to {MAX_BUDGET}")));
