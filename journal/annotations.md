@@ -46,4 +46,4 @@ Counts over a million notes first took 3.4 to 5.3 CPU-seconds, and now take 2.0 
 
 A reader found five places that went by the starts of spans, or by one node's clock: a merge planned before the cutoff moved back, the time of a note saved on a slow clock, later pages of a
 `TRACE` search (twice), and a count that is planned again. They were mended from the reading. Staging them (`retention/notes.rs` in the simulation) showed that one fix had undone another:
-conditions inside `TRACE` got the present cutoff too, so later pages lost their hits. Four of the fixes now fail a test when they are taken out. The test of the merge passes without its fix, so the worker's check is unproved.
+conditions inside `TRACE` got the present cutoff too, so later pages lost their hits. Each of the fixes now fails a test when it is taken out. For the merge, that test holds its offer up.

@@ -14,3 +14,5 @@ Two parts need format 6. A leader asks about its voters' groups that it does not
 **Cost.** A cluster of mixed sizes bears an outage only as long as its smallest voter does.
 
 **Tests.** `a_backlog_is_bounded_by_the_smallest_voter_…` in the simulation's `outages.rs`, and the unit test of `ledger/allowance.rs`.
+
+`in_format_5_teams_stay_within_their_allowances` shows what is left, and is expected to fail.

@@ -13,3 +13,5 @@ A model tester found it. One script set up staging and production with one `Idem
 **What is left.** Until the format is raised, keys are derived as before. Copies that accepted their losses before that have the same number.
 
 **Test.** `a_restored_copy_makes_other_keys_than_its_original` and `two_copies_that_each_accept_a_loss_make_different_keys` in the simulation's `administration/access.rs`, and the script `stagings_key_opens_production`.
+
+`test_two_clusters_in_format_5_…` shows what is left, and is expected to fail.

@@ -11,3 +11,5 @@ A model tester found it. A node that was paused while a limit was set admitted 4
 **What is left.** While the first ledger group does not answer, a node goes by its last copy. Nodes of 0.3.0 pass no call on.
 
 **Test.** `a_node_that_has_missed_the_news_of_a_limit_holds_to_it` and `both_ends_of_a_broken_link_count_against_one_limit` in the simulation's `administration/access.rs`.
+
+`…_while_the_first_group_is_down` shows what is left, and is expected to fail.

@@ -22,3 +22,5 @@ Apart from that, a try that a paused node read late reserved a stop that had bee
 
 **Tests.** `a_reservation_is_for_one_request_…` and `a_late_try_reserves_nothing_…` in the simulation's `placement/stops.rs`. `tests/contract/late_tries.rs` sends revision 0 to every changing route of `/openapi.json`,
 and fails for a new route until that refuses it, or is listed as having nothing to undo. A unit test in `cli/client.rs` checks the client's side.
+
+The script `old_node_tells_two_scripts_yes` shows what is left, and is expected to fail.

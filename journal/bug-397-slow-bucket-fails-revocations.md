@@ -15,3 +15,5 @@ Once a write has succeeded that late, flushes wait for 10 minutes as they did be
 **Other routes.** 25 administrative routes were timed without a majority, with a silent bucket, with both, and after a pause. Only after the pause did some take 5 s, since a change waited for a look at the bucket before its own time began. Both now share one limit (`api/superseded.rs`).
 
 **Test.** `with_a_slow_bucket_each_try_of_a_revocation_is_timely_and_one_succeeds_beside_writes` in the simulation's `administration/access.rs`, and `test_flush_is_refused_in_time_by_a_store_that_leaves_only_segments_unanswered` in `faults/test_access.py`.
+
+`a_flush_whose_writes_are_ignored_…` shows what is left, and is expected to fail.

@@ -15,3 +15,5 @@
 **Left.** The first probe of a node that has had no client and no probe for 12 s gets what the node last knew, which may be 20 s old.
 
 **Test.** `while_it_has_clients_or_is_probed_…` in the simulation's `restores/relieved.rs`.
+
+`its_first_probe_after_a_quiet_time_…` shows what is left, and is expected to fail.

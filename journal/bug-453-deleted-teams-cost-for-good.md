@@ -14,3 +14,5 @@ From format 6 on it takes none of the room.
 **What is left.** Snapshots and checkpoints still have an empty view for each. Forgetting them would need another way to tell a deleted team from one whose creation was lost.
 
 **Tests.** `deleted_teams_are_passed_over_and_no_state_or_answer_shows_it`.
+
+`deleted_teams_take_no_room_in_a_checkpoint` shows what is left, and is expected to fail.

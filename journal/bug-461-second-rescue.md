@@ -19,3 +19,5 @@ A late try could now undo a later run, so it names a revision too.
 That state has no field that tells a rescue's copy from a client's with the same content, and a snapshot drops whatever else a voter has noted. Past 16,384 runs, or about 64 GiB of one team with other writes between all requests, the oldest are forgotten.
 
 **Tests.** `test_a_repeated_rescue_…` in `faults/test_rescue.py`. The one in `faults/test_format_5.py` is expected to fail.
+
+`test_a_rescue_keeps_what_clients_sent_before_a_loss_…` shows what is left, and is expected to fail.

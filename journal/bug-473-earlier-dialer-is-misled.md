@@ -10,6 +10,8 @@
 
 **Cost.** A look at the group's few tenures for each request.
 
-**Left.** It can't tell if it never heard of the dead node's last start. That ends once every node is upgraded.
+**Left.** It can't tell if it never heard of the dead node's last start. It then answers for both if it has started more often than that node, and otherwise refuses as if another process had its own address. That ends once every node is upgraded.
 
 **Test.** `a_node_that_is_reached_at_a_dead_ones_address_…` in the simulation's `twins.rs`. The simulated network checks no names, like 0.3.0.
+
+`a_node_that_has_missed_the_dead_ones_last_start_…` shows what is left, and is expected to fail.

@@ -15,3 +15,5 @@ That held at first only for 3 s without a roster, since `accept-loss` must work 
 **Cost.** A new node serves no client until it has stored its token and others have seen it.
 
 **Left.** Once `accept-loss` has been run on such a node, even for a report, it may call the ledger until a roster comes.
+
+`…_after_a_report_of_accept_loss` shows what is left, and is expected to fail.

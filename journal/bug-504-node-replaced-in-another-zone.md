@@ -15,3 +15,5 @@
 **Left.** If it is started a second time before the votes have moved, it finds its new zone listed, and does not wait.
 
 **Test.** `a_node_that_returns_in_another_zone_…` in the simulation's `placement/readiness.rs`.
+
+`a_node_that_starts_twice_in_another_zone_…` shows what is left, and is expected to fail.

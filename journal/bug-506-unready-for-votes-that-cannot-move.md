@@ -18,3 +18,5 @@
 **Left.** `may-stop` refuses while any move is unfinished, and so may for the whole outage.
 
 **Test.** `moves_of_votes_that_wait_for_the_bucket_…` in the simulation's `placement/readiness.rs`, with six and nine nodes.
+
+`…_keep_no_node_from_stopping` shows what is left, and is expected to fail.

@@ -14,3 +14,5 @@ What has a key's prefix, or is the admin token, is redacted even then. A UUID is
 **Cost.** One query of the ledger for a round of entries that has a refused request with an unknown name of over 40 bytes.
 
 **Test.** `the_log_keeps_the_names_of_teams_that_look_like_secrets_and_no_secret_that_is_given_as_one` in `contract/request_log.rs`.
+
+`the_log_keeps_a_query_for_the_name_…` shows what is left, and is expected to fail.

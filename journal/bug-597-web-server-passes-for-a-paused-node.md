@@ -11,3 +11,5 @@
 **Cost.** A program that ignores that line too still passes for a paused node.
 
 **Test.** `a_server_that_waits_to_be_spoken_to_…` in the mesh's `tcp.rs`.
+
+`a_server_that_reads_all_and_answers_nothing_…` shows what is left, and is expected to fail.

@@ -20,7 +20,7 @@ A call carries its request's name, and the parts on a node share a clock that st
 Waits are measured by that. The accounts stay apart, so a page still goes before its own count.
 
 What only a request's own permits keep from it is lent by the root, up to four times the share (`Permit::try_ensure_beside_own`). Beyond that it gets a 400.
-Replies to other nodes had the same mistake, as did the wait for room for marks, and a read of the disk cache did not count as being served. No test shows these three.
+Replies to other nodes had the same mistake, as did the wait for room for marks, and a read of the disk cache did not count as being served.
 
 ## Cost
 
@@ -29,4 +29,5 @@ One more lock for each slice on the pool, and two for each call. Not timed.
 ## Test
 
 In `faults/test_long_searches.py`: `a_lone_pattern_does_not_wait_behind_itself`, `a_lone_count_of_tool_calls_does_not_wait_behind_itself` and
-`a_lone_page_near_the_memory_for_results_is_answered_or_refused_for_good`. In the engine, `a_part_that_waits_for_its_own_request_is_not_overdue`.
+`a_lone_page_near_the_memory_for_results_is_answered_or_refused_for_good`. In the engine, `a_part_that_waits_for_its_own_request_is_not_overdue`, `a_reply_does_not_wait_…` and `a_request_counts_as_served_…`.
+In the simulation, `a_search_is_not_overdue_for_waiting_on_the_room_…`.

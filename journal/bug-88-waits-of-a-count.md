@@ -20,4 +20,4 @@ On a busy node a long count now gets a 429 where it was answered late.
 
 ## Test
 
-`the_waits_of_a_counts_steps_add_up` in `faults/test_long_searches.py`. No test shows the part about waking threads.
+`the_waits_of_a_counts_steps_add_up` in `faults/test_long_searches.py`. The engine's `a_step_for_which_a_thread_only_has_to_wake_…` shows the part about waking threads.

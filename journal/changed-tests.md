@@ -195,7 +195,7 @@ The same tester changed these, and another model found them at least as strict.
 | `test_a_rotation_that_fails_…` | It never looked whether its race had happened, and its 120 rounds outlasted its five minutes | It moves the pause until a rotation through each node has been committed after a 503, which takes about 20 s. It fails if a proxy takes the `Idempotency-Key` away |
 | The last of `test_fill_ins.py` | It gave the holders 0.25 s to get the request, and they needed 0.3 | It waits until they have it |
 
-The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machine hides it. CI still leaves out the two tests that need a build of `751130b`.
+The marks of bugs 358 and 461 are strict. That of 386 is not, since a slow machine hides it.
 
 ### Tests that failed by chance
 
@@ -216,3 +216,46 @@ The limit of 600 now holds for the first such stretch that no failure is in or j
 
 Every flood is judged from its first second, and the start of one is no longer the middle of three. A round over 4x for three seconds on a quiet machine fails at once. One round over 2x is still forgiven if four keep it.
 The mark of bug 88 is off `the_start_of_a_flood_of_large_writes_…`.
+
+## The last check of 0.4.0
+
+A model that wrote none of these tests took fixes out, one at a time, and ran them. Nobody has checked the tests that it added or changed.
+
+| Fix taken out | Did its test fail? | Added, and seen to fail |
+|---|---|---|
+| `Backlog::is_due` | Yes, with 684 messages against 600 | |
+| `SEALS_REFUSED` | No | `a_round_of_offers_ends_…`: 59 offers with it, and 404 without |
+| Bug 399, either half; 502, each of three parts; 542, both ways; 544; 551 | Yes | |
+| Bug 534 | For the second fix. That one hides the first from the script | None. A scenario with rot on all holders failed without the first fix, but could not be staged on two seeds of five, and was dropped |
+| Bug 543 | For the smallest gap, but not for comparing often in a slew. Nor did the script | `resends/slews.rs` |
+| Bug 591 | No, for either half. A rewrite after the start can hide it | `…_though_no_job_has_seen_that`, at four timings |
+| The check of held notes in a merge | No | `a_merge_whose_offer_arrives_after_…` |
+| Three waits of bug 79, waking threads, and a seal's loan of memory | They had none | One for each |
+
+`work_ends_with_its_caller_…` now tries again only for a rebuild that began before its caller left, or within 0.1 s. Without that allowance it would race with a hedge.
+`test_removed_spans_leave_…` has a third case, a first retention after a loss. It has the old limit, after the minute for which such spans are only hidden.
+
+### Triggers that did not fire
+
+None of these can skip any more.
+
+| Test | Now |
+|---|---|
+| `test_no_try_of_a_refused_request_…` | It pauses gateways until a request was written twice, which took 4 and 6 pauses. It passes with only its own fix taken out, probably since such a request now needs a receipt too |
+| `test_starved_nodes_save_…` | Saving too little from 24 connections counts as its bug |
+| `test_a_count_that_starts_again_…` | The count had become too quick to outlast the log. Its text grows until it does |
+| `test_giant_seals_that_wait_…` | Two giant tails are no longer in use together, since a seal lets its tail go and only one such seal runs. It writes while one waits for the store. That passes with bug 85's second fix taken out, and the unit test of `tails` fails |
+
+CI now builds `751130b`, and runs the two tests that need it. Both pass.
+
+### Scripts that had been deleted
+
+All pass. That of 395 now holds only the records of voters, since a node that can store nothing no longer joins. That of 396 makes 6 stops in place of 30, which took too long.
+
+| Bugs | Verdict |
+|---|---|
+| 392, 395, 396 | Back: they have the command's own key, puts that were refused and land, and real signals |
+| 414, 416, 439, 507 | Back: their successors have simulated times, or one layer alone |
+| 536, 588 | Back: they also check a name of two ids, and that no deletion stays pending |
+| 393, 406, 410, 412, 503 to 506, 535, 540 | The successors ask as much or more |
+| 541 | The successor has a slower bucket, and a restore. The script needs 24 to 27 s of the 30 that it allows, so it would fail by chance |

@@ -163,4 +163,4 @@ fifths at 1 GiB. It waited for the merge, the tails filled, and writes crowded t
 aside, for up to 120 s, and it keeps its memory meanwhile.
 
 Merges now go on while such a seal waits. Three runs then loaded their 4 GB in 20-32 s. Smaller tails or smaller merges would also do,
-but would cost bytes stored at all times, to prevent a wait that needs both at once. No test stages this; that command shows it.
+but would cost bytes stored at all times, to prevent a wait that needs both at once. Seals have since come to [borrow the memory](bug-81-seals-behind-merges.md), which `a_seal_does_not_wait_for_a_merge_…` in the simulation tests.

@@ -564,3 +564,12 @@ async fn a_server_that_waits_to_be_spoken_to_is_not_taken_for_a_paused_node() {
     });
     assert_eq!(join_all(addresses.iter().map(|address| net.is_stalled(address))).await, [true, false]);
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 597")]
+async fn a_server_that_reads_all_and_answers_nothing_is_not_taken_for_a_paused_node() {
+    let (net, server) = (node().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let address = address_of(&server);
+    tokio::spawn(async move { tokio::io::copy(&mut server.accept().await.unwrap().0, &mut tokio::io::sink()).await });
+    assert!(!net.is_stalled(&address).await, "bug 597");
+}

@@ -161,4 +161,19 @@ mod tests {
         ledger.apply(Command::Terms(Terms { is_full: false })).unwrap();
         assert_eq!(27 * ledger.records(|all| all.catalog), before);
     }
+
+    #[test]
+    #[should_panic(expected = "bug 453")]
+    fn deleted_teams_take_no_room_in_a_checkpoint() {
+        let mut ledger = Ledger::new(0, 1);
+        for team in 1..=1_000 {
+            ledger.apply(Command::CreateTeam { name: "again".into(), nonce: team.into() }).unwrap();
+            ledger.apply(Command::DeleteTeam(team)).unwrap();
+            let tick = Tick { from: ledger.clock, elapsed: 90_000, now: None, budget: 9, writer_rate: 1, trims: true };
+            ledger.apply(Command::Tick(tick)).unwrap();
+        }
+        assert!(ledger.accounts.retired() > 900);
+        let bytes = postcard::to_stdvec(&ledger.checkpoint()).unwrap().len();
+        assert!(bytes < 10_000, "bug 453: it has {bytes} bytes");
+    }
 }

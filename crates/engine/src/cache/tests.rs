@@ -1,10 +1,10 @@
-use std::ops::Range;
+use std::{ops::Range, pin::pin, sync::mpsc, time::Duration};
 
 use proptest::prelude::*;
 use tokio::time::Instant;
 
-use super::{MemoryCache, STALE_AFTER, ring::Ring};
-use crate::{PAGE, Reuse};
+use super::{DiskCache, MemoryCache, STALE_AFTER, ring::Ring};
+use crate::{Class, PAGE, Reuse, account::Account, page::Run};
 
 /// It holds a little under 4,096 pages.
 fn cache() -> MemoryCache {
@@ -100,6 +100,23 @@ fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Insta
     assert_eq!(ring.find(team.into(), pages.start, now), None);
     ring.publish();
     Some((slot, pages))
+}
+
+/// So its other parts are not refused for what they wait meanwhile.
+#[test]
+fn a_request_counts_as_served_while_it_reads_from_the_disk() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap().block_on(async {
+        let (folder, account) = (tempfile::tempdir().unwrap(), Account::new(Class::Search, 1, 1));
+        let disk = DiskCache::open(folder.path(), 8 << 20, 1_000).unwrap().unwrap();
+        let (_slow_disk, ends) = mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || ends.recv());
+        let run = Run { id: 1, len: PAGE as u64, pages: 0..1 };
+        let mut read = pin!(disk.read(&account, &run, 0));
+        assert!(futures::poll!(&mut read).is_pending());
+        tokio::time::advance(Duration::from_millis(50)).await;
+        assert_eq!(account.request.unserved(), Duration::ZERO);
+    });
 }
 
 #[test]

@@ -160,6 +160,18 @@ async fn a_part_that_waits_for_its_own_request_is_not_overdue() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reply_does_not_wait_for_the_memory_of_another_to_the_same_request() {
+    for (name, is_granted) in [(7, true), (8, false)] {
+        let (engine, requests) = (engine(limits()), tidewrack_engine::Requests::default());
+        let (first, second) = (requests.part(&engine, 1, 7), requests.part(&engine, 1, name));
+        let most = engine.shares().search / 3 * 2;
+        let _on_its_way = first.reserve_from(Share::Replies, most).await.unwrap();
+        let mut reply = second.reserve_from(Share::Replies, 1).await.unwrap();
+        assert_eq!(reply.ensure(&second, most, 1).await.is_ok(), is_granted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_teams_streams_take_turns() {
     let engine = engine(limits());
     let stream = async |_| {

@@ -121,6 +121,14 @@ async fn upkeep_leaves_a_thread_free() {
     assert_eq!(join_all((0..4).map(job)).await, [0; 4]);
 }
 
+/// Over the thousands of steps of a lone count, such waits would add up to a refusal.
+#[tokio::test]
+async fn a_step_for_which_a_thread_only_has_to_wake_has_not_queued() {
+    let work = threaded().work(1, Class::Search);
+    work.run(async {}).await;
+    assert_eq!(work.stats().queued, Duration::ZERO);
+}
+
 #[tokio::test]
 async fn a_panic_reaches_the_caller_and_spares_the_pool() {
     let work = threaded().work(1, Class::Search);

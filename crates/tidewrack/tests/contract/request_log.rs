@@ -267,3 +267,14 @@ fn the_stats_of_searches_have_the_cpu_time_of_their_hints() {
     let used = used() - before;
     assert!(2 * told >= used, "the stats have {told} ms of {used}");
 }
+
+#[test]
+#[should_panic(expected = "bug 536")]
+fn the_log_keeps_a_query_for_the_name_of_a_team_that_looks_like_a_secret() {
+    let ((cluster, ops), name) = (logging(), "5e".repeat(32));
+    cluster.admin().post("/v1/admin/teams", json!({"name": name})).ok();
+    cluster.team().count(&format!("readers {name}"));
+    let entry = "@tidewrack.query:readers NOT @tidewrack.query:tidewrack";
+    eventually("the entry", || (ops.count(entry) > 0).then_some(()));
+    assert_eq!(ops.count(&format!("{entry} @tidewrack.query:{name}")), 1, "bug 536");
+}

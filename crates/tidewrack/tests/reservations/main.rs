@@ -33,6 +33,8 @@ const UNRESERVED: usize = 24 << 20;
 const IN_LEDGERS: usize = 3 * 110;
 /// A slice is half a millisecond, but one span is parsed or listed in one step, which takes a third of this at the larger size.
 const LONGEST_STEP: Duration = Duration::from_millis(300);
+/// How long the nodes of a busy machine may take to notice that a caller has left.
+const NOTICED: Duration = Duration::from_millis(100);
 /// Only there to end a test that has failed.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -203,9 +205,10 @@ impl Trial {
         sum
     }
 
-    /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, and what it took afterwards.
-    async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, Duration) {
-        let before = cpu_of_searches();
+    /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, what it took afterwards, and how many
+    /// tails the nodes began to rebuild before they could know that.
+    async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, Duration, u64) {
+        let (replays, before) = (self.tail_replays().await, cpu_of_searches());
         meter::CRAWLING.store(true, Relaxed);
         let begun = async {
             while cpu_of_searches() - before < cpu {
@@ -217,9 +220,11 @@ impl Trial {
             _ = self.call(call) => {}
         }
         let left = cpu_of_searches();
+        sleep(NOTICED).await;
+        let rebuilds = self.tail_replays().await - replays;
         self.until_idle().await;
         meter::CRAWLING.store(false, Relaxed);
-        (left - before, cpu_of_searches() - left)
+        (left - before, cpu_of_searches() - left, rebuilds)
     }
 }
 
@@ -232,7 +237,7 @@ fn work_ends_with_its_caller_on_every_node() {
             trial.client.flush(ADMIN_TOKEN).await.unwrap();
             trial.call(&requests::exports(&team, half)[0].1).await;
         }
-        let (mut judged, mut replays) = (0, trial.tail_replays().await);
+        let mut judged = 0;
         for (what, call) in requests::reads(&team, &spans[0], &mut trial.rng) {
             let before = cpu_of_searches();
             trial.call(&call).await;
@@ -245,13 +250,12 @@ fn work_ends_with_its_caller_on_every_node() {
             // hedge which rebuilds a tail.
             let mut tries = 0;
             let (done, after) = loop {
-                let (done, after) = trial.leave(&call, whole / 20).await;
-                let earlier = std::mem::replace(&mut replays, trial.tail_replays().await);
+                let (done, after, rebuilds) = trial.leave(&call, whole / 20).await;
                 tries += 1;
-                if (done <= whole / 4 && replays == earlier) || tries == 6 {
+                if (done <= whole / 4 && rebuilds == 0) || tries == 6 {
                     break (done, after);
                 }
-                println!("{what}: left at {done:.0?}, with {} rebuilds, and {after:.0?} came after", replays - earlier);
+                println!("{what}: left at {done:.0?}, with {rebuilds} rebuilds, and {after:.0?} came after");
             };
             judged += 1;
             println!("{what}: {after:.0?} of {whole:.0?} after its caller left at {done:.0?}");

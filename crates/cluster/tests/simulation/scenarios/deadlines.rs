@@ -1,12 +1,13 @@
 //! A request has one deadline on all nodes, which only real work moves.
 
 use tidewrack_cluster::{Error, Node, Result, Scope, SearchRequest};
-use tidewrack_engine::{Class, Permit};
+use tidewrack_engine::{Class, Permit, Share, Work};
 use tidewrack_index::{Filter, Order};
 use tidewrack_spans::query::Query;
 use tokio::time::Instant;
 
 use super::*;
+use crate::{bucket::Verb, spans::trace};
 
 const SEGMENTS: u64 = 3_000;
 
@@ -185,5 +186,79 @@ fn a_search_that_waits_for_memory_keeps_no_write_waiting() {
         };
         let (found, (saved, took)) = tokio::join!(world.spans_via(&via), write);
         assert!(found.is_none() && saved && took.as_millis() < 300, "{found:?} {saved} {took:?}");
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 401")]
+fn a_long_count_is_answered_beside_the_deletion_of_a_trace_that_all_its_segments_have() {
+    play(3, Config { segment_max_spans: 2, ..calm() }, async |world| {
+        let spans = Vec::from_iter((1..=300).map(|id| Version::new(1 + id % 2, id, 1_000 * id)));
+        world.save(TEAM, &spans).await;
+        world.flush().await;
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        wait(2_000).await;
+        let (via, _taken) = (world.any(), world.take_step_memory(256 << 10).await);
+        world.bucket.set_weather(380..400, 0.0);
+        let alone = world.count_via(&via).await;
+        assert_eq!(alone.0, Ok(spans.len() as u64));
+        let delete = async {
+            wait(10_000).await;
+            assert!(world.delete(TEAM, &via, trace(2)).await);
+        };
+        let (total, took) = tokio::join!(world.count_via(&via), delete).0;
+        assert!(total.is_ok(), "bug 401: {total:?} after {took:?}, and alone it took {:?}", alone.1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 397")]
+fn a_flush_whose_writes_are_ignored_is_refused_in_time_though_one_was_answered_late() {
+    play(1, calm(), async |world| {
+        let time_to_refuse = async |id| {
+            world.save(TEAM, &[span(id)]).await;
+            world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+            let began = Instant::now();
+            world.any().ask(async |node| node.flush().await).await.unwrap().unwrap_err();
+            world.bucket.release();
+            began.elapsed()
+        };
+        assert!(time_to_refuse(1).await <= seconds(6));
+        world.flush().await;
+        let took = time_to_refuse(2).await;
+        assert!(took <= seconds(6), "bug 397: it took {took:?}");
+    });
+}
+
+/// The wait for room stands for that of another of its questions, while the first is at another node.
+#[test]
+fn a_search_is_not_overdue_for_waiting_on_the_room_that_its_own_marks_have() {
+    play(3, calm(), async |world| {
+        world.save(TEAM, &Vec::from_iter((1..=5_000).map(span))).await;
+        world.flush().await;
+        world.save(TEAM, &Vec::from_iter((1..=5_000).map(span).map(finished))).await;
+        let mut has_waited = false;
+        for via in world.machines() {
+            wait(5_000).await;
+            world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
+            let request = SearchRequest { limit: 0, count: true, ..Question::everything().request() };
+            let search = async |node: Node, caller, work: Work| {
+                let wait_for_room = async {
+                    wait(200).await;
+                    let is_taken = work.holds(Share::Marks);
+                    work.reserve_from(Share::Marks, node.engine().shares().search / 5).await.map(|_| is_taken)
+                };
+                let (reply, room) = tokio::join!(node.search(&caller, &work, request), wait_for_room);
+                reply.map(|_| room)
+            };
+            let answer = async {
+                wait(2_800).await;
+                world.let_everything_pass();
+            };
+            let (outcome, ()) = tokio::join!(world.request((TEAM, &via), Class::Search, search), answer);
+            has_waited |= outcome.expect("it is answered").unwrap().expect("it gets the room");
+        }
+        assert!(has_waited);
     });
 }

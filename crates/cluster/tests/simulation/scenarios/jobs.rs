@@ -213,3 +213,40 @@ fn a_long_merge_that_has_lost_a_part_starts_again_from_its_inputs() {
         world.bucket.objects().delete(&parts[0]).await.unwrap();
     });
 }
+
+#[test]
+fn a_seal_does_not_wait_for_a_merge_that_has_all_of_upkeeps_memory() {
+    play(1, calm(), async |world| {
+        let take = async |node: Node| node.engine().work(0, Class::Upkeep).reserve(usize::MAX).await.unwrap();
+        let _taken = world.any().ask(take).await.unwrap();
+        world.save(TEAM, &[span(1)]).await;
+        tokio::time::timeout(seconds(5), world.flush()).await.expect("it is sealed");
+    });
+}
+
+#[test]
+fn a_round_of_offers_ends_once_enough_seals_have_found_no_worker() {
+    play(3, Config { seal_after: seconds(1), ..calm() }, async |world| {
+        while world.clients.teams() < 10 {
+            world.add_team().await;
+        }
+        world.machines().iter().for_each(|it| world.bucket.set_access(&it.addr, crate::bucket::Access::Unreachable));
+        for id in 1..=25 {
+            let (via, spans) = (world.any(), [span(id)]);
+            futures::future::join_all((0..10).map(|team| world.write(team, &via, &spans))).await;
+            wait(1_500).await;
+        }
+        let times = Arc::new(Mutex::new(Vec::new()));
+        let noted = times.clone();
+        world.sim.intercept(move |message| {
+            let is_offer = is(message, Service::Assign) && !message.is_reply;
+            noted.lock().unwrap().extend(is_offer.then(|| tidewrack_mesh::sim::turn().0));
+            Verdict::Pass
+        });
+        wait(10_000).await;
+        let times = times.lock().unwrap();
+        let longest = times.chunk_by(|one, next| *next - *one < Duration::from_millis(300)).map(<[_]>::len).max();
+        // Each is offered to both other nodes. With 16 refused, 15 more may be under way.
+        assert!(longest.is_some_and(|offers| (16..150).contains(&offers)), "a round had {longest:?} offers");
+    });
+}

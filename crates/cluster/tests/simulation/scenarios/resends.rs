@@ -1,5 +1,6 @@
 //! Sending a span again never makes a second one, and never brings back one that was replaced or deleted.
 
+mod slews;
 mod updates;
 
 use tidewrack_cluster::{Node, Roles};

@@ -99,3 +99,32 @@ fn a_node_that_is_reached_at_a_dead_ones_address_does_not_vote_for_both() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 473")]
+fn a_node_that_has_missed_the_dead_ones_last_start_does_not_vote_for_both() {
+    for (first, dead) in (0..5).flat_map(|first| (2..5).map(move |dead| (first, dead))) {
+        play(5, calm(), async |world| {
+            let mut machines = world.machines();
+            machines.rotate_left(first);
+            // Had the dead node started more often, the other would think that it has been replaced.
+            for _ in 0..3 {
+                world.sim.crash(&machines[1].addr);
+                world.start_all().await;
+            }
+            let away = machines[1].addr.clone();
+            world.sim.intercept(move |message| only_if(message.from == away || message.to == away, Verdict::Lose));
+            world.sim.crash(&machines[dead].addr);
+            world.boot(&machines[dead]);
+            wait(10_000).await;
+            machines[dead].ready().unwrap();
+            machines[2..].iter().for_each(|machine| world.sim.crash(&machine.addr));
+            wait(100).await;
+            world.let_everything_pass();
+            world.sim.resolve(&machines[0].addr, &machines[dead].addr, &machines[1].addr);
+            for _ in 0..3 {
+                assert_eq!(world.spans_via(&machines[0]).await, None, "bug 473: two of five answer");
+            }
+        });
+    }
+}

@@ -208,6 +208,29 @@ fn a_node_that_has_missed_the_news_of_a_limit_holds_to_it() {
 }
 
 #[test]
+#[should_panic(expected = "bug 391")]
+fn a_node_that_has_missed_the_news_of_a_limit_holds_to_it_while_the_first_group_is_down() {
+    play(3, Config { ledger_groups: 2, ..calm() }, async |world| {
+        let machines = world.machines();
+        // A key has its team's number, which gives the group.
+        while world.clients.key(world.clients.teams() - 1).split('_').nth(1).unwrap().parse::<u32>().unwrap() % 2 == 0 {
+            world.add_team().await;
+        }
+        let team = world.clients.teams() - 1;
+        send(&machines[1], world.clients.key(team), 1).await.unwrap();
+        world.sim.intercept(|message| only_if(is(message, Service::Limited), Verdict::Hold));
+        limit_ingest_via(&machines[0], world.team_statuses().await.remove(team).name, 0).await;
+        // Raft's messages begin with their group.
+        world.sim.intercept(|message| match is(message, Service::TeamGroups) && message.body[0] == 0 {
+            true => only_if(!message.is_reply, Verdict::Lose),
+            false => only_if(is(message, Service::Limited), Verdict::Hold),
+        });
+        let next = send(&machines[1], world.clients.key(team), 2).await;
+        assert!(next.is_err(), "bug 391: a write has passed a limit of 0");
+    });
+}
+
+#[test]
 fn a_revoked_key_uses_none_of_its_teams_limit() {
     play(1, calm(), async |world| {
         let (node, key) = (world.any(), world.another_key(None).await);

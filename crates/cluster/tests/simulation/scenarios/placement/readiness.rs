@@ -105,6 +105,46 @@ fn a_node_that_returns_in_another_zone_is_ready_only_once_that_zone_may_fail() {
     });
 }
 
+#[test]
+#[should_panic(expected = "bug 504")]
+fn a_node_that_starts_twice_in_another_zone_is_ready_only_once_that_zone_may_fail() {
+    play_placed(7, Config { ledger_groups: 4, ..calm() }, in_three_zones, async |world| {
+        let moved = &world.machines()[0];
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.contains("voters"));
+        moved.zone.replace("1".into());
+        for start in ["the first start", "bug 504"] {
+            world.sim.crash(&moved.addr);
+            world.boot(moved);
+            wait(10_000).await;
+            assert!(world.bucket.is_holding(), "no vote has to move");
+            assert!(!world.all_pass_the_probe().await, "{start}");
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 506")]
+fn moves_of_votes_that_wait_for_the_bucket_keep_no_node_from_stopping() {
+    let config = Config { ledger_groups: 4, replace_after: seconds(5), ..calm() };
+    play_placed(6, config, in_three_zones, async |world| {
+        let machines = world.machines();
+        let may_stop = async || {
+            let nodes = tidewrack_cluster::Nodes::One(machines[0].addr.to_string());
+            let ask = async move |node: Node| node.reserve_stop(&nodes, None).await.and(node.cancel_stop(&nodes).await);
+            machines[1].ask(ask).await.unwrap().map(drop)
+        };
+        machines.iter().for_each(|machine| world.bucket.set_access(&machine.addr, Access::Unreachable));
+        wait(10_000).await;
+        may_stop().await.unwrap();
+        [2, 5].into_iter().for_each(|at| world.sim.pause(&machines[at].addr));
+        wait(12_000).await;
+        [2, 5].into_iter().for_each(|at| world.sim.resume(&machines[at].addr));
+        wait(60_000).await;
+        assert!(world.all_pass_the_probe().await);
+        assert_eq!(may_stop().await, Ok(()), "bug 506");
+    });
+}
+
 /// With six nodes the zone's votes go to nodes that spread them as well, and with nine they would crowd another zone.
 #[test]
 fn moves_of_votes_that_wait_for_the_bucket_keep_no_node_unready() {
@@ -129,6 +169,16 @@ fn moves_of_votes_that_wait_for_the_bucket_keep_no_node_unready() {
 
 #[test]
 fn a_newcomer_on_a_copy_of_the_bucket_passes_on_no_request_however_long_it_gets_no_roster() {
+    assert!(!newcomer_on_a_copy_makes_a_team(false));
+}
+
+#[test]
+#[should_panic(expected = "bug 488")]
+fn a_newcomer_on_a_copy_of_the_bucket_passes_on_no_request_after_a_report_of_accept_loss() {
+    assert!(!newcomer_on_a_copy_makes_a_team(true), "bug 488");
+}
+
+fn newcomer_on_a_copy_makes_a_team(after_a_report: bool) -> bool {
     play(3, calm(), async |world| {
         let newcomer = world.add_machine();
         let addr = newcomer.addr.clone();
@@ -137,8 +187,12 @@ fn a_newcomer_on_a_copy_of_the_bucket_passes_on_no_request_however_long_it_gets_
         });
         world.boot_on(&newcomer, &world.bucket.copy());
         wait(10_000).await;
+        if after_a_report {
+            newcomer.ask(async |node| node.accept_loss(false).await).await.unwrap().ok();
+            wait(5_000).await;
+        }
         let created = newcomer.ask(async |node| node.create_team("staging").await.map(drop)).await.unwrap();
         let status = world.machines()[0].ask(async |node| node.status().await).await.unwrap().unwrap();
-        assert!(created.is_err() && status.teams.len() == 1, "{created:?}");
-    });
+        created.is_ok() || status.teams.len() > 1
+    })
 }

@@ -123,3 +123,17 @@ fn an_outage_of_the_bucket_holds_up_none_of_its_writes() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "bug 406")]
+fn its_first_probe_after_a_quiet_time_shows_what_it_lost_four_seconds_before() {
+    play_relieved(async |world, node| {
+        wait(15_000).await;
+        world.bucket.take_requests();
+        world.until("it reads the bucket", async || world.bucket.take_requests().remove(&node.addr)).await;
+        wait(1_000).await;
+        world.bucket.set_access(&node.addr, Access::Unreachable);
+        wait(5_000).await;
+        assert!(node.ask(async |node| node.serving().await).await.unwrap().is_err(), "bug 406");
+    });
+}

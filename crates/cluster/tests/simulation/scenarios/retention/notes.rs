@@ -1,5 +1,6 @@
 //! Annotations expire by when they were saved, while their spans stay.
 
+use object_store::ObjectStoreExt;
 use tidewrack_cluster::{CountBy, SearchRequest};
 use tidewrack_index::Dimension;
 use tidewrack_spans::query::{Fields, Query};
@@ -114,5 +115,79 @@ fn a_merge_that_was_planned_before_a_retention_was_lifted_keeps_held_notes_apart
         assert_eq!((world.noted(1).await, world.team_statuses().await[0].segments), (0, 3));
         wait(740_000).await;
         assert_eq!((world.noted(1).await, world.team_statuses().await[0].segments), (0, 1));
+    });
+}
+
+/// The leaders do no jobs themselves, so their offers can be held.
+fn play_with_workers_apart(scenario: impl AsyncFnOnce(&World)) {
+    let only = |ledger: bool| tidewrack_cluster::Roles { ledger, ingest: !ledger, search: !ledger, compact: !ledger };
+    play(3, Config { replicas: Some(3), roles: only(true), ..calm() }, async |world| {
+        (0..3).for_each(|_| world.add_machine().roles.set(only(false)));
+        world.start_all().await;
+        wait(1_500).await;
+        scenario(world).await;
+    });
+}
+
+/// A rewrite would show that they are back. At some timings a leader does one itself, before it sees that the workers have started.
+#[test]
+fn a_wrong_date_erases_no_segment_that_was_put_back_though_no_job_has_seen_that() {
+    [10_000, 10_130, 10_260, 10_390].into_iter().for_each(put_back_before_a_wrong_date);
+}
+
+fn put_back_before_a_wrong_date(after_millis: u64) {
+    play_with_workers_apart(async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        world.offer(&[span(1)]).await;
+        world.annotate(1, 1).await;
+        world.flush().await;
+        let (backup, objects) = (world.bucket.copy(), world.bucket.objects());
+        for object in backup.data().await {
+            objects.delete(&object.location).await.unwrap();
+        }
+        world.restart_all().await;
+        // The deletion has both segments read.
+        let other = crate::spans::trace(2);
+        world.until("it is deleted", async || world.delete(TEAM, &world.any(), other).await.then_some(())).await;
+        let both = async || (world.team_statuses().await[TEAM].damaged_objects.len() == 2).then_some(());
+        world.until("the damage is listed", both).await;
+        world.sim.intercept(|message| only_if(is(message, Service::Assign), Verdict::Hold));
+        wait(after_millis).await;
+        for object in backup.data().await {
+            let bytes = backup.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
+            objects.put(&object.location, bytes.into()).await.unwrap();
+        }
+        world.restart_on_day(0, 40).await;
+        assert_eq!(world.retained().await, []);
+        world.restart_on_day(40, 0).await;
+        world.let_everything_pass();
+        wait(20_000).await;
+        assert_eq!((world.retained().await, world.noted(1).await), (vec![span(1)], 1));
+    });
+}
+
+#[test]
+fn a_merge_whose_offer_arrives_after_a_retention_was_lifted_keeps_held_notes_apart() {
+    play_with_workers_apart(async |world| {
+        world.save_annotated(1).await;
+        for trace in 2..=3 {
+            world.annotate(trace, 1).await;
+            world.flush().await;
+        }
+        wait(5_000).await;
+        world.page_of("TRACE(@note.n:*)", None).await.unwrap();
+        let is_offered = Arc::new(std::sync::atomic::AtomicBool::new(false));
+        let noted = is_offered.clone();
+        world.sim.intercept(move |message| {
+            noted.fetch_or(is(message, Service::Assign), Ordering::Relaxed);
+            only_if(is(message, Service::Assign), Verdict::Hold)
+        });
+        world.admin("merging starts", async |node| node.compact().await).await;
+        world.until("a merge is offered", async || is_offered.load(Ordering::Relaxed).then_some(())).await;
+        world.expire_notes().await;
+        world.retain_days(&world.any(), None).await;
+        world.let_everything_pass();
+        wait(60_000).await;
+        assert_eq!((world.noted(1).await, world.team_statuses().await[0].segments), (0, 3));
     });
 }
