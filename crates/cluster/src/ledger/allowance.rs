@@ -117,4 +117,19 @@ mod tests {
         assert_eq!(outcomes, [None, Some(Refusal::Backlog), None]);
         Ok(())
     }
+
+    /// Without [`Terms`], which format 5 lacks.
+    #[test]
+    #[should_panic(expected = "bug 372")]
+    fn in_format_5_teams_stay_within_their_allowances() {
+        let mut ledger = Ledger { allowance: 100, ..Ledger::new(0, 1) };
+        for team in 1..=10 {
+            ledger.apply(Command::CreateTeam { name: team.to_string(), nonce: team.into() }).unwrap();
+            for (request, spans) in [(1, 99), (2, 100)] {
+                let stage = TeamCommand::Stage { request, spans, parts: Vec::new(), lets_floor_rise: true };
+                ledger.apply(Command::Team(team, stage)).ok();
+            }
+        }
+        assert!(ledger.load().held <= 10 * 100, "bug 372: they hold {}", ledger.load().held);
+    }
 }
