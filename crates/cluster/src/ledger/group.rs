@@ -271,8 +271,8 @@ impl Ledger {
             // A team with a retention has its cutoff to go by.
             let has_cutoff = self.living(team)?.view.settings.retention.is_some();
             let clock = self.clock;
-            let sure = if has_cutoff { sure } else { sure.min(self.open_calendar().sure_at(clock)) };
-            self.edit(team, |account| account.begin_probation(time, sure));
+            let known = if has_cutoff { sure } else { sure.min(self.open_calendar().sure_at(clock)) };
+            self.edit(team, |account| account.begin_probation_in_steps([known, sure, time]));
             return self.team_command(team, *command);
         }
         if let TeamCommand::Open { replicas, roster, .. } = &command {

@@ -17,6 +17,8 @@ use super::{
 
 /// Clocks that return to a date are past it by no more nanoseconds than a restart takes.
 const RETURN: u64 = 3_600_000_000_000;
+/// An advance from before 1971 is one from no known date, as after a restore.
+const UNDATED: u64 = 365 * 86_400_000_000_000;
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Probation {
@@ -106,6 +108,19 @@ impl Settings {
         self.time_reached().is_some_and(|time| self.probation.error_at(time).is_some())
     }
 
+    /// The time that the cutoff stands for, without the advances that have leapt from a known date.
+    fn undisputed_time(&self) -> Option<u64> {
+        let dated = self.probation.advances.iter().map(|advance| advance.sure).filter(|&sure| sure > UNDATED);
+        self.time_reached().map(|time| dated.fold(time, u64::min))
+    }
+
+    /// Lets the advances' cutoffs follow the retention, as they would have without those.
+    pub(super) fn raise_floors(&mut self) {
+        for Advance { sure, cutoffs, .. } in &mut self.probation.advances {
+            cutoffs.raise(cutoff(self.retention, *sure).min(self.retain_from));
+        }
+    }
+
     /// A note that is dated no earlier does not expire early, whether clocks that have gone back were wrong before or are now.
     pub fn earliest_date(&self) -> u64 {
         self.time_reached().unwrap_or(self.retain_from).max(self.probation.setback.map_or(0, |(time, _)| time))
@@ -120,7 +135,16 @@ impl TeamCommand {
 }
 
 impl Account {
-    pub fn begin_probation(&mut self, time: u64, confirmed: u64) {
+    /// From the date that the group knew, by what the bucket's clock has confirmed, to the nodes' time. If only the nodes' clocks
+    /// go back, the first step stands.
+    pub fn begin_probation_in_steps(&mut self, [known, confirmed, time]: [u64; 3]) {
+        if known < confirmed && time > confirmed.saturating_add(SKEW) {
+            self.begin_probation(confirmed, known);
+        }
+        self.begin_probation(time, known);
+    }
+
+    fn begin_probation(&mut self, time: u64, confirmed: u64) {
         let mut has_begun = false;
         self.change_settings(|settings| {
             let reached = settings.retention.map_or(confirmed, |_| settings.time_reached().unwrap_or(0));
@@ -150,21 +174,20 @@ impl Account {
         }
         self.change_settings(|settings| {
             let later = |time: u64| time.saturating_add(elapsed.as_nanos() as u64);
-            let (reached, Settings { probation, retention, retain_from, .. }) = (settings.time_reached(), settings);
+            let (reached, Settings { probation, retention, .. }) = (settings.time_reached(), &mut *settings);
             probation.believed = later(probation.believed).max(reached.unwrap_or(0));
             probation.withdrawn = later(probation.withdrawn);
             probation.limit_by(*retention);
             let is_borne_out = tick.now.is_some_and(|now| probation.error_at(now.latest).is_none());
             probation.advances.retain_mut(|advance| {
-                let Advance { sure, cutoffs, .. } = &mut *advance;
-                *sure = later(*sure);
-                cutoffs.raise(cutoff(*retention, *sure).min(*retain_from));
+                advance.sure = later(advance.sure);
                 advance.outlasts(if is_borne_out { elapsed } else { Duration::ZERO })
             });
             if probation.advances.is_empty() {
                 (probation.believed, probation.withdrawn) = (0, 0);
                 probation.withdrawn_former.clear();
             }
+            settings.raise_floors();
         });
         if self.view.settings.probation.len() < before {
             self.drop_expired();
@@ -174,8 +197,7 @@ impl Account {
     /// For before the tick moves the cutoff.
     pub fn note_setback(&mut self, tick: &Tick) {
         let (settings, elapsed) = (&self.view.settings, Duration::from_millis(tick.elapsed));
-        let Probation { advances, setback: before, .. } = &settings.probation;
-        let sure = settings.time_reached().map(|time| advances.iter().fold(time, |time, it| time.min(it.sure)));
+        let (before, sure) = (&settings.probation.setback, settings.undisputed_time());
         let aged = before.and_then(|(time, left)| Some((time + elapsed.as_nanos() as u64, left.checked_sub(elapsed)?)));
         let is_ahead =
             |&(time, _): &(u64, _)| tick.now.map_or(aged.is_some(), |now| now.latest.saturating_add(SKEW) < time);
@@ -210,6 +232,9 @@ impl Account {
         let right = |saved| present.at(saved).saturating_sub(most).max(due).max(probation.floor_at(time, saved));
         let new = Cutoffs::combined(probation.cutoffs().chain([&present]), |saved| right(saved).min(present.at(saved)));
         self.change_settings(|settings| {
+            // This may come before the tick that would note it.
+            let left_behind = settings.undisputed_time().filter(|&sure| time.saturating_add(SKEW) < sure);
+            settings.probation.setback = settings.probation.setback.or(left_behind.zip(Some(slack(Duration::MAX))));
             (settings.retain_from, settings.former_cutoffs) = (new.retain_from, new.former);
             settings.former_cutoffs.retain(|&(_, from)| from > new.retain_from);
             if settings.probation.believed.saturating_add(SKEW) >= settings.probation.withdrawn {

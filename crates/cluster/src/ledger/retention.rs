@@ -114,6 +114,8 @@ impl Account {
             });
             let before = self.view.settings.retain_from;
             self.move_cutoff(before.max(cutoff(retention, now.earliest)).min(cutoff(retention, now.latest)));
+            // It may be lifted before the next tick.
+            self.change_settings(Settings::raise_floors);
         }
         Done::Plain
     }

@@ -358,3 +358,44 @@ fn a_first_retention_after_a_restore_under_a_wrong_date_erases_nothing() {
         assert_eq!(restored.retained().await, [span(2)]);
     });
 }
+
+#[test]
+fn clocks_that_alone_were_fast_after_a_restore_bring_back_only_what_their_error_expired() {
+    for lasts in [0, 5_000] {
+        play(1, calm(), async |world| {
+            world.offer(&[aged(1, 100), aged(2, 29), span(3)]).await;
+            world.flush().await;
+            let restored = world.restore("r", world.bucket.clone(), false).await;
+            set_clock(&restored.any(), 2);
+            restored.stop_for(seconds(1)).await;
+            restored.retain_days(&restored.any(), Some(30)).await;
+            wait(lasts).await;
+            restored.retain_days(&restored.any(), None).await;
+            assert_eq!(restored.retained().await, [span(3)]);
+            set_clock(&restored.any(), 0);
+            restored.stop_for(seconds(1)).await;
+            wait(10_000).await;
+            assert_eq!(restored.retained().await, [aged(2, 29), span(3)]);
+        });
+    }
+}
+
+#[test]
+fn a_note_that_is_saved_under_an_old_date_after_a_restore_does_not_expire_with_it() {
+    for phase in [0, 500, 1_000, 1_500] {
+        play(1, calm(), async |world| {
+            world.offer(&[span(1)]).await;
+            world.flush().await;
+            let restored = world.restore("r", world.bucket.clone(), false).await;
+            restored.retain_days(&restored.any(), Some(30)).await;
+            wait(3_000 + phase).await;
+            set_clock(&restored.any(), -40);
+            restored.bucket.turn_clock_back(DAY * 40);
+            wait(10_000).await;
+            restored.annotate(1, 7).await;
+            restored.bucket.advance_clock(DAY * 40);
+            restored.restart_on_day(0, 0).await;
+            assert_eq!(restored.noted(7).await, 1);
+        });
+    }
+}
