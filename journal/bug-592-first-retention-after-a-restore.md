@@ -12,6 +12,6 @@
 
 **Attempts.** A retention that was lifted within a tick then kept its expired spans for a day, which a test showed. Setting one now shortens the probation at once.
 
-**Cost.** In that day, such spans leave the bucket as late as the promise allows, and not at once.
+**Cost.** In that day, such spans leave the bucket as late as the promise allows, and not at once. It caused bugs [620](bug-620-fast-clock-after-a-restore.md) and [621](bug-621-old-date-after-a-restore.md).
 
 **Test.** `a_first_retention_after_a_restore_…` in the simulation's `retention/probation.rs`.

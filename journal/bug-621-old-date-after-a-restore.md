@@ -1,0 +1,13 @@
+# Bug 621: After a restore, clocks that went back lost an annotation
+
+**Found by** a model tester, on real processes. The fix of bug 592 had undone that of [bug 511](bug-511-annotation-under-an-old-date.md) there.
+
+**How it showed.** A restored team got a retention of 30 days. An annotation was saved while all clocks were 40 days behind, and was gone with the right date.
+
+**Cause.** Annotations are dated no earlier than the last time that was not on probation. After a restore that was 1970.
+
+**Fix** (`ledger/probation.rs`). An advance from no known date does not count there. A correction also notes that time itself, since it may come before the next tick.
+
+**Cost.** If the date of the restore was the wrong one, that team's annotations are dated ahead for a day, and expire late.
+
+**Test.** `a_note_that_is_saved_under_an_old_date_after_a_restore_…` in the simulation's `retention/probation.rs`.
