@@ -23,3 +23,4 @@ Beside 20 busy loops on two cores most writes still fail, where 12% did before t
 
 **Tests.** `one_long_tick_takes_no_place_in_line_…`, whose last case is a tick of 0.3.0, and the fault test above.
 A binary in which only the patience was longer refused none of 2,226 writes, of 64 clients or of 32 beside up to 10 busy loops. Without that it refused 9 to 48%.
+In format 5, 64 clients had 8 of 1,003 writes refused before the leader's ticks were cut, and none of 843 after, in one run each.

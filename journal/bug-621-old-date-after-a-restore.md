@@ -6,7 +6,9 @@
 
 **Cause.** Annotations are dated no earlier than the last time that was not on probation. After a restore that was 1970.
 
-**Fix** (`ledger/probation.rs`). An advance from no known date does not count there. A correction also notes that time itself, since it may come before the next tick.
+**Fix** (`ledger/probation.rs`). An advance from no known date does not count there. The date that a correction has taken back does, since that may come before the next tick.
+
+**Attempt.** At first the correction noted that time itself. The simulation passed, but half of the runs on real processes still failed, most likely since a tick with a reading from before the step cleared it.
 
 **Cost.** If the date of the restore was the wrong one, that team's annotations are dated ahead for a day, and expire late.
 

@@ -108,10 +108,10 @@ impl Settings {
         self.time_reached().is_some_and(|time| self.probation.error_at(time).is_some())
     }
 
-    /// The time that the cutoff stands for, without the advances that have leapt from a known date.
+    /// The time that the cutoff stands for, or did before a correction, without the advances that have leapt from a known date.
     fn undisputed_time(&self) -> Option<u64> {
         let dated = self.probation.advances.iter().map(|advance| advance.sure).filter(|&sure| sure > UNDATED);
-        self.time_reached().map(|time| dated.fold(time, u64::min))
+        self.time_reached().map(|time| dated.fold(time.max(self.probation.withdrawn), u64::min))
     }
 
     /// Lets the advances' cutoffs follow the retention, as they would have without those.
@@ -123,7 +123,8 @@ impl Settings {
 
     /// A note that is dated no earlier does not expire early, whether clocks that have gone back were wrong before or are now.
     pub fn earliest_date(&self) -> u64 {
-        self.time_reached().unwrap_or(self.retain_from).max(self.probation.setback.map_or(0, |(time, _)| time))
+        let left_behind = self.probation.setback.map(|(time, _)| time).max(self.undisputed_time());
+        self.time_reached().unwrap_or(self.retain_from).max(left_behind.unwrap_or(0))
     }
 }
 
@@ -232,9 +233,6 @@ impl Account {
         let right = |saved| present.at(saved).saturating_sub(most).max(due).max(probation.floor_at(time, saved));
         let new = Cutoffs::combined(probation.cutoffs().chain([&present]), |saved| right(saved).min(present.at(saved)));
         self.change_settings(|settings| {
-            // This may come before the tick that would note it.
-            let left_behind = settings.undisputed_time().filter(|&sure| time.saturating_add(SKEW) < sure);
-            settings.probation.setback = settings.probation.setback.or(left_behind.zip(Some(slack(Duration::MAX))));
             (settings.retain_from, settings.former_cutoffs) = (new.retain_from, new.former);
             settings.former_cutoffs.retain(|&(_, from)| from > new.retain_from);
             if settings.probation.believed.saturating_add(SKEW) >= settings.probation.withdrawn {

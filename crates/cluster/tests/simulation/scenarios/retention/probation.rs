@@ -382,7 +382,7 @@ fn clocks_that_alone_were_fast_after_a_restore_bring_back_only_what_their_error_
 
 #[test]
 fn a_note_that_is_saved_under_an_old_date_after_a_restore_does_not_expire_with_it() {
-    for phase in [0, 500, 1_000, 1_500] {
+    for phase in (0..2_000).step_by(250) {
         play(1, calm(), async |world| {
             world.offer(&[span(1)]).await;
             world.flush().await;
