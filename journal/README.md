@@ -680,8 +680,10 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [613](bug-613-sweeps-read-foreign-uploads.md) | Sweeps read another program's files under `uploads/` |
 | [614](bug-614-minio-lists-no-upload.md) | On MinIO with a prefix, deleted text stayed in an unfinished upload |
 | [617](bug-617-no-clean-stop-with-a-slowish-bucket.md) | With a bucket of 350 ms no stop was clean |
-| [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refuses some writes, and backups |
+| [618](bug-618-lost-segment-on-probation-refuses-writes.md) | A lost segment that expired in a stop refused some writes, and backups |
 | [619](bug-619-each-tick-emptied-the-line.md) | Updates that only waited in a long line were refused |
+| [620](bug-620-fast-clock-after-a-restore.md) | After a restore, a clock that was two minutes fast brought back all expired spans |
+| [621](bug-621-old-date-after-a-restore.md) | After a restore, clocks that went back lost an annotation |
 | [625](bug-625-calls-twice-inside-trace.md) | A `@call` inside `TRACE` counted twice, whatever the time range |
 | [626](bug-626-calls-twice-under-openinference.md) | Calls counted twice under two instrumentations of OpenInference |
 | [627](bug-627-transcript-doubles-wrapped-tools.md) | A transcript had the tools of LangChain, ADK and LlamaIndex twice |

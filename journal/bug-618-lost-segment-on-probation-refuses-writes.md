@@ -1,4 +1,4 @@
-# Bug 618: A lost segment that expired in a stop refuses some writes, and backups
+# Bug 618: A lost segment that expired in a stop refused some writes, and backups
 
 **Found by** a model tester, on real processes.
 
