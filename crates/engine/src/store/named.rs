@@ -1,5 +1,7 @@
 //! Small objects with names, which are read whole.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutPayload, path::Path};
@@ -76,6 +78,12 @@ impl Store {
         }
     }
 
+    /// Has reads of named objects insist for so long, where the store refuses most requests and not all. It is for the few
+    /// whose answers spare the store many others.
+    pub fn hurry_named(&self, time: Duration) {
+        self.endpoints[0].backoff.hurry(time);
+    }
+
     async fn find(&self, name: &str) -> Result<Found, StoreError> {
         let ((endpoint, path), mut found) = (self.locate_named(name), Found::Nothing);
         for _ in 0..MOST_DAMAGED {
@@ -130,7 +138,7 @@ impl Endpoint {
             }
         };
         let (mut silence, mut failures, mut failing_since) = (FIRST_TIMEOUT, 0, None);
-        while let Some(reply) = self.backoff.persist(Timeout::moving(0), open).await? {
+        while let Some(reply) = self.backoff.persist(Timeout::record(), open).await? {
             let (version, mut chunks, mut body) = (reply.meta.clone(), reply.into_stream(), Vec::new());
             let failure = loop {
                 match timeout(silence, chunks.try_next()).await {

@@ -31,6 +31,8 @@ const COMPLETING: Duration = Duration::from_secs(900);
 pub(super) const CHANCE_FAILURES: u32 = 2;
 const SHORTEST_BACKOFF: Duration = Duration::from_millis(16);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(1);
+/// The longest for a record that is [hurried](Backoff::hurry), while any request has been served within the second of these.
+const HURRIED: (Duration, Duration) = (Duration::from_millis(32), Duration::from_secs(3));
 
 /// How long a try may go unanswered before the next is sent. Each later one gets double.
 #[derive(Clone, Copy)]
@@ -43,6 +45,7 @@ pub(super) struct Timeout {
     /// For how long it is tried again after its first failure.
     patience: Duration,
     is_write: bool,
+    may_hurry: bool,
 }
 
 impl Timeout {
@@ -53,6 +56,7 @@ impl Timeout {
         awaited: Some(Duration::from_secs(120)),
         patience: PATIENCE,
         is_write: false,
+        may_hurry: false,
     };
     /// Joining the parts of an upload, which S3 says "could take several minutes", and may fail at the end of them.
     pub const COMPLETION: Self = Self {
@@ -61,11 +65,18 @@ impl Timeout {
         awaited: Some(COMPLETING),
         patience: COMPLETING,
         is_write: true,
+        may_hurry: false,
     };
 
     /// A request whose time goes into moving about so many bytes, which two tries would only compete for.
     pub fn moving(bytes: usize) -> Self {
-        Self { first: FIRST_TIMEOUT, bytes: bytes as u64, awaited: None, patience: PATIENCE, is_write: false }
+        let (awaited, is_write, may_hurry) = Default::default();
+        Self { first: FIRST_TIMEOUT, bytes: bytes as u64, awaited, patience: PATIENCE, is_write, may_hurry }
+    }
+
+    /// The start of a named object.
+    pub fn record() -> Self {
+        Self { may_hurry: true, ..Self::moving(0) }
     }
 
     /// A copy of so many bytes inside the store, which shares its disks with many others.
@@ -102,6 +113,9 @@ pub(super) struct Backoff {
     /// How many writes under way are [`IGNORED`], and when one last succeeded all the same.
     ignored: AtomicU32,
     answered_late: Mutex<Option<Instant>>,
+    /// Until when records are hurried, and when a request was last served.
+    hurried: Mutex<Option<Instant>>,
+    served: Mutex<Option<Instant>>,
 }
 
 impl Backoff {
@@ -127,6 +141,15 @@ impl Backoff {
         };
         let draw = xxh3_64(&self.draws.fetch_add(1, Relaxed).to_le_bytes()) as f64 / u64::MAX as f64;
         (SHORTEST_BACKOFF * (1 << doublings.min(16))).min(LONGEST_BACKOFF).mul_f64(0.5 + draw / 2.0)
+    }
+
+    /// Has records asked for again with hardly a pause for so long, unless the store serves nothing at all.
+    pub fn hurry(&self, time: Duration) {
+        *self.hurried.lock() = Some(Instant::now() + time);
+    }
+
+    fn is_hurried(&self) -> bool {
+        *self.hurried.lock() > Some(Instant::now()) && self.served.lock().is_some_and(|at| at.elapsed() < HURRIED.1)
     }
 
     /// Why a write keeps failing, or has just been given up.
@@ -170,6 +193,7 @@ impl Backoff {
                         if ignored.is_some() {
                             *self.answered_late.lock() = Some(Instant::now());
                         }
+                        *self.served.lock() = Some(Instant::now());
                         return Ok(value);
                     }
                     Err(_) if !tries.is_empty() => {}
@@ -191,7 +215,8 @@ impl Backoff {
                             return Err(StoreError::failed(error));
                         }
                         failures += 1;
-                        next = Instant::now() + self.after(failures);
+                        let longest = if timeout.may_hurry && self.is_hurried() { HURRIED.0 } else { LONGEST_BACKOFF };
+                        next = Instant::now() + self.after(failures).min(longest);
                     }
                 },
                 () = sleep_until(next) => {
@@ -277,6 +302,33 @@ mod tests {
             assert_eq!(tokio::join!(backoff.persist(Timeout::writing(100), slow), look), (Ok(()), expected));
             assert!(!backoff.ignores_a_write());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_records_are_hurried_and_not_in_an_outage() {
+        let tries_in_ten_seconds = async |timeout, others_are_served| {
+            let (backoff, tries) = (Backoff::default(), Cell::new(0));
+            let refused = async || {
+                tries.update(|tries| tries + 1);
+                Err::<(), _>(object_store::Error::Generic { store: "S3", source: "SlowDown".into() })
+            };
+            let hurry = async {
+                for _ in 0..10 {
+                    backoff.hurry(Duration::from_secs(2));
+                    if others_are_served {
+                        backoff.persist(timeout, async || Ok(())).await.unwrap();
+                    }
+                    sleep(Duration::from_secs(1)).await;
+                }
+            };
+            tokio::select! {
+                outcome = backoff.persist(timeout, refused) => panic!("{outcome:?}"),
+                () = hurry => tries.get(),
+            }
+        };
+        assert!(tries_in_ten_seconds(Timeout::record(), true).await > 250);
+        assert!(tries_in_ten_seconds(Timeout::record(), false).await < 30);
+        assert!(tries_in_ten_seconds(Timeout::writing(100), true).await < 30);
     }
 
     /// A backup has 32 parts in flight, and each gets an equal share of the link.

@@ -118,12 +118,15 @@ impl Lease {
         super::refuse_if(self.bucket.loss().filter(|&loss| loss != Loss::Copy))
     }
 
-    /// The age of the last round, if that may relieve other nodes.
+    /// The age of the last round, if that may relieve other nodes. If it is too old, the next is hurried: all nodes look for
+    /// themselves until then, which can keep a small store from serving it in time.
     pub fn all_clear(&self) -> Option<Duration> {
         let round = *self.bucket.clear.lock();
-        round
-            .filter(|_| self.is_within(round, RELIEF) && self.is_in_order() && self.bucket.answers())
-            .map(|at| at.elapsed())
+        if !self.is_within(round, RELIEF) {
+            self.bucket.store.hurry_named(RELIEF);
+            return None;
+        }
+        round.filter(|_| self.is_in_order() && self.bucket.answers()).map(|at| at.elapsed())
     }
 
     /// Takes another node's [`Self::all_clear`], from the reply to a call that was `sent` then. So a slow reply only makes the

@@ -1,6 +1,6 @@
 //! The tests of a node's links to its peers: whether large messages pass, and how long they take.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -41,15 +41,23 @@ impl Call for Echo {
     }
 }
 
-/// How long each witness's last echo took, and when it came.
 #[derive(Default)]
-pub struct Echoes(Mutex<BTreeMap<Addr, (Duration, Instant)>>);
+pub struct Echoes {
+    /// How long each witness's last echo took, if it came.
+    answered: Times,
+    /// The same, or how long it has been awaited. Behind a full link it may never come.
+    awaited: Times,
+}
 
-impl Echoes {
-    fn note(&self, peer: Addr, took: Option<Duration>) {
-        let mut echoes = self.0.lock();
-        echoes.retain(|other, (_, at)| *other != peer && at.elapsed() < KEPT);
-        echoes.extend(took.map(|took| (peer, (took, Instant::now()))));
+/// A time for each witness, and when it was noted.
+#[derive(Default)]
+struct Times(Mutex<BTreeMap<Addr, (Duration, Instant)>>);
+
+impl Times {
+    fn note(&self, peer: &Addr, took: Option<Duration>) {
+        let mut times = self.0.lock();
+        times.retain(|other, (_, at)| other != peer && at.elapsed() < KEPT);
+        times.extend(took.map(|took| (peer.clone(), (took, Instant::now()))));
     }
 
     /// It takes two peers to tell which end is slow.
@@ -62,8 +70,12 @@ impl Echoes {
 impl Members {
     /// How much too long this node's messages take to any peer, beyond what its own work is late by.
     pub(in crate::members) fn link_delay(&self) -> Duration {
+        self.excess(&self.health.echoes.awaited)
+    }
+
+    fn excess(&self, times: &Times) -> Duration {
         let own = self.cx.engine.pace().delay + self.cx.network.allowance(false);
-        self.health.echoes.quickest().saturating_sub(PROMPT + own)
+        times.quickest().saturating_sub(PROMPT + own)
     }
 
     /// A pace as the peers feel it. Work is as late behind slow or full links as on a slow CPU.
@@ -96,7 +108,8 @@ impl Members {
             return true;
         }
         let all = join_all(Vec::from_iter(peers.iter().map(|peer| self.time_echo(peer)))).await;
-        first.is_some() || 2 * all.iter().flatten().count() >= peers.len() || self.link_delay() > Duration::ZERO
+        let are_only_slow = self.excess(&self.health.echoes.answered) > Duration::ZERO;
+        first.is_some() || 2 * all.iter().flatten().count() >= peers.len() || are_only_slow
     }
 
     /// Gives up after a round, though a later echo is still noted.
@@ -105,9 +118,18 @@ impl Members {
         let echo = self.cx.network.call(peer, service, Lane::Bulk, frame(&Echo, vec![0; ECHO_BYTES]));
         let (echoes, peer) = (self.health.echoes.clone(), peer.clone());
         let timed = tokio::spawn(async move {
-            let took = matches!(timeout(TRY.0, echo).await, Ok(Ok(_))).then(|| began.elapsed());
-            echoes.note(peer, took);
-            took
+            let (mut echo, mut awaited) = (pin!(echo), Duration::ZERO);
+            while awaited < TRY.0 {
+                if let Ok(echoed) = timeout(ROUND, &mut echo).await {
+                    let took = echoed.is_ok().then(|| began.elapsed());
+                    [&echoes.answered, &echoes.awaited].into_iter().for_each(|times| times.note(&peer, took));
+                    return took;
+                }
+                awaited += ROUND;
+                echoes.awaited.note(&peer, Some(awaited));
+            }
+            echoes.answered.note(&peer, None);
+            None
         });
         timeout(ROUND, timed).await.ok()?.ok()?
     }

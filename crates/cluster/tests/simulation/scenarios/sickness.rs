@@ -427,9 +427,8 @@ fn the_nodes_own_looks_do_not_keep_a_small_store_throttling_after_an_outage() {
     a_small_store_recovers_from_an_outage(4, 0);
 }
 
-/// Bug 560: the leader's rounds never get through in time to relieve the others.
+/// The leader's rounds must get through in time to relieve the others.
 #[test]
-#[should_panic(expected = "reads were refused")]
 fn the_nodes_own_looks_do_not_keep_a_tiny_store_throttling_after_an_outage() {
     (0..6).for_each(|step| a_small_store_recovers_from_an_outage(2, 700 * step));
 }
@@ -475,6 +474,26 @@ fn a_node_behind_slow_links_gives_up_its_groups_and_its_work() {
         assert!(world.machines().iter().all(|it| it.addr == victim.addr || it.metric("weight") == 16));
         world.sim.heal();
         wait(45_000).await;
+        assert_eq!(victim.metric("weight"), 16);
+    });
+}
+
+/// Its echoes wait behind its logs until they are given up, while new connections still carry them.
+#[test]
+fn a_node_behind_a_full_link_gives_up_its_work() {
+    play(3, calm(), async |world| {
+        wait(10_000).await;
+        let victim = world.machines()[0].clone();
+        let from = victim.addr.clone();
+        world.sim.intercept(move |message| match message.from == from && message.lane == tidewrack_mesh::Lane::Bulk {
+            true => Verdict::Hold,
+            false => Verdict::Pass,
+        });
+        wait(4_500).await;
+        assert_eq!(Vec::from_iter(world.machines().iter().map(|it| it.metric("weight"))), [0, 16, 16]);
+        assert!(victim.ready().is_ok());
+        world.sim.intercept(|_| Verdict::Pass);
+        wait(50_000).await;
         assert_eq!(victim.metric("weight"), 16);
     });
 }
