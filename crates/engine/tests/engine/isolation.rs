@@ -40,10 +40,20 @@ async fn ask(engine: &Engine, team: u32, request: Request, stay: Duration, queue
 
 /// So many of team 1's clients, which obey their hints.
 fn flood(engine: &Engine, clients: u32, request: Request, stay: Duration, queued: Duration) -> JoinSet<()> {
+    flood_of(engine, 1, clients, request, (stay, queued))
+}
+
+fn flood_of(
+    engine: &Engine,
+    team: u32,
+    clients: u32,
+    request: Request,
+    (stay, queued): (Duration, Duration),
+) -> JoinSet<()> {
     let client = |engine: Engine, number: u32| async move {
         sleep(stay * number / clients).await;
         loop {
-            if let Err(hint) = ask(&engine, 1, request, stay, queued).await {
+            if let Err(hint) = ask(&engine, team, request, stay, queued).await {
                 sleep(hint).await;
             }
         }
@@ -64,6 +74,17 @@ async fn one_teams_queue_takes_no_places_from_a_team_that_asks_in_parallel() {
             assert!(refused == 0 && took <= ms(15), "{refused} refused, {took:?} beside {clients} of {request:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bug 416")]
+async fn three_teams_queues_take_no_places_from_a_team_that_asks_in_parallel() {
+    let engine = engine(limits());
+    let _floods = [1, 2, 3].map(|team| flood_of(&engine, team, 6, Request::Scan, (ms(1_000), ms(900))));
+    sleep(ms(10_000)).await;
+    let outcomes = join_all((0..30).map(|_| ask(&engine, 4, Request::Scan, ms(5), ms(0)))).await;
+    let refused = outcomes.iter().filter(|outcome| outcome.is_err()).count();
+    assert!(refused == 0, "bug 416: {refused} of 30 were refused");
 }
 
 #[tokio::test(start_paused = true)]

@@ -60,6 +60,12 @@ impl Times {
         times.extend(took.map(|took| (peer.clone(), (took, Instant::now()))));
     }
 
+    /// Notes a time that may yet grow. An earlier echo may have been awaited for longer.
+    fn note_at_least(&self, peer: &Addr, time: Duration) {
+        let known = self.0.lock().get(peer).filter(|(_, at)| at.elapsed() < KEPT).map(|(known, _)| *known);
+        self.note(peer, known.max(Some(time)));
+    }
+
     /// It takes two peers to tell which end is slow.
     fn quickest(&self) -> Duration {
         let times = Vec::from_iter(self.0.lock().values().filter(|(_, at)| at.elapsed() < KEPT).map(|(took, _)| *took));
@@ -70,7 +76,7 @@ impl Times {
 impl Members {
     /// How much too long this node's messages take to any peer, beyond what its own work is late by.
     pub(in crate::members) fn link_delay(&self) -> Duration {
-        self.excess(&self.health.echoes.awaited)
+        self.excess(&self.health.echoes.answered)
     }
 
     fn excess(&self, times: &Times) -> Duration {
@@ -80,7 +86,7 @@ impl Members {
 
     /// A pace as the peers feel it. Work is as late behind slow or full links as on a slow CPU.
     pub(in crate::members) fn through_links(&self, pace: Pace) -> Pace {
-        let delay = self.link_delay();
+        let delay = self.excess(&self.health.echoes.awaited);
         Pace { delay: pace.delay + delay, speed: pace.speed * PROMPT.div_duration_f64(PROMPT + delay), ..pace }
     }
 
@@ -108,8 +114,7 @@ impl Members {
             return true;
         }
         let all = join_all(Vec::from_iter(peers.iter().map(|peer| self.time_echo(peer)))).await;
-        let are_only_slow = self.excess(&self.health.echoes.answered) > Duration::ZERO;
-        first.is_some() || 2 * all.iter().flatten().count() >= peers.len() || are_only_slow
+        first.is_some() || 2 * all.iter().flatten().count() >= peers.len() || self.link_delay() > Duration::ZERO
     }
 
     /// Gives up after a round, though a later echo is still noted.
@@ -126,7 +131,7 @@ impl Members {
                     return took;
                 }
                 awaited += ROUND;
-                echoes.awaited.note(&peer, Some(awaited));
+                echoes.awaited.note_at_least(&peer, awaited);
             }
             echoes.answered.note(&peer, None);
             None

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use tidewrack_cluster::Node;
+use tidewrack_engine::{Class, Work};
 use tidewrack_index::Filter;
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
@@ -112,6 +114,38 @@ fn a_page_and_its_snippets_do_not_wait_for_a_writer_that_is_late_and_answers_pin
         let page = Question { words, limit: 20, count: false, snippets: true, ..Question::everything() };
         assert_eq!(world.search(TEAM, &others[0], page).await, Some(vec![span(2)]));
         assert!(began.elapsed() < HEDGE + MESSAGES, "{:?}", began.elapsed());
+    });
+}
+
+/// A team's limit is charged what its searches are.
+#[test]
+#[should_panic(expected = "bug 390")]
+fn a_search_is_charged_for_the_calls_that_it_has_abandoned() {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        world.save(TEAM, &Vec::from_iter((1..=30).map(span))).await;
+        world.flush().await;
+        let (via, late) = (world.machines()[0].clone(), world.machines()[1].addr.clone());
+        let spent = async || -> Duration {
+            let meters = async |node: Node| node.engine().meters().read();
+            let each = join_all(world.machines().iter().map(|machine| machine.ask(meters))).await;
+            each.into_iter().flatten().flatten().map(|(_, demand)| demand.cpu).sum()
+        };
+        let uncharged = async || {
+            let search = async move |node: Node, caller, work: Work| {
+                node.search(&caller, &work, Question::everything().request()).await?;
+                Ok(work.total().cpu)
+            };
+            let before = spent().await;
+            let charged = world.request((TEAM, &via), Class::Search, search).await.unwrap().unwrap();
+            (spent().await - before).saturating_sub(charged)
+        };
+        assert_eq!(uncharged().await, Duration::ZERO);
+        world.sim.intercept(move |message| {
+            only_if(message.to == late && message.is_reply && is(message, Service::Ask), Verdict::Lose)
+        });
+        let uncharged = uncharged().await;
+        world.let_everything_pass();
+        assert!(uncharged.is_zero(), "bug 390: {uncharged:?} were charged to nobody");
     });
 }
 

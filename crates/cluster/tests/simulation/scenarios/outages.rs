@@ -426,7 +426,16 @@ fn a_backlog_is_bounded_by_the_smallest_voter_however_many_groups_there_are() {
 
 #[test]
 fn idle_teams_leave_a_quiet_team_its_room_beside_a_full_backlog() {
-    let config = Config { ledger_groups: 24, ..Config::new(String::new(), Vec::new(), SECRET.into(), 2) };
+    quiet_teams_have_room_beside_a_full_backlog(24);
+}
+
+#[test]
+fn idle_teams_leave_a_quiet_team_its_room_in_the_group_of_the_busy_ones() {
+    quiet_teams_have_room_beside_a_full_backlog(1);
+}
+
+fn quiet_teams_have_room_beside_a_full_backlog(ledger_groups: u32) {
+    let config = Config { ledger_groups, ..Config::new(String::new(), Vec::new(), SECRET.into(), 2) };
     play(3, config, async |world| {
         world.machines().iter().zip([128 << 20, 1 << 30, 1 << 30]).for_each(|(it, bytes)| it.memory.set(bytes));
         world.restart_all().await;
@@ -459,8 +468,7 @@ fn idle_teams_leave_a_quiet_team_its_room_beside_a_full_backlog() {
         for quiet in team..team + 8 {
             served += usize::from(fill(quiet, 100, 600).await == 600);
         }
-        // Those in a busy team's group have only their part of its budget.
-        assert!(served >= 4, "{served} of 8 quiet teams had room");
+        assert!(served == 8, "{served} of 8 quiet teams had room");
         world.bucket.release();
     });
 }
