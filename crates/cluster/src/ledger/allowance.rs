@@ -37,8 +37,8 @@ impl Ledger {
     pub(super) fn allowances(&self) -> impl Fn(u64) -> u64 + use<> {
         let (mut held, deleted) = (Vec::from_iter(self.views().map(|(_, held)| held)), self.deleted());
         held.sort_unstable();
-        // Formats before 5 have no ceiling.
-        let has_ceiling = self.room_for_extents().is_some();
+        // Only format 5 has a ceiling for each group. A leader that sets terms bounds all groups of each voter together.
+        let has_ceiling = self.room_for_extents().is_some() && self.terms.is_none();
         move |budget| {
             let budget = budget - (deleted / DELETED_PER_IDENTITY).min(budget / 2);
             fair_allowance(&held, budget).min(if has_ceiling { ceiling(&held, budget) } else { u64::MAX })

@@ -84,7 +84,8 @@ impl Members {
         times.quickest().saturating_sub(PROMPT + own)
     }
 
-    /// A pace as the peers feel it. Work is as late behind slow or full links as on a slow CPU.
+    /// A pace as the peers feel it. Work is as late behind slow or full links as on a slow CPU. Echoes that have not come count
+    /// only here, where the root leader compares them with the other nodes'.
     pub(in crate::members) fn through_links(&self, pace: Pace) -> Pace {
         let delay = self.excess(&self.health.echoes.awaited);
         Pace { delay: pace.delay + delay, speed: pace.speed * PROMPT.div_duration_f64(PROMPT + delay), ..pace }
