@@ -405,32 +405,37 @@ fn a_node_that_stays_without_the_bucket_costs_its_witnesses_few_requests() {
 }
 
 /// The store takes so many times what the nodes need while the leader relieves them. Otherwise they ask for six times that.
-fn a_small_store_recovers_from_an_outage(margin: u32, delay_ms: u64) {
+/// Gives how many reads it can take in ten seconds, and how many it takes and refuses from 20 s after an outage.
+fn a_small_store_after_an_outage(margin: u32, delay_ms: u64) -> [u64; 3] {
     play(3, Config { replicas: Some(3), ledger_groups: 1, ..calm() }, async |world| {
         let roles = tidewrack_cluster::Roles { ledger: false, ..world.config.roles };
         (0..17).for_each(|_| world.add_machine().roles.set(roles));
         world.start_all().await;
         wait(15_000 + delay_ms).await;
-        let rate = Some(margin * world.requests_of_bucket().await as u32 / 20);
-        world.bucket.throttle(rate);
+        let rate = margin * world.requests_of_bucket().await as u32 / 20;
+        world.bucket.throttle(Some(rate));
         world.bucket.outage(seconds(8)).await;
         wait(20_000).await;
-        world.bucket.throttle(rate);
+        world.bucket.throttle(Some(rate));
         wait(10_000).await;
         let [taken, refused] = world.bucket.throttle(None);
-        assert!(refused < taken, "{refused} reads were refused and {taken} taken, at {rate:?}");
-    });
+        [10 * u64::from(rate), taken, refused]
+    })
 }
 
 #[test]
 fn the_nodes_own_looks_do_not_keep_a_small_store_throttling_after_an_outage() {
-    a_small_store_recovers_from_an_outage(4, 0);
+    let [most, taken, refused] = a_small_store_after_an_outage(4, 0);
+    assert!(refused < taken, "{refused} reads were refused and {taken} taken, of {most} that it can take");
 }
 
-/// The leader's rounds must get through in time to relieve the others.
+/// The leader's rounds must get through in time to relieve the others. Even without an outage this store refuses about half of
+/// the reads, since the nodes' pings come together. So it is judged by the room that it has left.
 #[test]
 fn the_nodes_own_looks_do_not_keep_a_tiny_store_throttling_after_an_outage() {
-    (0..6).for_each(|step| a_small_store_recovers_from_an_outage(2, 700 * step));
+    for [most, taken, refused] in (0..6).map(|step| a_small_store_after_an_outage(2, 700 * step)) {
+        assert!(taken < most * 9 / 10, "{refused} reads were refused and {taken} taken, of {most} that it can take");
+    }
 }
 
 /// A node that is awake tests its links twice a second, and a dozing one every four seconds.
