@@ -14,3 +14,4 @@ At first a search settled by itself, before its hits were put in order and encod
 **What is left.** Streams are slowed only from format 6 on. The work of a call to another node that is given up is in neither the `stats` nor the limit.
 
 **Test.** `the_stats_of_searches_have_the_cpu_time_of_their_hints` and `the_stats_of_searches_have_the_cpu_time_of_encoding_their_replies` in `contract/request_log.rs`, the tests of `node/limits/tokens.rs`, and the script `reads_of_traces_pass_the_limit`.
+`a_search_is_charged_for_the_calls_that_it_has_abandoned` in the simulation's `hedges.rs` is expected to fail.

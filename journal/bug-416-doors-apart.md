@@ -31,10 +31,13 @@ At first only a full door or a queue inside set a team apart. Six tables fill no
 
 Each new door lets in a whole burst before it has learned anything, so only three teams are apart at a time. `budget_limit` of a door's places is the sum of the doors in use.
 
+In a burst of many teams, the largest is [refused sooner](cost-of-the-fixes.md#why-the-large-burst-is-refused-sooner) than with 0.3.0.
+
 ## What is left
 
-Teams that queue inside at the same time, with none having most requests, are a crowd. They narrow the common door for all.
+Teams that queue inside at the same time, with none having most requests, are a crowd. They narrow the common door for all. Beside three such teams, 29 of a fourth's 30 counts were refused.
 
 ## Tests
 
 `one_teams_queue_takes_no_places_from_a_team_that_asks_in_parallel` and `a_team_comes_back_to_the_common_door_once_its_load_has_gone` in `engine/tests/engine/isolation.rs`.
+`three_teams_queues_take_no_places_from_a_team_that_asks_in_parallel` there is expected to fail.

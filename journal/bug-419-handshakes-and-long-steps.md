@@ -40,3 +40,4 @@ A handshake crosses to a thread of low priority for each of its steps, and waits
 ## Tests
 
 The last four in `engine/tests/engine/isolation.rs`, and the script `overload_tls_handshakes_slow_others`.
+The script `new_connection_waits_behind_others_handshakes` is expected to fail: beside 60 such clients, a quiet one took 149 ms in place of 7.

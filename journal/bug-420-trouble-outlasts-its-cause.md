@@ -53,10 +53,22 @@ The run of 130 nodes was not repeated with all of these, for want of an optimize
 
 Nodes whose weight is cut still wake, which may be what kept that core full.
 
-A store that is smaller still stays throttled ([bug 560](bug-560-looks-keep-a-tiny-store-throttled.md)).
+With an optimized build, 80 nodes on one core then came through the pause of a zone in one run: 2 requests failed, and none after 15 s. Another run had nodes with a cut weight doze while most were late, and 16 failed, so that was not kept.
+In a third the core was too full before the fault, as it was with 130 nodes.
+
+A store that is smaller still stayed throttled ([bug 560](bug-560-looks-keep-a-tiny-store-throttled.md)).
 
 openraft takes a command only within 300 ms of a heartbeat that a majority has answered, and that can't be stretched while it runs. Starved voters keep their leader, but it still turns commands back while their round trips are that long.
-The test of a flood on starved nodes keeps its mark: such builds saved nothing in it, before or after, so it gave no verdict.
+The test of a flood on starved nodes keeps its mark. An optimized build with all of the above tried two more changes, once each, while compilers ran on other cores:
+
+| saved in 20 s | from 24 connections | from 200 |
+|---|---|---|
+| as it is | 319 | 1 |
+| four places for a team and held refusals, [on a node that finds itself starved](../experiments/starved) | 76 | 1 |
+| a leader's lease of 2.5 s in place of 300 ms | 187 | 6 |
+| both | 14 | not run |
+
+So neither a steadier leader nor a narrow door is enough, and neither was kept. The nodes refused 60-90 requests of 260 KB a second on a fifth of a core. My guess is that this takes all that they have.
 
 ## Tests
 

@@ -8,9 +8,12 @@ A model tester found it. One node of three could send only 5 Mbit/s, and a tenth
 
 **Cost.** It is tried with more work again after 8 s, and then ever more rarely. A node whose link is full for good reasons, while most others' are not, also gives up work, within the fifth of all weight that can go.
 
-**Left.** The bug is only partly fixed. In eight runs, most of them beside other clusters, the script passed four times. The others refused 1 to 6% of requests, where it allows 1%; one kept no figure.
-The link was full throughout, but in one run the weight was never cut, and in two it was raised again. So the echoes do not show this queue of 80-150 ms reliably.
+With only that, the script failed in four runs of eight, and later in four of nine. In some the weight was never cut, though writes took 4 s for a minute. An echo that was given up counted for nothing, so a fuller link gave a weaker sign.
+Now an echo counts for as long as it has been awaited (`members/health/links.rs`). A node whose links drop large packets may therefore lose its weight before it withdraws, and then needs up to 40 s to get all of it back.
 
-A guess was that they wait behind bulk messages until they are given up. Counting those as late left two of four runs failing, though no refusal came later than 20 s into the fault. That was not kept, since it also touches the test for dropped packets and was not tried with it.
+**A failed attempt.** At first those echoes also made a node hand over what it leads, without the root leader's verdict. When all links dropped large packets, all nodes did, and a group had no leader.
 
-**Test.** The script `narrow_link_of_one_node_fails_others` is still expected to fail at times.
+**Left.** The bug is only partly fixed. The script passed in 17 of 18 runs, on one or two cores each. The weight was cut in all whose logs were read, but mostly 4 to 13 s into the fault, and writes were refused until then. In the run that failed it took 25 s.
+An echo shares the link with the waiting logs, and so often passes in little over 100 ms. The age of the logs that wait to be sent would be a better sign, and was not tried.
+
+**Tests.** `a_node_behind_a_full_link_gives_up_its_work` in the simulation's `sickness.rs`. The script `narrow_link_of_one_node_fails_others` is still expected to fail at times.

@@ -8,6 +8,9 @@
 
 **Fix** (`upkeep/budgets.rs`). A team may also have a 32nd of what is left of two and a half shares. Dividing by the teams that hold something was rejected: as they come one by one, their parts add up without bound.
 
+Each group also had a ceiling of its own, with the same flaw. So quiet teams in a group with two or more full ones still had only an equal part of its budget. That ceiling now ends with format 6 (`ledger/allowance.rs`),
+since the leader's bound on all groups of a voter holds without it. Format 5 keeps it, because 0.3.0 must apply a tick alike.
+
 **Cost.** The bound is three and a half shares in place of three, which is 36 MiB more on a node of 1 GiB. Nothing changes with up to 64 teams.
 
-**Test.** `idle_teams_leave_a_quiet_team_its_room_…` in the simulation's `outages.rs`.
+**Test.** The two `idle_teams_leave_a_quiet_team_its_room_…` in the simulation's `outages.rs`. With the group's ceiling, none of eight quiet teams had room in the second.

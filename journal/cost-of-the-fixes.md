@@ -4,7 +4,7 @@ Release 0.3.0 (`c1d3b2bc`) was timed against three later commits, three runs eac
 
 - On three plain nodes, acknowledgments and searches were as fast as in 0.3.0. The median CPU a MB of `0d6f730e` was 5% higher (18.1 against 17.3 ms), inside the range of 0.3.0's runs. A cost of that size is neither shown nor ruled out.
 - **On six slowed nodes, a burst that overloads them usually went worse with the fixes.** Its median p99 was 4.7 s with `0d6f730e` against 1.6 s, and 3.2 s with `91f077c6` against 1.4 s.
-  Searches were refused in all six runs with the fixes, and in two of the six of 0.3.0. But the worst run was one of 0.3.0 (6.0 s), and the ranges overlap. The cause was not traced.
+  Searches were refused in all six runs with the fixes, and in two of the six of 0.3.0. But the worst run was one of 0.3.0 (6.0 s), and the ranges overlap. [One cause is the fix of bug 416](#why-the-large-burst-is-refused-sooner), which was kept.
 - The small bursts' median p99 on those nodes was 243 ms with `0d6f730e` against 217, and 232 ms with `91f077c6` against 230. No search failed in any run, and no checked answer was wrong.
 - **Not timed:** counts by `@call`, updates with equal ends, limited teams and TLS handshakes. Flushes and freezes were timed only at `cfaa5471`.
 
@@ -132,3 +132,24 @@ A cell has the three runs in their order. In the first benchmark, the first run 
 | at the end | 93; 96; 83 | 96; 98; 94 | 92; 113; 82 | 87; 87; 88 |
 
 In the second benchmark, a plain run checked 591-593 of its 2,549 answers, and accounted for every acknowledged span. A slowed run checked about 3,220 of 5,220, and ended at the full rate of ingest.
+
+## Why the large burst is refused sooner
+
+**A team that is [given a door of its own](bug-416-doors-apart.md) is refused at a burst that is about a tenth smaller.** That was not mended.
+
+Three nodes of two cores lost half of their time, and took in 45 MB/s, while compilers ran on other cores. Half of each burst was one team's. One build had a switch for each fix that touches the scheduler, and the switches
+changed between the bursts of one cluster. *Worth* is the CPU that a burst's answers report, in seconds. It grows with the corpus and varies with merges, and the p99 follows it more than any switch.
+
+| worth | all fixes: refusals; p99, s | without that of bug 416 | without all of 413, 416, 419 and the seals' share of 417 |
+|---|---|---|---|
+| 3.25-3.75 | 16, 23, 87, 89, 109, 526; 1.0-4.0 | 0, 0, 0; 0.9-1.2 | 0, 0; 1.1-1.3 |
+| 3.9-4.25 | 138, 187, 323, 463, 480; 2.4-4.0 | 534, 633; 3.6-4.9 | 107; 1.9 |
+| 4.35-4.95 | 672, 777, 855, 1,029; 4.7-6.5 | 1,171, 1,337; 11.9-12.0 | 699, 763, 822, 876; 4.0-4.7 |
+
+Those are two clusters with sixteen bursts of 1,100-1,150 searches each, less three lighter ones that nothing refused. An earlier cluster had bursts of 1,700, most of which took 3-6 s with any switches. Only the large team's searches were sent twice, and none failed. The two bursts of 12 s were late ones in a row, and may have met each other's backlog.
+In the first cluster, eight bursts with all fixes had a mean p99 of 2.7 s, and eight with none 2.8 s. In the second, the median p99 was 3.2 s with all, and 2.4 s without that of bug 416.
+
+By the code, a common door works out a team's wait from all teams' departures, so it expects half of what the large team will wait. It also has places for all teams' rate. A door of its own has neither, and refuses sooner.
+Refused clients then stay away for a second or more. The searchers' [lines](bug-413-refused-after-the-work.md) made under a tenth of the refusals, and none in the two bursts that had fewest.
+
+Setting no team apart beside a crowd would undo that. It would also let one team narrow the door for the others in an incident, which is bug 416 again. That was not built. `91f077c6` has no such doors, so its refusals are not explained; its three runs are within the range of 0.3.0's.
