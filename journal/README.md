@@ -644,7 +644,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [545](bug-545-root-leader-dozes.md) | The root leader dozed off before it had removed itself |
 | [550](bug-550-pages-shrink-under-a-limit.md) | An export of a limited team hardly moved |
 | [551](bug-551-new-name-is-called-taken.md) | Making a team got a false 409, and left it without a key |
-| [560](bug-560-looks-keep-a-tiny-store-throttled.md) | The nodes' looks keep a tiny store throttled |
+| [560](bug-560-looks-keep-a-tiny-store-throttled.md) | The nodes' looks kept a tiny store throttled |
 | [570](bug-570-calls-in-long-traces-count-twice.md) | A few calls counted twice if their traces were long |
 | [571](bug-571-table-hides-the-hint.md) | `export --table` had calls twice, and hid the hint |
 | [572](bug-572-smaller-model-is-not-counted.md) | A call was not counted if one model's name contained the other's |
