@@ -691,7 +691,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [629](bug-629-empty-result-shown-as-the-user.md) | A transcript showed a tool's empty result as the user's message |
 | [630](bug-630-no-hint-after-sparse-pairs.md) | A count that stopped comparing had no hint, though it had found pairs |
 | [631](bug-631-respelt-arguments.md) | A transcript had a call twice if its SDK respelt the arguments |
-| [632](bug-632-invented-messages-under-a-bare-root.md) | A transcript invented messages under a root that has none |
+| [632](bug-632-invented-messages-under-a-bare-root.md) | A transcript invents messages under a root that has none (open) |
 | [633](bug-633-keyless-reservation-is-adopted.md) | Before the raise, two scripts were both told that a node may stop |
 | [634](bug-634-mcp-saves-a-double-as-an-integer.md) | MCP saved the number 1.0 as the integer 1 |
 | [655](bug-655-imported-record-of-format-2.md) | An import doubles log records of format 2 that the team was sent before |

@@ -8,7 +8,7 @@ A model tester found it. 20 payments through MCP had 40 hits and no hint, since 
 
 **Cost.** A page or a count may read up to 500,000 spans for this, where it stopped at 50,000. One whose first 8,000 are not all makes one more count.
 
-**A regression, and its fix** (`repeats/alone.rs`). That also read all those calls where none had a pair. So where they are too many, the spans that overlap a hit are read first, and those above an MCP server's. Only hits that one of them could pair with go on to the wide reading.
+**A regression, and its fix** (`repeats/alone.rs`). That also read all those calls where none had a pair. So where they are too many, the spans that overlap a hit are read first, and those above an MCP server's. Only hits that one of them could pair with go on to the wide reading. This step is left out if it would read over a third as much.
 
 | Seconds of CPU, among 200 runs at once of 2,000 calls with ids and no pairs | With the regression (release build) | Now (debug build) |
 |---|---|---|
@@ -17,9 +17,9 @@ A model tester found it. 20 payments through MCP had 40 hits and no hint, since 
 | A page of 10,000 | 3.8 | 0.8 |
 | A page of 600 from three times | 5.5 | 1.2 |
 
-Of six such counts at once, four got a 429, and now none does.
+Of six such counts at once, four got a 429. Now none did in one run, and four in another.
 
-**Left.** Hits that have pairs still need the wide reading. Past 500,000, or with over 50,000 calls in one trace that no name or time sets apart, they may count twice, with the hint. Bug 358 stays open.
+**Left.** Hits that have pairs still need the wide reading. Past 500,000, or with over 50,000 calls in one trace that no name or time sets apart, they may count twice, with the hint. Bug 358 stays open, and the wide reading no longer finds some of its older pairs by chance.
 
 **Tests.** `a_tool_counts_once_however_many_others_its_run_has`, `calls_count_once_however_many_others_their_runs_have` and `calls_without_pairs_are_judged_without_the_rest_of_their_run` in `crates/tidewrack/tests/contract/calls.rs`.
 `a_tool_counts_once_however_many_of_its_name_its_run_has` there is expected to fail, after it has checked the hint.

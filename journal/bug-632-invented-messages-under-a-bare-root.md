@@ -1,11 +1,12 @@
-# Bug 632: a transcript invented messages under a root that has none
+# Bug 632: a transcript invents messages under a root that has none (open)
 
-A model tester found it. Under an HTTP request's span, a function that returned the question was shown as an answer, and one that got the answer as the user.
+A model tester found it. Under an HTTP request's span, a function that returns the question is shown as an answer, and one that gets the answer as the user. 0.3.0 has it too.
 
-**Cause.** The rules of [bug 607](bug-607-transcript-invents-messages.md) held only inside a span with messages. Any other span was a turn.
+**Cause.** The rules of [bug 607](bug-607-transcript-invents-messages.md) hold only inside a span with messages. Any other span is a turn.
 
-**Fix** (`transcript/history.rs`). A span with a parent starts no turn if it gets the last answer and gives nothing else, unless one of its name has had a turn. An answer that equals its question is dropped if a model is asked that question next.
+**Failed attempt.** A span that got the last answer and gave nothing else started no turn. And an answer that equalled its question was dropped if a model was asked that next.
+That mended 273 of 5,338 generated conversations. But a second model tester showed that it hid a user's "Bye" after the agent's, and a translation of "Taxi" that a judge then got.
+Those have the very same spans as the functions. Hiding what was said is the worse mistake, so both rules are undone.
 
-**Not chosen.** Dropping each such answer would hide an agent's "Hi" to a user's "Hi". So without a model's span it stays, as one of the doubts of bug 607.
-
-**Test.** `plain_functions_under_a_root_without_messages_invent_none` in `crates/tidewrack/tests/contract/transcripts.rs`.
+**Tests.** `a_function_that_sends_the_answer_on_is_not_the_user` in `crates/tidewrack/tests/contract/transcripts.rs` is expected to fail.
+`a_user_may_repeat_the_last_answer_in_a_span_of_any_name` and `an_answer_that_equals_its_question_is_there_if_a_judge_gets_it` there have the other side.

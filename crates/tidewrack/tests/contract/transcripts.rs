@@ -587,6 +587,8 @@ fn a_call_is_there_once_if_its_arguments_are_only_spelt_otherwise() {
 #[test]
 fn a_part_without_its_result_is_no_message_of_the_user() {
     assert_eq!(around_tool("{}", [json!({}), Value::Null], json!({})), ["tool_call sh {}", "tool_result sh null"]);
+    let routed = shown([chat(1, 2, json!({"output.value": {"type": "tool", "name": "search"}}))]);
+    assert_eq!(routed, [r#"assistant {"name":"search","type":"tool"}"#]);
 }
 
 #[test]
@@ -598,24 +600,10 @@ fn an_answer_is_there_once_if_parent_and_child_word_a_result_differently() {
 }
 
 #[test]
-fn plain_functions_under_a_root_without_messages_invent_none() {
-    let function = |number, name, given, gave| {
-        under(step(1, number, json!({"input.value": given, "output.value": gave})), 1, name)
-    };
-    let round = |first: u64, asked, answer| {
-        [
-            function(first, "clean", asked, asked),
-            step(1, first + 1, json!({})),
-            chat(1, first + 2, json!({"input.value": [said("user", asked)], "output.value": answer})),
-            function(first + 3, "format", answer, answer),
-            function(first + 4, "send", answer, ""),
-        ]
-    };
-    let all = shown([round(2, "Why?", "So."), round(7, "And?", "No.")].concat());
-    assert_eq!(all, ["user Why?", "assistant So.", "user And?", "assistant No."]);
-    let echoes =
-        shown([function(2, "turn", "Hi", "Hi"), function(3, "turn", "Hi", "Hi"), function(4, "turn", "Hi", "")]);
-    assert_eq!(echoes, ["user Hi", "assistant Hi", "user Hi", "assistant Hi", "user Hi"]);
+fn an_answer_that_equals_its_question_is_there_if_a_judge_gets_it() {
+    let agent = step(1, 2, json!({"input.value": "Taxi", "output.value": "Taxi"}));
+    let all = shown([agent, chat(1, 3, json!({"input.value": [said("user", "Taxi")], "output.value": "Right"}))]);
+    assert!(all.contains(&"assistant Taxi".into()), "{all:?}");
 }
 
 #[test]
@@ -624,4 +612,34 @@ fn a_structured_answer_of_strands_keeps_its_members() {
     let events = json!({"events": [{"name": "gen_ai.choice", "attributes": [text("message", &answer)]}]});
     let all = shown([with(step(1, 2, json!({"gen_ai.system": "strands-agents"})), events)]);
     assert_eq!(all, [format!("assistant {answer}")]);
+}
+
+#[test]
+fn a_user_may_repeat_the_last_answer_in_a_span_of_any_name() {
+    let turn = |number, name, given, gave| {
+        under(step(1, number, json!({"input.value": given, "output.value": gave})), 1, name)
+    };
+    let all =
+        shown([turn(2, "billing", "Thanks", "Bye"), turn(3, "smalltalk", "Bye", "Bye"), turn(4, "user", "Bye", "")]);
+    assert_eq!(all, ["user Thanks", "assistant Bye", "user Bye", "assistant Bye", "user Bye"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 632")]
+fn a_function_that_sends_the_answer_on_is_not_the_user() {
+    let model = chat(1, 2, json!({"input.value": [said("user", "Why?")], "output.value": "So."}));
+    assert_eq!(shown([model, step(1, 3, json!({"input.value": "So."}))]), ["user Why?", "assistant So."], "bug 632");
+}
+
+#[test]
+fn a_call_inside_another_keeps_its_own_question_and_answer() {
+    let call = |number, given: &Value, gave| chat(1, number, json!({"input.value": [given], "output.value": gave}));
+    let around = |number, given, gave| until(call(number, &said("user", given), gave), number + 3);
+    let all = shown([around(2, "May I?", "Yes"), under(call(3, &said("user", "Is it due?"), "Yes"), 2, "guard")]);
+    assert_eq!(all.iter().filter(|line| *line == "assistant Yes").count(), 2, "{all:?}");
+    let run = |number, given| {
+        [around(number, given, "Done"), under(call(number + 1, &said("tool", "paid"), "Done"), number, "request")]
+    };
+    let all = shown([run(2, "Pay Bob"), run(12, "Pay Eve")].concat());
+    assert_eq!(all.iter().filter(|line| *line == "tool_result paid").count(), 2, "{all:?}");
 }

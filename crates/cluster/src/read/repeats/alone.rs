@@ -23,8 +23,9 @@ type Ids = BTreeSet<(TraceId, SpanId)>;
 type Reach = (SpanKey, u64);
 
 impl Repeats<'_> {
-    /// Notes those of some hits as judged that nothing can pair with, beside so many in all. Returns the others.
-    pub(super) async fn rule_out(&mut self, keys: &[SpanKey], hits: usize) -> Outcome<Vec<SpanKey>> {
+    /// Notes those of some hits as judged that nothing can pair with, beside so many in all, and with so many calls `around` them.
+    /// Returns the others.
+    pub(super) async fn rule_out(&mut self, keys: &[SpanKey], hits: usize, around: usize) -> Outcome<Vec<SpanKey>> {
         let (Some(starts), read_before) = (starts(keys), self.records) else { return Ok(Vec::new()) };
         let filter = self.around(*starts.start(), Some(*starts.end()));
         let (mut records, mut open) = (Vec::new(), Ids::new());
@@ -37,18 +38,13 @@ impl Repeats<'_> {
         }
         drop(records);
         calls.sort_unstable();
-        let mut parts = Vec::from_iter((is_read && !calls.is_empty()).then_some((&calls[..], 1)));
-        while let Some((part, of)) = parts.pop() {
+        let parts = if is_read { self.parts(&calls).await? } else { Vec::new() };
+        // Where most of those overlap a hit, nothing would be saved.
+        let is_worth_it = parts.iter().map(|(_, total)| total).sum::<usize>() <= around / 3;
+        for (part, _) in parts {
             let (mut records, ids) = (Vec::new(), Ids::from_iter(part.iter().map(|(key, _)| id(key))));
-            let searches = overlapping(part);
-            let (query, filter) = searches[0].clone();
-            let total = self.count(&self.search_among(query, filter)).await?;
-            if total > 2 * part.len() + PAGES.0 && part.len() > 1 && of < MOST_PARTS {
-                parts.extend(part.chunks(part.len().div_ceil(2)).map(|half| (half, 2 * of)));
-                continue;
-            }
-            let mut is_read = total <= self.most_records(hits) && self.records - read_before <= 2 * MOST_JUDGED;
-            for (query, filter) in searches {
+            let mut is_read = is_worth_it && self.records - read_before <= (around / 2).min(2 * MOST_JUDGED);
+            for (query, filter) in overlapping(part) {
                 is_read = is_read && self.read_among(query, filter, &mut records, hits).await?;
             }
             if is_read { open.extend(related(&mut records).await.intersection(&ids)) } else { open.extend(ids) }
@@ -63,6 +59,21 @@ impl Repeats<'_> {
             self.judged.entry(alone).or_default();
         }
         Ok(keys.iter().copied().filter(|key| open.contains(&id(key))).collect())
+    }
+
+    /// Divides some calls by time, and says how many spans start among each part.
+    async fn parts<'c>(&self, calls: &'c [Reach]) -> Outcome<Vec<(&'c [Reach], usize)>> {
+        let (mut parts, mut left) = (Vec::new(), Vec::from_iter((!calls.is_empty()).then_some((calls, 1))));
+        while let Some((part, of)) = left.pop() {
+            let (query, filter) = overlapping(part).swap_remove(0);
+            let total = self.count(&self.search_among(query, filter)).await?;
+            if total > 2 * part.len() + PAGES.0 && part.len() > 1 && of < MOST_PARTS {
+                left.extend(part.chunks(part.len().div_ceil(2)).map(|half| (half, 2 * of)));
+            } else {
+                parts.push((part, total));
+            }
+        }
+        Ok(parts)
     }
 
     /// Adds the spans above those of MCP, up to the nearest tool's. Returns false if there was no room for them.

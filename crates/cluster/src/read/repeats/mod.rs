@@ -51,6 +51,9 @@ const REPEAT_BYTES: usize = 40;
 
 /// The inner span of ADK's first schema, and the only one of its second with the stable conventions.
 const ADK: &str = "@name:generate_content @gcp.vertex.agent.event_id:* @gen_ai.system:* NOT @gen_ai.provider.name:*";
+/// OpenInference's spans of OpenAI's client. Many teams have no other calls than those and its embeddings, and then no pairs.
+const REQUESTS: &str = "@name:=ChatCompletion OR @name:=Response";
+const EMBEDDINGS: &str = "@name:=CreateEmbeddings";
 /// One span of each pair matches one of these: for models, and for tools. An SDK that records twice does so for each call, so the
 /// newest spans of a kind show it. Those that are known for it stand apart, or others could crowd them out.
 const SUSPECTS: [&[&str]; 2] = [
@@ -58,7 +61,7 @@ const SUSPECTS: [&[&str]; 2] = [
         ADK,
         "@name:anthropic_messages",
         "@name:openai_response",
-        "@name:=ChatCompletion OR @name:=Response",
+        REQUESTS,
         "@gen_ai.operation.name:* (@name:embeddings OR @name:rerank)",
         "@gen_ai.response.id:*",
     ],
@@ -299,8 +302,15 @@ impl<'a> Repeats<'a> {
     }
 
     async fn has_suspects(&self, among: Query, filter: &Filter) -> Outcome<bool> {
-        let query = Query::And(vec![among, any_of(self.suspects())]);
-        Ok(!self.read(&Search { filter: filter.clone(), ..Search::new(query, 1) }, &[]).await?.0.is_empty())
+        let has = |kind: Query| {
+            let search = Search { filter: filter.clone(), ..Search::new(Query::And(vec![among.clone(), kind]), 1) };
+            async move { Outcome::Ok(!self.read(&search, &[]).await?.0.is_empty()) }.boxed()
+        };
+        if !has(any_of(self.suspects())).await? {
+            return Ok(false);
+        }
+        let others = Query::And(vec![any_of([RELATIVES[0]]), not(any_of([REQUESTS, EMBEDDINGS]))]);
+        Ok(has(any_of(self.suspects().into_iter().filter(|&it| it != REQUESTS))).await? || has(others).await?)
     }
 
     /// Judges a search's pages: all of them, or if they are too many, until one has no pair. Returns false if it has met a pair, and had to stop.
@@ -355,7 +365,7 @@ impl<'a> Repeats<'a> {
             let most = self.most_records(hits.len());
             if std::mem::take(&mut is_first) && total > most {
                 drop(records);
-                parts.push(self.rule_out(&keys, hits.len()).boxed().await?);
+                parts.push(self.rule_out(&keys, hits.len(), total).boxed().await?);
                 continue;
             }
             if total > most

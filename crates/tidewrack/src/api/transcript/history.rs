@@ -46,6 +46,8 @@ struct Call {
     /// The last piece of its input, and the first ones of its answer.
     question: Option<u64>,
     answer: Vec<u64>,
+    /// Whether that piece is a tool's result, which two spans may word differently.
+    follows_result: bool,
     /// The digests of all its input, of its response's id and of its model's names.
     input: Option<u64>,
     id: Option<u64>,
@@ -92,8 +94,6 @@ pub struct History {
     tools: VecDeque<(u64, u64)>,
     /// Until then, a span around others has messages.
     wrapped_until: Option<u64>,
-    /// Where an answer waits that equals its question, and its text. It was none if a model is asked that next.
-    echo: Option<(Turn, u64)>,
 }
 
 /// A span that is still running has no end.
@@ -122,7 +122,6 @@ impl History {
             failed: None,
             tools,
             wrapped_until,
-            echo: None,
         }
     }
 
@@ -162,19 +161,7 @@ impl History {
 
     async fn take(&mut self, span: &Span, sides: Read) {
         let has_messages = sides.as_ref().is_none_or(|(_, both)| both.iter().any(|side| !side.pieces.is_empty()));
-        if let Some((turn, text)) = self.echo.take_if(|_| has_messages || span.status == Status::Error)
-            && let Some((Actor::Model, [given, _])) = &sides
-            && turn.0 <= span.key.start
-            && given
-                .pieces
-                .last()
-                .is_some_and(|it| it.kind == Kind::User && gist::digest(gist::unwrapped(&it.text).trim()) == text)
-        {
-            self.shown.withdraw(turn, text);
-        }
-        if self.echo.is_none() {
-            self.advance(span.key.start).await;
-        }
+        self.advance(span.key.start).await;
         self.turns.enter(span);
         let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
         self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
@@ -265,10 +252,12 @@ impl History {
         let id = span.attributes_among(&["gen_ai.response.id"]).find(|id| !id.is_empty()).map(gist::digest);
         let models = span.attributes_among(&MODEL_KEYS).take(MODEL_KEYS.len()).map(gist::digest).collect();
         let scope = span.origin.scope_texts().next().filter(|it| it.len() < 256).map(gist::digest);
-        let call = Call { span: span.key.span, name, scope, times, question, answer, input, id, models };
+        let follows_result = given.last().is_some_and(|said| said.kind() == Kind::ToolResult);
+        let call =
+            Call { span: span.key.span, name, scope, times, question, answer, follows_result, input, id, models };
         // One question may go to several models at once. What follows an answer belongs to that answer alone.
         let goes_on = given.iter().any(|said| said.is_models() || said.kind() == Kind::ToolResult);
-        let mut is_again = false;
+        let (mut is_again, mut was_answered) = (false, false);
         for other in &self.calls {
             let (start, end) = other.times;
             let is_during = times.0 < end && end != u64::MAX && (times.1 <= end || times.0 < start.midpoint(end));
@@ -276,13 +265,14 @@ impl History {
             let is_child = span.parent == Some(other.span);
             // Two instrumentations record one call.
             let is_same = call.id.zip(other.id).map_or(is_child || call.has_request_of(other), |(a, b)| a == b);
-            // The two may word a tool's result differently.
-            let is_passed_up = is_child && call.answer == other.answer;
-            let is_repeat = is_same && (is_passed_up || is_alike && (is_child || is_during && name != other.name));
+            let is_repeat = is_alike && is_same && (is_child || is_during && name != other.name);
+            let is_reworded =
+                is_same && is_child && follows_result && other.follows_result && call.answer == other.answer;
+            was_answered |= is_reworded;
             let may_repeat =
                 call.input == other.input || call.has_other_scope_than(other) && call.answer == other.answer;
             is_again |= is_repeat || is_alike && (is_child || is_during && (may_repeat || !goes_on));
-            if is_repeat {
+            if is_repeat || is_reworded {
                 gave.retain(|said| !other.answer.contains(&said.gist));
             }
         }
@@ -306,7 +296,7 @@ impl History {
         if is_again {
             self.shown.pass(given).await
         } else {
-            self.shown.ask(given, !gave.is_empty()).await
+            self.shown.ask(given, was_answered || !gave.is_empty()).await
         }
         if gave.is_empty() {
             return;
@@ -376,15 +366,8 @@ impl History {
         }
         let given = self.all_said(span, given.pieces).await;
         let message = given.last().filter(|said| said.kind() == Kind::User);
-        // The span above may have no messages, as that of an HTTP request.
-        let sends_on = span.parent.is_some()
-            && !is_inner
-            && given.len() == 1
-            && (gave.pieces.is_empty() || output == input)
-            && !self.turns.is_of_series(span)
-            && message.is_some_and(|said| self.shown.is_last_answer(said.text));
         let is_turn = match message {
-            _ if is_step || given.is_empty() || sends_on => false,
+            _ if is_step || given.is_empty() => false,
             _ if !is_inner => true,
             Some(message) if !self.inside.contains(&span.key.span) && !self.turns.is_in_tool(span) => {
                 self.is_said_anew(span, message)
@@ -407,11 +390,10 @@ impl History {
         if let Some(answer) = gave.last().filter(|said| is_asked && said.kind() == Kind::Assistant) {
             self.turns.answers_above(span).for_each(|turn| self.shown.withdraw(turn, answer.text));
         }
-        if message.is_some() && !gave.is_empty() && !sends_on {
+        if message.is_some() && !gave.is_empty() {
             self.turns.answers(span);
         }
         let answer = self.doubt(span, gave, unless, is_asked);
-        self.echo = answer.zip(output).filter(|_| output == input && span.parent.is_some());
         if let Some(message) = message {
             if is_turn {
                 self.turns.begin(span, message);

@@ -231,11 +231,12 @@ impl<'a> Reader<'a> {
         }
         let is_envelope = own.is_some() || sort.is_empty() && (role.is_some() || !outer.is_item);
         let is_bare = place.is_in_message && is_envelope && object.has_only(&[LABELS]);
+        let is_part = outer.is_in_message && own.is_some() && role.is_none() && sort != "tool";
         let read = match place.kind {
             Kind::ToolCall => self.call(&object, outer.is_listed),
             Kind::ToolResult if object.any(RESULTS).is_some() && !has_results(&object) => Some(Self::result(&object)),
             // A part may leave out that its tool gave nothing.
-            Kind::ToolResult if own.is_some() && role.is_none() && !is_bare && object.has_only(&[LABELS, NAMES]) => {
+            Kind::ToolResult if is_part && !is_bare && object.has_only(&[LABELS, NAMES]) => {
                 Some(Some(Piece::new(Kind::ToolResult, "").named(&object.text(NAMES))))
             }
             _ => self.holder(&object, place),

@@ -118,12 +118,14 @@ fn wrapped_result<'a>(json: &'a str, tool: &str) -> Option<&'a str> {
     let mut object = Object::new(json);
     // Those of ADK and of LlamaIndex.
     if object.text(&["name"]) == tool && object.has_only(&[&["id", "name", "response"]]) {
-        return object.any(&["response"]).filter(|it| it.starts_with('{'));
+        return object
+            .any(&["response"])
+            .filter(|it| it.starts_with('{') && object.get(&["id"]).is_none_or(|id| id.starts_with('"')));
     }
     if object.text(&["tool_name"]) == tool
         && object.has_only(&[&["blocks", "tool_name", "raw_input", "raw_output", "is_error"]])
     {
-        return object.get(&["blocks"]);
+        return object.get(&["blocks"]).filter(|_| object.get(&["is_error"]) != Some("true"));
     }
     if let Some(output) =
         object.get(&["output"]).filter(|_| object.has_only(&[&["output", "kwargs", "type", "lc", "id"]]))
