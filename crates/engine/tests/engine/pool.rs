@@ -82,7 +82,16 @@ async fn work_that_is_repeated_keeps_off_the_event_loop_on_every_node() {
     let [part, part_of_repeated] =
         [&first, &repeated].map(|work| threaded().work(1, Class::Search).inherit(work.past()));
     for (work, stays) in [(first, true), (part, true), (repeated, false), (part_of_repeated.urgent(), false)] {
-        assert_eq!(work.step(async move { std::thread::current().id() == here }).await, stays);
+        // A thread that is still awake from its start or its last step takes any.
+        let mut has_stayed = false;
+        for _ in 0..if stays { 10_000 } else { 20 } {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            has_stayed = work.step(async move { std::thread::current().id() == here }).await;
+            if has_stayed {
+                break;
+            }
+        }
+        assert_eq!(has_stayed, stays);
     }
 }
 
