@@ -7,7 +7,7 @@
 **Cause.** Since [bug 591](bug-591-wrong-date-erases-a-mended-segment.md) such a segment stays for its probation, and the check for resends probes keys that the commit will reject anyway.
 
 **Fix** (`duplicates/mod.rs`). If that check meets a missing or corrupt object, it is made again without the keys below the team's newest cutoff. The part names that cutoff, and its commit is stale if the cutoff has gone back.
-A flush, a backup and a restore no longer count a wholly expired segment as a loss (`View::hides`). They still copy it and list it, so it can be put back if the date was wrong.
+A flush, a backup and a restore no longer count a wholly expired segment as a loss, [with two exceptions](bug-622-backup-under-a-wrong-date.md). They still copy it and list it, so it can be put back if the date was wrong.
 
 **Turned down.** Dropping such a segment once it has failed anew, as for annotations, would lose spans under a wrong date.
 

@@ -42,7 +42,7 @@ use super::{
     deed::{Deed, Stage, Title},
     endpoints::{self, Fit, MARK},
     epochs,
-    restore::{losses, outdated_groups, views},
+    restore::{expired::Expired, losses, outdated_groups, views},
 };
 use crate::{
     StartError,
@@ -102,7 +102,9 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     };
     let checkpoints = checks.keeping(copier.copy_groups(&run.earlier)).await?;
     let needed: BTreeSet<_> = views(&checkpoints).flat_map(View::objects).map(|object| object.id).collect();
-    let losses = outdated_groups(&copier.outdated) + &losses(&checkpoints, &(&needed - &copier.present));
+    let lacking = &needed - &copier.present;
+    let expired = Expired::among(&checkpoints, &lacking, now).without_those_in((to, &own), &checkpoints).await?;
+    let losses = outdated_groups(&copier.outdated) + &losses(&checkpoints, &(&lacking - &expired.0));
     if !losses.is_empty() && !without_damaged {
         return Err(StartError::Mismatch(format!(
             "the bucket is not whole, so any earlier backup stays as it was.{losses}\n\
@@ -133,11 +135,12 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     let not_read = checks.not_read(views(&checkpoints).flat_map(View::objects).filter(|it| trusted.contains(&it.id)));
     let spans = views(&checkpoints).flat_map(|view| view.segments.values()).map(|sealed| sealed.segment.standing);
     Ok(format!(
-        "The backup holds {} teams with their keys, and about {} spans. {}{}{losses}{kept}",
+        "The backup holds {} teams with their keys, and about {} spans. {}{}{}{losses}{kept}",
         views(&checkpoints).count(),
         spans.map(u64::from).sum::<u64>(),
         copier.summary(),
         not_read.map(|line| line + " A run without `--recheck` would find any that have decayed.").unwrap_or_default(),
+        expired.line(),
     ))
 }
 

@@ -4,6 +4,7 @@
 //! its checkpoint, and then reads the deed before it deletes anything or reports success. So one of them always sees the
 //! other. Nothing of the old cluster is changed until the new one has formed, so an undo is only one more deed.
 
+pub(super) mod expired;
 mod reading;
 
 use std::{collections::BTreeSet, fmt::Write, sync::Arc};
@@ -63,11 +64,12 @@ pub async fn restore(store: &Store, secret: &str, seed: [u8; 32], asked: Restore
 pub async fn check_share(store: &Store, share: Share, random: u64, now: u64) -> Result<String, StartError> {
     let deed = Deed::required(store, false).await?;
     let reading = Reading::new(store, &deed.title.origin().charter, random, now).await?.only(share);
-    let read = reading.read(true).await?;
+    let mut read = reading.read(true).await?;
+    let expired = read.pass_over_expired(now);
     reading.store_checks().await?;
     match read.losses() {
         losses if losses.is_empty() => {
-            Ok(format!("This share of the bucket is whole.{}", reading.not_read(&read.checkpoints)))
+            Ok(format!("This share of the bucket is whole.{expired}{}", reading.not_read(&read.checkpoints)))
         }
         losses => Err(StartError::Mismatch(format!("this share of the bucket is not whole.{losses}"))),
     }
@@ -237,16 +239,18 @@ struct Examined {
 }
 
 async fn examine(reading: &Reading<'_>, asked: Restore, now: u64) -> Result<Examined, StartError> {
-    let found = reading.read(asked.confirmed).await?;
+    let mut found = reading.read(asked.confirmed).await?;
+    let expired = if asked.without_damaged { String::new() } else { found.pass_over_expired(now) };
     let (losses, read) = (found.losses(), found.checkpoints);
     let mut checkpoints = read.clone();
     for (view, _) in checkpoints.iter_mut().flatten().flat_map(|kept| &mut kept.teams) {
-        leave_out(view, &found.damaged, asked.without_damaged);
+        leave_out(view, &found.damaged);
         if asked.without_retention {
             Arc::make_mut(&mut view.settings).keep_as_long(None, 0, (view.sequence, 0));
         }
     }
-    let report = format!("{}{}{}{losses}", summary(&checkpoints), expiring(&checkpoints, now), reading.not_read(&read));
+    let report =
+        format!("{}{expired}{}{}{losses}", summary(&checkpoints), expiring(&checkpoints, now), reading.not_read(&read));
     if !losses.is_empty() && !asked.without_damaged {
         return Err(StartError::Mismatch(format!(
             "the bucket is not whole, and nothing was changed.\n{report}\n\
@@ -313,16 +317,14 @@ pub(super) fn outdated_groups(groups: &BTreeSet<u32>) -> String {
     groups.iter().map(line).collect()
 }
 
-/// A line for each loss that the damage means. A directory is none, since the nodes make it again. Nor is a segment that
-/// has expired.
+/// A line for each loss that the damage means. A directory is none, since the nodes make it again.
 pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128>) -> String {
     let mut lines = String::new();
     for (group, _) in checkpoints.iter().enumerate().filter(|(_, checkpoint)| checkpoint.is_none()) {
         _ = write!(lines, "\nLedger group {group} has no whole checkpoint, so any teams that it had are lost.");
     }
     let segments = views(checkpoints).flat_map(|view| view.segments.values().map(move |sealed| (view, sealed)));
-    let lost: Vec<_> =
-        segments.filter(|(view, sealed)| damaged.contains(&sealed.id()) && !view.hides(sealed.id())).collect();
+    let lost: Vec<_> = segments.filter(|(_, sealed)| damaged.contains(&sealed.id())).collect();
     if !lost.is_empty() {
         let spans: u64 = lost.iter().map(|(_, sealed)| u64::from(sealed.segment.standing)).sum();
         _ = write!(lines, "\nAnother {} segments, with about {spans} spans, are missing or corrupt:", lost.len());
@@ -353,9 +355,8 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 }
 
 /// Takes objects out of a view. Marks that may involve their copies are repaired as after any other loss.
-/// A segment that has expired stays unless the operator `gives_up` what is damaged, since the date may be wrong.
-fn leave_out(view: &mut View, damaged: &BTreeSet<u128>, gives_up: bool) {
-    let objects = view.objects().filter(|object| damaged.contains(&object.id) && (gives_up || !view.hides(object.id)));
+fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
+    let objects = view.objects().filter(|object| damaged.contains(&object.id));
     let objects =
         Vec::from_iter(objects.map(|part| view.directory_with(part.id).map_or(part, |whole| whole.object).id));
     let mut lost = BTreeSet::new();

@@ -11,7 +11,7 @@ use tidewrack_index::Object;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{losses, outdated_groups, views};
+use super::{expired::Expired, losses, outdated_groups, views};
 use crate::{
     bucket::{
         Charter,
@@ -67,6 +67,13 @@ pub(super) struct Read {
 }
 
 impl Read {
+    /// Takes the segments that have expired out of the damage, and returns a line about them.
+    pub fn pass_over_expired(&mut self, now: u64) -> String {
+        let expired = Expired::among(&self.checkpoints, &self.damaged, now);
+        self.damaged = &self.damaged - &expired.0;
+        expired.line()
+    }
+
     pub fn losses(&self) -> String {
         outdated_groups(&self.outdated) + &losses(&self.checkpoints, &self.damaged)
     }

@@ -1,9 +1,14 @@
 //! A date that every clock has wrong at a start hides spans, but only until it is put right.
 
 use object_store::ObjectStoreExt;
+use tidewrack_cluster::{Backup, Restore, StartError, backup_as, restore_asking};
 
 use super::*;
-use crate::{bucket::Bucket, spans::trace};
+use crate::{
+    bucket::Bucket,
+    spans::{EPOCH, trace},
+    world::SECRET,
+};
 
 impl World {
     async fn start_40_days_ahead(&self) {
@@ -45,6 +50,20 @@ impl World {
             let bytes = copy.objects().get(&object.location).await.unwrap().bytes().await.unwrap();
             self.bucket.objects().put(&object.location, bytes.into()).await.unwrap();
         }
+    }
+
+    fn seconds_on_day(&self, day: u32) -> u64 {
+        (Duration::from_nanos(EPOCH) + self.sim.now() + DAY * day).as_secs()
+    }
+
+    async fn back_up_on_day(&self, day: u32, to: &Bucket) -> Result<String, StartError> {
+        let asked = Backup { without_damaged: false, recheck: u64::MAX, now: self.seconds_on_day(day), nodes: None };
+        backup_as(&self.bucket.store(None), &to.store(None), 1, asked).await
+    }
+
+    async fn restore_on_day(&self, day: u32, bucket: &Bucket) -> Result<String, StartError> {
+        let asked = Restore { confirmed: true, ..Default::default() };
+        restore_asking(&bucket.store(None), SECRET, [1; 32], asked, &[], self.seconds_on_day(day)).await
     }
 
     async fn seal_and_merge(&self) {
@@ -208,20 +227,43 @@ fn a_lost_or_corrupt_segment_of_spans_that_expired_in_a_stop_blocks_nothing() {
             assert_eq!(world.offer(&[finished(span(1)), future]).await, 1);
             world.flush().await;
             let copy = Bucket::new(world.sim.rng());
-            tidewrack_cluster::backup(&world.bucket.store(None), &copy.store(None), 1, false).await.unwrap();
+            assert!(world.back_up_on_day(0, &copy).await.is_err());
+            assert!(world.back_up_on_day(40, &copy).await.unwrap().contains("1 missing or corrupt segments"));
+            assert!(world.restore_on_day(0, &copy).await.is_err());
+            assert!(world.restore_on_day(40, &copy).await.unwrap().contains("1 missing or corrupt segments"));
 
             // Nothing has given it up.
             world.put_all_back(&sound).await;
             world.put_the_date_right();
             wait(20_000).await;
             assert_eq!(world.retained().await, [span(1), future]);
-            let restored = world.restore("r", copy, false).await;
+            let restored = World::new(&world.sim, "r", 1, calm(), copy);
+            restored.clients.inherit_keys(&world.clients);
             restored.put_all_back(&sound).await;
             restored.restart_all().await;
             wait(20_000).await;
             assert_eq!(restored.retained().await, [span(1), future]);
         });
     }
+}
+
+#[test]
+fn a_backup_under_a_wrong_date_keeps_the_last_copy_of_a_lost_segments_spans() {
+    play(1, calm(), async |world| {
+        world.retain_days(&world.any(), Some(30)).await;
+        for id in [1, 2] {
+            world.offer(&[span(id)]).await;
+            world.flush().await;
+        }
+        let copy = Bucket::new(world.sim.rng());
+        world.back_up_on_day(0, &copy).await.unwrap();
+        world.seal_and_merge().await;
+        world.lose_all_objects().await;
+        world.start_40_days_ahead().await;
+        world.flush().await;
+        assert!(world.back_up_on_day(40, &copy).await.is_err());
+        assert_eq!(world.restore("r", copy, false).await.retained().await, [span(1), span(2)]);
+    });
 }
 
 #[test]
@@ -345,8 +387,8 @@ fn a_first_retention_after_a_restore_under_a_wrong_date_erases_nothing() {
         world.offer(&[aged(1, 31), span(2)]).await;
         world.flush().await;
         world.sim.power_loss(&world.any().addr);
-        let asked = tidewrack_cluster::Restore { confirmed: true, ..Default::default() };
-        tidewrack_cluster::restore(&world.bucket.store(None), crate::world::SECRET, [1; 32], asked).await.unwrap();
+        let asked = Restore { confirmed: true, ..Default::default() };
+        tidewrack_cluster::restore(&world.bucket.store(None), SECRET, [1; 32], asked).await.unwrap();
         let restored = World::new(&world.sim, "r", 1, calm(), world.bucket.clone());
         restored.clients.inherit_keys(&world.clients);
         restored.restart_on_day(0, 40).await;
