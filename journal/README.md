@@ -684,6 +684,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [619](bug-619-each-tick-emptied-the-line.md) | Updates that only waited in a long line were refused |
 | [620](bug-620-fast-clock-after-a-restore.md) | After a restore, a clock that was two minutes fast brought back all expired spans |
 | [621](bug-621-old-date-after-a-restore.md) | After a restore, clocks that went back lost an annotation |
+| [622](bug-622-backup-under-a-wrong-date.md) | Under a wrong date, a backup deleted the last copy of a lost segment's spans |
 | [625](bug-625-calls-twice-inside-trace.md) | A `@call` inside `TRACE` counted twice, whatever the time range |
 | [626](bug-626-calls-twice-under-openinference.md) | Calls counted twice under two instrumentations of OpenInference |
 | [627](bug-627-transcript-doubles-wrapped-tools.md) | A transcript had the tools of LangChain, ADK and LlamaIndex twice |
