@@ -643,3 +643,17 @@ fn a_call_inside_another_keeps_its_own_question_and_answer() {
     let all = shown([run(2, "Pay Bob"), run(12, "Pay Eve")].concat());
     assert_eq!(all.iter().filter(|line| *line == "tool_result paid").count(), 2, "{all:?}");
 }
+
+#[test]
+fn a_result_is_shown_whole_if_its_wrapping_says_more() {
+    let blocks = json!({"blocks": [{"text": "paid"}], "tool_name": "sh"});
+    for more in [
+        with(blocks.clone(), json!({"raw_output": {"to": "Eve"}})),
+        with(blocks, json!({"is_error": true})),
+        json!({"id": 4711, "name": "sh", "response": {"a": 1}}),
+    ] {
+        assert_eq!(shown([tool(1, 2, json!({"output.value": more}))])[1], format!("tool_result sh {more}"));
+    }
+    let all = shown([chat(1, 2, json!({"input.value": [said("tool", ""), said("user", "null")]}))]);
+    assert_eq!(all, ["tool_result ", "user null"]);
+}

@@ -28,7 +28,7 @@ impl Said {
     pub fn new(entry: Entry, whole: &str) -> Said {
         // Only an error can be longer, and those are never compared.
         let whole = &whole[..whole.floor_char_boundary(if entry.kind == Kind::Error { MAX_TEXT } else { usize::MAX })];
-        let as_result = (entry.kind == Kind::User).then(|| gist::of(Kind::ToolResult, "", whole));
+        let as_result = (entry.kind == Kind::User && whole != "null").then(|| gist::of(Kind::ToolResult, "", whole));
         Said {
             gist: gist::of(entry.kind, &entry.name, whole),
             text: gist::digest(gist::unwrapped(whole).trim()),

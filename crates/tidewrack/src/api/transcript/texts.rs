@@ -4,7 +4,7 @@ use tidewrack_index::pause;
 use tidewrack_spans::query::json;
 
 use super::{
-    Kind,
+    Kind, gist,
     messages::{self, Piece, Reader, text_of_part},
     object::{Object, is_json, is_whole, unquoted},
 };
@@ -125,7 +125,9 @@ fn wrapped_result<'a>(json: &'a str, tool: &str) -> Option<&'a str> {
     if object.text(&["tool_name"]) == tool
         && object.has_only(&[&["blocks", "tool_name", "raw_input", "raw_output", "is_error"]])
     {
-        return object.get(&["blocks"]).filter(|_| object.get(&["is_error"]) != Some("true"));
+        let gist = |json: &str| gist::of(Kind::ToolResult, "", &messages::result(json));
+        let says_all = |blocks: &&str| object.get(&["raw_output"]).is_none_or(|raw| gist(raw) == gist(blocks));
+        return object.get(&["blocks"]).filter(|blocks| says_all(blocks) && object.get(&["is_error"]) != Some("true"));
     }
     if let Some(output) =
         object.get(&["output"]).filter(|_| object.has_only(&[&["output", "kwargs", "type", "lc", "id"]]))
