@@ -7,7 +7,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import bug, expect, missed, takes, wait
+from rig import expect, missed, takes, wait
 from rig.files import flip_bit, holding, matches
 from rig.otlp import request, span
 from rig.proxies import StoreProxy
@@ -69,7 +69,6 @@ def test_a_version_that_lost_to_a_lost_one_stands(rig, alone):
     lose_the_winner(*apart(new_site(rig), FOUR_HOLDERS), alone)
 
 
-@bug(443)
 @takes(45)
 def test_a_version_that_lost_stands_if_the_winner_is_lost_after_its_seal(rig):
     site, key = apart(new_site(rig, "--seal-after", "20s"), range(3, 6))

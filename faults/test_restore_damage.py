@@ -5,7 +5,7 @@ import re
 import shutil
 import time
 
-from rig import bug, expect, takes, wait
+from rig import expect, takes, wait
 from rig.api import ADMIN
 from rig.otlp import SECOND, batch, span
 from test_backups import decay
@@ -37,7 +37,6 @@ def test_an_older_checkpoint_does_not_pass_for_a_corrupt_one(rig):
         expect(b"group 0 is corrupt" in site.must(*command, "--without-damaged"), f"{command[0]} does not name it")
 
 
-@bug(491)
 @takes(15)
 def test_a_checkpoint_that_arrived_damaged_as_its_leader_died_needs_no_option(rig):
     site = rig.single(flags=["--ledger-groups", 1], latency="0", fail=0)

@@ -15,7 +15,7 @@ The report proposed a look before journals are dropped. That is too late: the le
 
 **Cost.** Up to four HEAD requests for each segment and checkpoint, beside the warming of caches. If one node reaches the bucket and several don't, nothing is sealed: that looks just like a failover which only that node has seen.
 
-**Left.** If most nodes, or a single one, are led to the replica, the cluster moves there. Nothing tells that from an intended failover.
+**Left.** If most nodes, or a single one, are led to the replica, the cluster moves there. Nothing was built for that: the nodes get the same answers as in an intended failover, where they must go on sealing. Holders could outlast a return only by never dropping an extent.
 A node also goes by its own word beside a single sick one. Without that, a flush failed with one node down and another without the bucket, which had worked.
 
 **What is left** shows in the test that is expected to fail in the simulation's `restores/copies/replicas.rs`.

@@ -22,6 +22,6 @@ The first fix had two gaps. `--without-damaged` switched the second check off, w
 
 **Cost.** With several URLs, two more reads of each in a round, and one more write for each that a checkpoint has new objects at. Copies that were taken while the cluster ran may need `--unshared`.
 
-**Left.** Nodes of 0.3.0 answer and write only at the first endpoint. A backup to a list that mixes a backup and its plain copy is noticed only once either has had a run since the copy. A group with no checkpoint at all at the first endpoint counts as damaged, and not as a sign of a mixed list.
+**Left.** Nodes of 0.3.0 answer and write only at the first endpoint. A backup to a list that mixes a backup and its plain copy is noticed only once either has had a run since the copy. Until then the two are equal byte for byte, so no check could tell that list from one in which a bucket has moved. A group with no checkpoint at all at the first endpoint counts as damaged, and not as a sign of a mixed list.
 
 **What is left** shows in the test that is expected to fail in the simulation's `restores/records.rs`.

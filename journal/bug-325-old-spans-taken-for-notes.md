@@ -8,7 +8,8 @@
 
 **Fix** (`spans/src/note.rs`). A note must also have the [start that follows from its trace](bug-317-span-replaces-a-note.md), as every real one has.
 
-**What stays.** A segment with such a span that 0.3.0 itself has sealed or merged is recorded as one of notes, and searches for spans pass over it. New spans with those times are still rejected, since 0.3.0 may be among the nodes.
+**What stays.** A segment with such a span that 0.3.0 itself has sealed or merged is recorded as one of notes, and searches for spans pass over it.
+Its record does not tell it from a real one, so a fix would have to index every segment of notes from 0.3.0 anew. That was not built: it takes a span with one exact end in 1970 and a start after 2262. New spans with those times are still rejected, since 0.3.0 may be among the nodes.
 
 **Cost.** A hash for each row with those times.
 

@@ -8,7 +8,7 @@
 
 **Fix.** The reader says whether it has passed one over (`bucket/charter.rs`). `restore` and `backup` name that as a loss, and go on only with `--without-damaged`. `backup` first waits for the nodes to mend it.
 
-**Cost.** If the last leader died while its checkpoint arrived damaged, nothing is lost, and yet the restore needs that option. The bucket can't tell the two apart.
+**Cost.** If the last leader died while its checkpoint arrived damaged, nothing was lost, and yet the restore needed that option. That is [bug 491](bug-491-restore-needs-an-option-after-a-damaged-upload.md).
 
 **Test.** `an_older_checkpoint_does_not_pass_for_a_corrupt_one` in `faults/test_restore_damage.py`, which fails on 0.3.0.
-A scenario in `damage.rs` required the silent fallback. It now requires the refusal, and the same spans as before with that option.
+A scenario in `damage.rs` required the silent fallback. It now requires the refusal unless the bucket shows that nothing has relied on the corrupt one.

@@ -16,7 +16,11 @@ A mark that names the winner was considered and not tried: segments and the chec
 it copies its losers to the lost and found as replayed and cleared (`worker/losers.rs`). Giving up a batch makes them due, and otherwise they leave with the last seal. That uses only commands of 0.3.0.
 Until then each of the team's requests costs a receipt, and the copy may have spans that arrived for a deleted trace.
 
-**Left.** If most of the winner's holders are lost only after that seal, no node holds the loser any more, and it is gone. The report of `accept-loss` counts the winner's batch as given up.
-Copying the losers at every seal would close that, and was weighed but not built. The ledger does not tell a loser from an exact resend, so any team that retries would pay an upload for each seal and a receipt for each request, and its deletions would wait for those copies.
+**Third fix.** The loser was still gone if the winner's holders were lost only after that seal. Copying all losers at every seal would have made any team that retries pay, since a commit's marks don't tell a loser from an exact resend.
+But the ledger knows each unsealed copy that stands. So the seal asks it (`Query::EndsElsewhere`), and copies just the losers that a later end in another extent has beaten. A restore from between the two seals brings them back too.
 
-**Test.** `test_a_version_that_lost_to_a_lost_one_stands_if_it_is_not_sealed` in `faults/test_left_behind.py`. Its bucket refuses seals. `test_a_version_that_lost_to_a_lost_one_stands` lets them through. `…_if_the_winner_is_lost_after_its_seal` is expected to fail.
+**Cost.** A query in format 6. A seal with losers or resends reads their records again, if the team has another extent. One that copies any takes an upload longer, and the team's requests then need receipts until the winner's extent is sealed.
+
+**Left.** Release 0.3.0 can't answer that query, so the third fix needs the raise. Nor is it answered while a team is being repaired after a loss.
+
+**Tests.** `losses/losers.rs` in the simulation, and the three `test_a_version_that_lost_…` in `faults/test_left_behind.py`. `faults/scripts/loser_is_dropped_at_its_seal_in_format_5.py` is expected to fail.

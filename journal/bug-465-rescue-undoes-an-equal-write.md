@@ -12,8 +12,8 @@
 
 **Cost.** After a restore or loss, the first resend of an older span costs as much as an update.
 
-**Left.** It changes what a commit does, so it holds only once the format is raised.
+**Second fix** (`ledger/rescued.rs`). That changes what a commit does, so it needs the raise. Until then the gateway has its part say that such a sealed copy has other content. Both releases then take the resend for an update.
 
-**Test.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`.
+**Left.** Before the raise it does not help if a node of 0.3.0 takes the request, or if the equal copy is a rescue's or was unsealed at an accepted loss.
 
-**What is left** shows in `faults/scripts/rescue_in_format_5_undoes_a_write_that_equals_the_backup.py`, which is expected to fail.
+**Tests.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`, and `faults/scripts/rescue_in_format_5_undoes_a_write_that_equals_the_backup.py`.

@@ -1,14 +1,18 @@
-# Bug 491: A restore needs `--without-damaged` though nothing is lost
+# Bug 491: A restore needed `--without-damaged` though nothing was lost
 
 **Found by** seed 2485, one of 500 new seeds of the simulation at commit `67f5e32d`. It was not tried on real processes.
 
-**How it shows.** The store damages uploads, and the bucket is copied just as a checkpoint has arrived damaged. `restore` refuses it, though the checkpoint before has all that was flushed.
+**How it showed.** The store damaged uploads, and the bucket was copied just as a checkpoint had arrived damaged. `restore` refused it, though the checkpoint before had all that was flushed.
 
-**Cause.** It is the cost of the fix of [bug 441](bug-441-restore-passes-a-corrupt-checkpoint.md), which stays since that bug lost flushed spans. Nothing in the bucket says whether a flush has relied on a checkpoint.
+**Cause.** It was the cost of the fix of [bug 441](bug-441-restore-passes-a-corrupt-checkpoint.md). Nothing in the bucket said whether a flush had relied on a checkpoint.
 
-**Open.** The objects' dates were weighed as evidence, but a plain copy of a bucket changes them. A leader could record the number that it has relied on, and that was weighed but not built.
-The record would have to land after the checkpoint is read back and before any flush or revocation returns, so each of those would wait for one more put, and each checkpoint cost a put and a deletion more.
-That would spare an option in the moment between a damaged upload and its repair, where the refusal loses nothing.
+**Fix** (`bucket/charter.rs`). Once a leader has seen its checkpoint whole, and before anything relies on that, it writes the empty record `relied/{group}/{number}`. A corrupt checkpoint is passed over in silence only if the group has such a record, and none is later than the checkpoint that is taken.
+So a missing record gives a refusal, and one that lands late changes nothing. The put runs beside the looks that follow a checkpoint anyway, so a flush takes no round trip more.
 
-**Test.** `test_a_checkpoint_that_arrived_damaged_…` in `faults/test_restore_damage.py` is expected to fail. Seed 33 met it in CI. The random runs required a restore to pass over a corrupt checkpoint in silence, which is bug 441 and against the manual.
-They now require a refusal that names just the checkpoints which the store has damaged, give the option, and make the same checks of the restored spans.
+**Turned down.** The objects' dates, which a plain copy of a bucket changes. One record that is written over, or one that marks an upload as unconfirmed: a late put of either would bring bug 441 back.
+
+**Cost.** A put and a deletion for each checkpoint, in format 6.
+
+**Left.** Before the raise there are no records, since a leader of 0.3.0 would rely on a checkpoint without one. The option is still needed then, and until a group's first record.
+
+**Tests.** `test_a_checkpoint_that_arrived_damaged_…` in `faults/test_restore_damage.py`. In the simulation, `a_restore_notices_a_lost_checkpoint_…` and `no_late_write_makes_an_older_checkpoint_pass_…` in `damage.rs`. The random runs now restore such a bucket without the option.

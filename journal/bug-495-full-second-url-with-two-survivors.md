@@ -12,6 +12,6 @@
 
 **Test.** `faults/scripts/full_second_url_stops_a_loss_with_two_survivors.py`.
 
-**Left.** A survivor of 0.3.0 looks at every endpoint, so the command is refused until that node runs this release.
+**Left.** A survivor of 0.3.0 looks at every endpoint, so the command is refused until that node runs this release. That release can't be changed, and to pass over its answer would let in a node whose bucket is a copy.
 
 **What is left** shows in `faults/scripts/full_second_url_stops_a_loss_with_a_survivor_of_the_last_release.py`, which is expected to fail.

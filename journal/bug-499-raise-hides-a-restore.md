@@ -12,6 +12,6 @@
 
 **Test.** `a_bucket_of_a_later_format_is_no_outage` in the simulation, and `faults/scripts/raise_hides_a_restore_from_paused_nodes.py`.
 
-**Left.** A node of 0.3.0 whose machine is suspended or cut off during the raise looks like one that is gone. If a majority of them come back, they serve until they are stopped.
+**Left.** A node of 0.3.0 whose machine is suspended or cut off during the raise looks like one that is gone, and to wait for it would forbid the raise after any real loss. If a majority of them come back, they serve until they are stopped.
 
 **What is left** shows in `faults/scripts/raise_hides_a_restore_from_a_node_that_is_out_of_reach.py`, which is expected to fail.

@@ -11,6 +11,6 @@ Having an import change the stage was rejected, since a node of 0.3.0 would appl
 
 **Cost.** All of the team's searches get a 503 between those two commands. An object with discarded spans is first written again, so that no loss brings those back. That can take 10 seconds more.
 
-**Left.** Spans that an operator imports still leave the bucket before their seal. A span that is discarded between a replay and its seal comes back if batches are given up then.
+**Left.** Spans that an operator imports still leave the bucket before their seal, and are then as safe as any that a client sends. Keeping their object would bring its discarded spans back after a loss, so that was not done. A span that is discarded between a replay and its seal comes back if batches are given up then.
 
-**Test.** `an_unchecked_span_stays_in_the_bucket_…` in the simulation's `losses/listed.rs`.
+**Test.** `an_unchecked_span_stays_in_the_bucket_…` in the simulation's `losses/listed.rs`. `an_imported_span_stays_in_the_bucket_…` is expected to fail.

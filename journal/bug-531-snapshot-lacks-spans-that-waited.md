@@ -10,7 +10,7 @@
 
 **Cost.** A new command in format 6. The team's cursors expire at such a replay.
 
-**Left.** It still shows until the format is raised, since commands must apply as in 0.3.0. At first it also did if an operator imported the spans before the leader replayed them. Such an import now raises the horizon too.
+**Left.** It still shows until the format is raised, since commands must apply as in 0.3.0. There only time and a new epoch raise the horizon, and a node's own memory of the replay would not bind the others, so nothing was built. At first it also did if an operator imported the spans before the leader replayed them. Such an import now raises the horizon too.
 
 **Test.** `a_snapshot_from_before_the_…` in the simulation's `losses/listed.rs`.
 

@@ -10,7 +10,8 @@
 
 **Cost.** A new claim in format 6.
 
-**Left.** Until the format is raised they are still listed as conflicts.
+**Left.** Until the format is raised they are still listed as conflicts, and an import that names them saves them. No claim of format 5 has a bound, and one without would undo a client's update from during the command.
+The command could wait for the replay and then import them with its bound. That was not built, since it would have to wait out the team's repair.
 
 **Test.** `an_update_behind_a_rotten_record_stands_…` in the simulation's `losses/rot.rs`. None has a client update the same span during the command.
 

@@ -12,6 +12,6 @@
 
 **Cost.** A new call in format 6. While a holder is down and another lacks a record, a seal with losers copies them in vain.
 
-**Left.** If most holders' copies rot unnoticed and the rest are lost, that is what [bug 443](bug-443-loser-of-a-lost-version.md) has left.
+**Left.** Before format 6 the loser is gone if most holders' copies rot unnoticed and the rest are lost. From then on [it is kept whatever they say](bug-443-loser-of-a-lost-version.md).
 
 **Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and `a_seal_keeps_a_loser_…` in the simulation, which has not been run without the second fix.

@@ -10,6 +10,6 @@
 
 **Turned down.** Adding later deletions to the seal would hide the trace, but report text as erased that the journals still have.
 
-**Cost.** While a fresh seal's segment is missing, all later deletions of its team stay pending, and not only those of its traces.
+**Cost.** While a fresh seal's segment is missing, all later deletions of its team stay pending, and not only those of its traces. The segment's directory can't narrow that, since the extent also has spans that never stood, and those of the seal's other segments.
 
-**Test.** `faults/scripts/kept_extent_gives_out_a_deleted_trace.py`, which fails without the fix.
+**Test.** `faults/scripts/kept_extent_gives_out_a_deleted_trace.py`, which fails without the fix. `a_missing_segment_of_a_fresh_seal_…` in the simulation's `deletions/erasure.rs` shows the cost, and is expected to fail.

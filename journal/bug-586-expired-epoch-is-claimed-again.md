@@ -8,8 +8,8 @@
 
 **Fix.** The last epoch is the greater of the records' and the checkpoints' (`bucket/epochs.rs`). That serves restores, losses, backups and clean stops alike.
 
-**What is left.** An epoch that no checkpoint has yet depends on its record.
+**What is left.** An epoch that no checkpoint has yet depends on its record. That lasts from the claim until the cluster's first checkpoint, and no other object has the number meanwhile.
 
 **Cost.** One more listing wherever the epoch is looked up, and the deed is read first unless the node runs already ([bug 617](bug-617-no-clean-stop-with-a-slowish-bucket.md)).
 
-**Test.** `faults/scripts/restore_claims_an_expired_epoch_again.py`, which fails without the fix.
+**Test.** `faults/scripts/restore_claims_an_expired_epoch_again.py`, which fails without the fix. `an_epoch_without_a_checkpoint_…` in the simulation's `restores/records.rs` is expected to fail.

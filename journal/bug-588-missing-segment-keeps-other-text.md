@@ -12,6 +12,6 @@
 
 **Cost.** Format 6, and about 200 bytes of the ledger for each such swap.
 
-**Left.** The guess remains before format 6, and for garbage that the ledger does not remember, such as a failed job's.
+**Left.** The guess remains before format 6, and for garbage that the ledger does not remember, such as a failed job's. A sweep can't tell that from an object whose swap has been forgotten, and deleting one of those could lose the last copy of its spans.
 
-**Tests.** `a_missing_segment_keeps_no_object_…` in the simulation's `deletions/erasure.rs`.
+**Tests.** `a_missing_segment_keeps_no_object_…` in the simulation's `deletions/erasure.rs`. `…_no_upload_of_a_failed_job` is expected to fail.

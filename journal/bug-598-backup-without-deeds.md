@@ -8,6 +8,8 @@
 
 **Fix** (`bucket/backup.rs`). A destination without deeds is taken if its checkpoints and runs are those of a backup of this cluster, and the run writes the deeds again.
 
-**Cost.** If the source is a backup without deeds too, it is still refused, since the two may be one.
+If the source is a backup without deeds too, the two may be one. So a token is written to each of the destination's URLs, and must show at none of the source's (`bucket/deedless.rs`).
 
-**Test.** `a_backup_without_its_first_records_is_updated_…` in the simulation's `restores/records.rs`.
+**Cost.** Those few requests, in that case alone.
+
+**Tests.** The two `a_backup_without_its_first_records_…` in the simulation's `restores/records.rs`.

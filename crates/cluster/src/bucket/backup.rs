@@ -80,7 +80,7 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     let Backup { without_damaged, recheck, now, nodes } = asked;
     let source = Deed::required(from, without_damaged).await?.title;
     let charter = if let Stage::Restoring(old) = source.stage { old.charter } else { source.charter };
-    let mut deed = claim(to, &charter, random).await?;
+    let mut deed = claim(from, to, &charter, random).await?;
     to.check_conditions().await?;
     let own = deed.title.charter.clone();
     let run = Run::begin(to, &own).await?;
@@ -203,7 +203,7 @@ async fn clear_away(
 
 /// Refuses any place but an empty one or another backup of this cluster, since objects will be deleted there. Returns the
 /// backup's deed.
-async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Deed, StartError> {
+async fn claim(from: &Store, to: &Store, source: &Charter, random: u64) -> Result<Deed, StartError> {
     let refusal = || {
         StartError::Mismatch(
             "the destination must be empty or an earlier backup of this cluster, with the same URLs in the same order, \
@@ -217,7 +217,7 @@ async fn claim(to: &Store, source: &Charter, random: u64) -> Result<Deed, StartE
     let deed = match Deed::read(to).await? {
         Some(deed) => deed,
         // Its deeds may have expired. The run writes them again.
-        None if source.may_be_backed_up_in(to).await? => {
+        None if source.may_be_backed_up_in(from, to, random).await? => {
             Deed { number: 0, format: tidewrack_format::OLDEST, title: Title::held(source.for_backup(random)) }
         }
         None => return Err(refusal()),
@@ -345,6 +345,7 @@ impl Copier<'_> {
                     revoked: newest.revoked,
                     resends: newest.resends,
                     common: newest.common,
+                    seals: Vec::new(),
                 });
             }
             obstacle = "its objects are replaced faster than they are copied".into();

@@ -1,6 +1,7 @@
 //! A cluster's identity, and the names of its records.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 
@@ -73,9 +74,38 @@ impl Charter {
         self.name(&format!("checkpoints/{group}/{number:020}"))
     }
 
+    fn reliance_name(&self, group: u32, number: u64) -> String {
+        self.name(&format!("relied/{group}/{number:020}"))
+    }
+
+    /// Says that a checkpoint has been seen whole. That comes before anything relies on it, so a later one without such a record
+    /// is no loss. Release 0.3.0 writes none, so there are none while it may lead.
+    pub async fn rely_on(&self, store: &Store, group: u32, number: u64) -> Result<(), StoreError> {
+        if tidewrack_format::current() < 6 {
+            return Ok(());
+        }
+        store.put_named(&self.reliance_name(group, number), Bytes::new()).await
+    }
+
+    pub async fn delete_checkpoint(&self, store: &Store, group: u32, number: u64) -> Result<(), StoreError> {
+        let (name, record) = (self.checkpoint_name(group, number), self.reliance_name(group, number));
+        // Only the highest record counts, so one that stays does no harm.
+        let record = OptionFuture::from((tidewrack_format::current() >= 6).then(|| store.delete_named(&record)));
+        futures::join!(store.delete_named(&name), record).0
+    }
+
     /// The numbers of a group's checkpoints, lowest first.
     pub async fn checkpoints(&self, store: &Store, group: u32) -> Result<Vec<u64>, StoreError> {
-        let names = store.list_named(&self.name(&format!("checkpoints/{group}/"))).await?;
+        self.numbers_in(store, &format!("checkpoints/{group}/")).await
+    }
+
+    /// Whether something may have relied on a later checkpoint than this one.
+    async fn may_have_passed(&self, store: &Store, group: u32, number: u64) -> Result<bool, StoreError> {
+        Ok(self.numbers_in(store, &format!("relied/{group}/")).await?.pop().is_none_or(|last| last > number))
+    }
+
+    async fn numbers_in(&self, store: &Store, folder: &str) -> Result<Vec<u64>, StoreError> {
+        let names = store.list_named(&self.name(folder)).await?;
         let mut numbers: Vec<u64> = names.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect();
         numbers.sort_unstable();
         Ok(numbers)
@@ -86,7 +116,7 @@ impl Charter {
         Ok(self.last_whole_checkpoint(store, group).await?.map(|(checkpoint, _)| checkpoint))
     }
 
-    /// The same, and whether one gave way to it.
+    /// The same, and whether one that matters gave way to it.
     pub(super) async fn last_whole_checkpoint(
         &self,
         store: &Store,
@@ -95,13 +125,18 @@ impl Charter {
         'listing: for _ in 0..LISTINGS {
             let (numbers, lacks_newest) = backup::runs::counted(store, self, group).await?;
             let (mut read, mut age) = (Ok(None), if lacks_newest { Age::Outdated } else { Age::Newest });
+            let newest = numbers.last().copied();
             for number in numbers.into_iter().rev() {
                 read = get_with_format(store, &self.checkpoint_name(group, number)).await;
                 match read {
                     Ok(None) => continue 'listing,
-                    Err(StoreError::Corrupt(_)) => age = Age::Outdated,
-                    _ => break,
+                    Err(StoreError::Corrupt(_)) => continue,
+                    Ok(_) if Some(number) < newest && self.may_have_passed(store, group, number).await? => {
+                        age = Age::Outdated
+                    }
+                    _ => {}
                 }
+                break;
             }
             // A backup that an upgrade overtakes must not store this in the earlier format.
             return Ok(read?

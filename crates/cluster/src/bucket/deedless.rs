@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use bytes::Bytes;
+use futures::future::try_join_all;
 use tidewrack_engine::{Store, StoreError};
 use tokio::time::sleep;
 
@@ -65,10 +67,25 @@ impl Charter {
         Ok(Occupant::of(store).await?.is_some_and(is_own))
     }
 
-    /// Whether those records show a backup of this cluster. If this too is a backup without deeds, they may be its own.
-    pub(super) async fn may_be_backed_up_in(&self, store: &Store) -> Result<bool, StoreError> {
+    /// Whether those records show a backup of this cluster in `to`. If this too is a backup without deeds, they may be its own.
+    pub(super) async fn may_be_backed_up_in(&self, from: &Store, to: &Store, random: u64) -> Result<bool, StoreError> {
         let is_made_up = *self == Self::without_secret(self.id, self.groups, None).for_backup(0);
-        Ok(!is_made_up && Occupant::of(store).await?.is_some_and(|it| it.id == self.id && it.is_backup))
+        Ok(Occupant::of(to).await?.is_some_and(|it| it.id == self.id && it.is_backup)
+            && !(is_made_up && self.shows_in(from, to, random).await?))
+    }
+
+    /// Whether a token that is written to an endpoint of `to` shows at one of `from`.
+    async fn shows_in(&self, from: &Store, to: &Store, random: u64) -> Result<bool, StoreError> {
+        let token = self.name(&format!("tokens/{random:016x}"));
+        for endpoint in to.each_endpoint() {
+            endpoint.put_named(&token, Bytes::new()).await?;
+            let seen = try_join_all(from.each_endpoint().map(async |other| other.has_named(&token).await)).await;
+            endpoint.delete_named(&token).await?;
+            if seen?.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The cluster that has taken this one's place, as the records beside the deeds show.

@@ -308,6 +308,7 @@ impl Bucket {
             return Ok(false);
         }
         old.delete_records(&self.store, "checkpoints/").await?;
+        old.delete_records(&self.store, "relied/").await?;
         old.delete_records(&self.store, "restored/").await.map(|()| true)
     }
 

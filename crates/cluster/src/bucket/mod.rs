@@ -26,6 +26,7 @@
 //! | `{cluster}/predecessor` | in format 3, the [`Charter`] that a restore replaced with this cluster's |
 //! | `{cluster}/restored/{group}` | the [`Checkpoint`] that a restored cluster's group starts from |
 //! | `{cluster}/checkpoints/{group}/{number}` | a [`Checkpoint`]; the highest number is the newest |
+//! | `{cluster}/relied/{group}/{number}` | nothing; it says that the checkpoint with this number was seen whole |
 //! | `{cluster}/fences/{group}/{epoch}` | the node that accepts a loss of the group's majority, and those that have answered it |
 //! | `{cluster}/reached/{group}` | at each endpoint but the first, the number of a checkpoint; see [`progress`] |
 //! | `{cluster}/reached/run` | the same in a backup, with the number of its last run |

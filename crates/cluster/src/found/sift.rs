@@ -4,10 +4,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
+use tidewrack_spans::SpanKey;
 
 use super::{
     expiry::{Expiry, Retentions, Terms},
-    notes::{KeyTag, Note, Noted, Print, Request},
+    notes::{KeyTag, Note, Noted, Print, Request, hash_of},
 };
 use crate::{
     Reason,
@@ -103,12 +104,22 @@ impl Sifted {
     }
 
     /// Chooses again without the spans that have these keys.
-    pub fn leaving_out(mut self, keys: &[tidewrack_spans::SpanKey]) -> Self {
-        let keys = BTreeSet::from_iter(keys.iter().map(super::notes::hash_of));
+    pub fn leaving_out(self, keys: &[SpanKey]) -> Self {
+        self.keeping(keys, false)
+    }
+
+    /// Chooses again among only those.
+    pub fn only(self, keys: &[SpanKey]) -> Self {
+        self.keeping(keys, true)
+    }
+
+    fn keeping(mut self, keys: &[SpanKey], named: bool) -> Self {
+        let keys = BTreeSet::from_iter(keys.iter().map(hash_of));
+        let leaves = |print: &mut Print| keys.contains(&print.key) != named;
         for Candidate { spans, limits, .. } in &mut self.candidates {
-            let left_out = spans.iter_mut().flat_map(|spans| spans.extract_if(.., |print| keys.contains(&print.key)));
-            limits.extend(left_out.map(|print| (print.key, None)));
+            limits.extend(spans.iter_mut().flat_map(|spans| spans.extract_if(.., leaves)).map(|it| (it.key, None)));
         }
+        self.candidates.retain(|it| it.spans.as_ref().is_none_or(|spans| !spans.is_empty()));
         self.with(Vec::new())
     }
 

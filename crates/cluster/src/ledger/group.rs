@@ -91,6 +91,9 @@ pub struct Checkpoint {
     pub resends: BTreeMap<TeamId, Resends>,
     #[serde(with = "tidewrack_index::stored::since_5")]
     pub common: Common,
+    /// The seals whose segments had not been seen beside an earlier one.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub seals: Vec<super::unsecured::Unsecured>,
 }
 
 impl Ledger {
@@ -118,6 +121,7 @@ impl Ledger {
                 common: checkpoint.common,
                 ..Self::new(self.group, self.groups)
             };
+            self.recall_seals(checkpoint.seals, holdings);
             for (view, deleted) in checkpoint.teams {
                 if !view.settings.deleted {
                     Arc::make_mut(&mut self.names).insert(view.settings.name.clone(), (view.team, 0));
@@ -143,7 +147,14 @@ impl Ledger {
         let revoked = revoked.filter(|(_, keys)| keys.len() > 0).collect();
         let resends = self.accounts.iter().map(|(&team, account)| (team, account.resends()));
         let resends = resends.filter(|(_, resends)| *resends != Resends::default()).collect();
-        Checkpoint { durable: self.durable, teams: teams.collect(), revoked, resends, common: self.common.clone() }
+        Checkpoint {
+            durable: self.durable,
+            teams: teams.collect(),
+            revoked,
+            resends,
+            common: self.common.clone(),
+            seals: self.seals_to_store(),
+        }
     }
 
     /// Each team's view, and how many identities and marks it holds.
@@ -511,6 +522,7 @@ impl Machine for Ledger {
             Query::Rule => self.answer_rule(),
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),
+            Query::EndsElsewhere { team, part } => Answer::EndsElsewhere(self.living(*team)?.ends_elsewhere(part)?),
             Query::Load => Answer::Load(self.load()),
             Query::Durable => Answer::Durable(self.durable),
         })

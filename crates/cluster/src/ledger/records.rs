@@ -482,6 +482,11 @@ pub enum Query {
     },
     /// From format 6 on.
     Load,
+    /// Which of a part's spans stand in another extent than its own, and with what end. From format 6 on.
+    EndsElsewhere {
+        team: TeamId,
+        part: Arc<Part>,
+    },
 }
 
 /// The answer to the query of the same name.
@@ -524,6 +529,7 @@ pub enum Answer {
     Inherited(u64),
     Deleted(Vec<TraceId>, Arc<Vec<super::archive::Leaf>>),
     Load(super::allowance::Load),
+    EndsElsewhere(Vec<Option<u64>>),
 }
 
 /// An extent, in brief.

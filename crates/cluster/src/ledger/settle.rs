@@ -8,7 +8,7 @@ use std::{cell::LazyCell, sync::Arc};
 use tidewrack_index::Mark;
 use tidewrack_spans::{SpanKey, note::is_note};
 
-use super::{Part, Sender, account::Account, found::Stage};
+use super::{Part, Refusal, Sender, account::Account, found::Stage};
 
 /// The ledger remembers the spans of a part that [repeat](Fate::Repeats) others one by one, unless they are more than this.
 const NAMED_REPEATS: usize = 512;
@@ -138,6 +138,19 @@ impl Account {
         }
         marks.shrink_to_fit();
         Some(Settled { fates: all_fates, marks, has_rival, dropped, undoes_hidden })
+    }
+
+    /// For each span of the part, the end of the copy that stands, if that is unsealed in another extent and not deleted.
+    pub(super) fn ends_elsewhere(&self, part: &Part) -> Result<Vec<Option<u64>>, Refusal> {
+        // Until it is repaired, a team may lack its recent identities.
+        if !self.view.settings.lost.is_empty() {
+            return Err(Refusal::Repairing);
+        }
+        let mut is_elsewhere = self.view.extents.having(|id| id != part.extent);
+        let ends = part.spans.iter().zip(self.recent.standing(part)).map(|((key, _), copy)| {
+            copy.filter(|copy| is_elsewhere(copy.saved) && !self.deleted.contains(&key.trace)).map(|it| it.version.end)
+        });
+        Ok(ends.collect())
     }
 
     pub(super) fn remember_repeats(&mut self, saved: u64, part: &Arc<Part>, repeats: &[bool]) {

@@ -11,10 +11,13 @@ use tidewrack_index::Mark;
 use tidewrack_mesh::Addr;
 use tidewrack_spans::TraceId;
 
-use super::{Extent, Ledger, Swap, TeamId, View, object_id};
+use super::{Extent, Holdings, Ledger, Swap, TeamId, View, object_id};
+
+/// A seal that no checkpoint has had for this long may have to wait for an operator.
+const OVERDUE_MS: u64 = 20_000;
 
 /// An extent that was sealed, with what hid some of its copies and has left the view.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Unsecured {
     team: TeamId,
     /// The number of the first checkpoint that has the seal.
@@ -23,6 +26,9 @@ pub struct Unsecured {
     extent: Arc<Extent>,
     marks: Vec<Mark>,
     purging: Arc<BTreeMap<TraceId, u64>>,
+    /// The group's clock at the seal, from format 6 on.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    at: Option<u64>,
 }
 
 /// A swap, and the extent that it sealed.
@@ -34,7 +40,8 @@ impl Ledger {
         for (swap, sealed) in swaps.into_iter().filter(|_| self.secured.is_some()) {
             if let Some((id, extent)) = swap.extent.zip(sealed).filter(|_| !swap.new_segments.is_empty()) {
                 let (durable, purging) = (self.durable, self.accounts[&team].view.purging.clone());
-                self.unsecured.push(Arc::new(Unsecured { team, durable, id, extent, marks: Vec::new(), purging }));
+                let (marks, at) = (Vec::new(), self.calendar.is_kept().then_some(self.clock));
+                self.unsecured.push(Arc::new(Unsecured { team, durable, id, extent, marks, purging, at }));
             }
             for seal in self.unsecured.iter_mut().filter(|seal| seal.team == team && !swap.marks.is_empty()) {
                 let (first, last) = seal.extent.bounds().saved;
@@ -42,6 +49,22 @@ impl Ledger {
                 if marks.peek().is_some() {
                     Arc::make_mut(seal).marks.extend(marks);
                 }
+            }
+        }
+    }
+
+    /// For a checkpoint, from format 6 on. Its views have the deletions that matter, since those wait for the seals.
+    pub(super) fn seals_to_store(&self) -> Vec<Unsecured> {
+        let seals = self.unsecured.iter().filter(|_| tidewrack_format::current() >= 6);
+        seals.map(|seal| Unsecured { purging: Arc::default(), ..Unsecured::clone(seal) }).collect()
+    }
+
+    /// Takes on those of a checkpoint's seals whose extents are still held, until their segments have been seen again.
+    pub(super) fn recall_seals(&mut self, seals: Vec<Unsecured>, holdings: &Holdings) {
+        for mut seal in seals {
+            if let Some((_, holders)) = holdings.extents.get(&(seal.team, seal.id)) {
+                Arc::make_mut(&mut seal.extent).replicas.clone_from(holders);
+                self.unsecured.push(Arc::new(Unsecured { at: Some(self.clock), ..seal }));
             }
         }
     }
@@ -61,9 +84,12 @@ impl Ledger {
         self.unsecured.iter().filter(|seal| Some(seal.durable) <= self.secured)
     }
 
-    /// Those of them whose holders were last seen to before a member changed, each with its extent.
+    /// Those, and the overdue seals, whose holders were last seen to before a member changed, each with its extent.
     pub fn kept_in_doubt(&self) -> Vec<((TeamId, u64), Arc<Extent>)> {
-        let in_doubt = self.unseen().filter(|seal| seal.extent.roster < self.rule_version());
+        let is_kept = |seal: &&Arc<Unsecured>| {
+            Some(seal.durable) <= self.secured || seal.at.is_some_and(|at| at + OVERDUE_MS <= self.clock)
+        };
+        let in_doubt = self.unsecured.iter().filter(is_kept).filter(|seal| seal.extent.roster < self.rule_version());
         in_doubt.map(|seal| ((seal.team, seal.id), seal.extent.clone())).collect()
     }
 

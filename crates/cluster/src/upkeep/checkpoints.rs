@@ -204,14 +204,16 @@ impl Upkeep {
             _ => (self.store_checkpoint(group, ledger, stored.as_ref()).await?, true),
         };
         let shown = OptionFuture::from(is_new.then(|| self.members.show(Uploaded::Record(name))));
+        let relied = OptionFuture::from(is_new.then(|| charter.rely_on(store, group, ledger.durable)));
         let (kept, listed) = futures::join!(self.bucket.confirm(), async {
             futures::try_join!(
                 self.older_checkpoints(group, ledger),
                 charter.last_fence(store, group).err_into(),
-                shown.map(Option::transpose)
+                shown.map(Option::transpose),
+                relied.map(Option::transpose).err_into()
             )
         });
-        let (numbers, fence, _) = kept.and(listed)?;
+        let (numbers, fence, ..) = kept.and(listed)?;
         if fence > ledger.epoch {
             self.fences.send_modify(|met| _ = met.insert((group, fence)));
             return Err(Fault::elsewhere(format!(
@@ -220,10 +222,10 @@ impl Upkeep {
             )));
         }
         for older in numbers.into_iter().rev() {
-            if self.missing_since((group, older), stored.as_ref(), &objects).await?.is_some() {
+            if self.missing_since((group, older), stored.as_ref(), (ledger, &objects)).await?.is_some() {
                 break;
             }
-            store.delete_named(&charter.checkpoint_name(group, older)).await?;
+            charter.delete_checkpoint(store, group, older).await?;
         }
         *stored = Some(Stored { durable: ledger.durable, seen, objects });
         self.checkpoints[group as usize].number.send_replace(Some(ledger.durable));
@@ -247,7 +249,7 @@ impl Upkeep {
         let encode = work.run(async move { (bucket::encode(&checkpoint), objects_of(&checkpoint)) });
         let ((bytes, own), listed) = futures::join!(encode, self.older_checkpoints(group, ledger));
         if let Some(newest) = listed?.pop()
-            && let Some(id) = self.missing_since((group, newest), last, &own).await?
+            && let Some(id) = self.missing_since((group, newest), last, (ledger, &own)).await?
         {
             return Err(Fault::Final(Error::Damaged(format!(
                 "the bucket lacks segment {id:032x}, but has a checkpoint from before it, with the segments that it may have \
@@ -274,13 +276,13 @@ impl Upkeep {
         &self,
         (group, number): (u32, u64),
         last: Option<&Stored>,
-        own: &Objects,
+        (ledger, own): (&Ledger, &Objects),
     ) -> Outcome<Option<u128>> {
         let older = match last.filter(|last| last.durable == number) {
             Some(last) => Some(last.objects.clone()),
             None => bucket::sound(self.read_objects(&self.bucket.charter.checkpoint_name(group, number)).await)?,
         };
-        Ok(successors::missing_from(self.cx.engine.store(), &older.unwrap_or_default(), own).await?)
+        Ok(successors::missing_from(self.cx.engine.store(), &older.unwrap_or_default(), own, &ledger.heirs()).await?)
     }
 
     async fn read_objects(&self, name: &str) -> Result<Option<Objects>, StoreError> {

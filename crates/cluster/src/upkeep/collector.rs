@@ -27,7 +27,8 @@ use super::{
     obstacles::Obstacles,
 };
 use crate::{
-    base::fault::Outcome,
+    Error,
+    base::fault::{Fault, Outcome},
     ledger::{Ledger, RETIRED_MS, TeamCommand, TeamId, object_maker},
 };
 
@@ -123,9 +124,13 @@ impl Collector {
         if refusal.is_some() {
             self.sweeps.plan_retry();
         }
+        self.report(refusal.or_else(|| self.deleter.failure()).or_else(|| self.obstacles.first(ledger)));
+    }
+
+    fn report(&self, cause: Option<String>) {
         let mut unerased = self.upkeep.bucket.unerased.lock();
         let before = unerased.remove(&self.group);
-        if let Some(cause) = refusal.or_else(|| self.deleter.failure()).or_else(|| self.obstacles.first(ledger)) {
+        if let Some(cause) = cause {
             if before.as_ref() != Some(&cause) {
                 tracing::warn!(self.group, cause, "deleted or expired spans may stay in the bucket");
             }
@@ -136,7 +141,11 @@ impl Collector {
     async fn round(&mut self) -> Outcome<()> {
         let Some(ledger) = self.upkeep.ledger.groups.leading(self.group) else { return Ok(()) };
         let may_delete = ledger.retired.back().is_some_and(|&(at, _)| at >= self.collected) || self.sweeps.is_running();
-        self.upkeep.checkpoint(self.group, &ledger, may_delete).await?;
+        let checkpointed = self.upkeep.checkpoint(self.group, &ledger, may_delete).await;
+        if let Err(Fault::Final(Error::Damaged(cause))) = &checkpointed {
+            self.report(Some(cause.clone()));
+        }
+        checkpointed?;
         self.deleter.note(&ledger);
         self.sweeps.plan(&ledger, self.collected + RETIRED_MS < ledger.clock);
 

@@ -1,4 +1,4 @@
-//! Has an extent that is [kept](crate::ledger::unsecured) for a missing segment copied to the nodes that take its holders' places.
+//! Has an extent that is [kept](crate::ledger::unsecured) for a missing segment or checkpoint copied to the nodes that take its holders' places.
 //!
 //! No seal will end it. So after each change of a member, arrivals and drains wait until its holders have been seen to.
 

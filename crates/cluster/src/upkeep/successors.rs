@@ -27,11 +27,16 @@ pub async fn missing_from(
     store: &Store,
     older: &BTreeSet<u128>,
     new: &BTreeSet<u128>,
+    heirs: &Heirs,
 ) -> Result<Option<u128>, StoreError> {
     let (left, came) = (older - new, new - older);
-    let successors = BTreeSet::from_iter(left.iter().flat_map(|&id| came.range(later_than(id))).copied());
+    let among = |id: u128, ids: &BTreeSet<u128>| match heirs.get(&id) {
+        Some(heirs) => Vec::from_iter(heirs.intersection(ids).copied()),
+        None => ids.range(later_than(id)).copied().collect(),
+    };
+    let successors = BTreeSet::from_iter(left.iter().flat_map(|&id| among(id, &came)));
     let missing = store.missing(Vec::from_iter(successors)).await?;
-    let needed = Vec::from_iter(left.into_iter().filter_map(|id| Some((id, *missing.range(later_than(id)).next()?))));
+    let needed = Vec::from_iter(left.into_iter().filter_map(|id| Some((id, *among(id, &missing).first()?))));
     let gone = store.missing(needed.iter().map(|&(id, _)| id).collect()).await?;
     Ok(needed.into_iter().find(|(id, _)| !gone.contains(id)).map(|(_, successor)| successor))
 }

@@ -156,14 +156,15 @@ impl Bucket {
         copy
     }
 
-    /// The groups whose newest checkpoint is an upload that it has damaged.
+    /// The groups whose newest checkpoint is an upload that it has damaged, while no record says which was last relied on.
     pub async fn groups_with_damaged_uploads(&self, groups: u32) -> Vec<u32> {
         let listed: Vec<_> = futures::TryStreamExt::try_collect(self.objects.list(None)).await.unwrap();
         let mut found = Vec::new();
         for group in 0..groups {
             let folder = format!("/checkpoints/{group}/");
             let paths = listed.iter().map(|object| &object.location).filter(|path| path.as_ref().contains(&folder));
-            let Some(newest) = paths.max() else { continue };
+            let is_recorded = listed.iter().any(|it| it.location.as_ref().contains(&format!("/relied/{group}/")));
+            let Some(newest) = paths.max().filter(|_| !is_recorded) else { continue };
             let stored = self.objects.get_opts(newest, Default::default()).await.unwrap().bytes().await.unwrap();
             found.extend(self.weather.lock().damaged.contains(&stored).then_some(group));
         }

@@ -218,7 +218,7 @@ pub async fn examine_restored(world: &World, flushed: Moment, bucket: Bucket) {
     examine_remains(world, flushed, &world.restore("restored", bucket, without_damaged).await).await;
 }
 
-/// A restore can't tell a checkpoint that arrived damaged from one that a flush relied on, so it must be told to pass it over.
+/// Until a group has recorded a checkpoint that it relies on, a restore must be told to pass over one that arrived damaged.
 async fn is_refused_for_damaged_uploads(bucket: &Bucket, groups: u32) -> bool {
     let damaged = bucket.groups_with_damaged_uploads(groups).await;
     if damaged.is_empty() {

@@ -150,3 +150,20 @@ async fn an_object_may_return_if_it_was_sent_twice() {
         assert_eq!(upload.finish_with_report().await.unwrap().may_return, fate.is_some());
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "bug 386")]
+async fn an_upload_is_found_though_the_permission_to_list_it_is_taken_away() {
+    let (folder, is_denied) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(false)));
+    let (server, denies) = (Server::start(Args::local(folder.path())).await.unwrap(), is_denied.clone());
+    let hide = move |target: &str| match target.contains("?uploads") && *denies.lock() {
+        true => "/bucket?uploads&prefix=none".into(),
+        false => target.into(),
+    };
+    let store = Store::s3(&config(vec![format!("{}/bucket", proxy(&server, hide).await)], "secret")).unwrap();
+    let engine = Engine::new(limits(), store).unwrap();
+    abandon(&engine, 1).await;
+    assert!(!engine.store().unfinished().await.unwrap().uploads.is_empty());
+    *is_denied.lock() = true;
+    assert!(!engine.store().unfinished().await.unwrap().uploads.is_empty(), "bug 386: it has left no note");
+}

@@ -201,7 +201,7 @@ fn restore_without_segments_after(pause_ms: u64) -> bool {
 }
 
 #[test]
-fn a_restore_notices_a_lost_checkpoint_and_passes_over_a_damaged_one_only_if_told_to() {
+fn a_restore_notices_a_lost_checkpoint_and_passes_over_a_damaged_one_only_if_nothing_has_relied_on_it() {
     play(1, calm(), async |world| {
         world.seal_each([1]).await;
         let (flushed, bucket) = flush_now(world).await;
@@ -212,8 +212,30 @@ fn a_restore_notices_a_lost_checkpoint_and_passes_over_a_damaged_one_only_if_tol
 
         let (folder, _) = checkpoint.as_ref().rsplit_once('/').unwrap();
         bucket.objects().put(&format!("{folder}/{:020}", 1_000).into(), "damaged".into()).await.unwrap();
+        // Without any record of what was relied on, it may have been.
+        let unrecorded = bucket.copy();
+        for record in names(&bucket).await.into_iter().filter(|path| path.as_ref().contains("/relied/")) {
+            unrecorded.objects().delete(&record).await.unwrap();
+        }
+        assert!(try_restore(&unrecorded).await.unwrap_err().contains("newest checkpoint of ledger group 0 is corrupt"));
+        crate::random::examine_remains(world, flushed, &world.restore("restored", bucket, false).await).await;
+    });
+}
+
+#[test]
+fn no_late_write_makes_an_older_checkpoint_pass_for_a_corrupt_one() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        let earlier = world.bucket.copy();
+        world.seal_each([2]).await;
+        let (bucket, kept) = (world.bucket.copy(), names(&world.bucket).await);
+        assert_eq!(kept.iter().filter(|path| path.as_ref().contains("/relied/0/")).count(), 1);
+        flip(&bucket, kept.iter().find(|path| path.as_ref().contains("/checkpoints/0/")).unwrap()).await;
+        for path in names(&earlier).await.into_iter().filter(|path| !kept.contains(path)) {
+            let bytes = earlier.objects().get(&path).await.unwrap().bytes().await.unwrap();
+            bucket.objects().put(&path, bytes.into()).await.unwrap();
+        }
         assert!(try_restore(&bucket).await.unwrap_err().contains("newest checkpoint of ledger group 0 is corrupt"));
-        crate::random::examine_remains(world, flushed, &world.restore("restored", bucket, true).await).await;
     });
 }
 

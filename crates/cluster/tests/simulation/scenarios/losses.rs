@@ -3,6 +3,7 @@
 mod folders;
 mod kept;
 mod listed;
+mod losers;
 mod notes;
 mod old_disks;
 mod repairs;

@@ -51,6 +51,7 @@ impl From<old::Checkpoint> for Checkpoint {
             revoked: Default::default(),
             resends: Default::default(),
             common: Default::default(),
+            seals: Vec::new(),
         }
     }
 }

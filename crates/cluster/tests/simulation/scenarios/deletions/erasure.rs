@@ -266,3 +266,111 @@ fn a_missing_segment_keeps_no_object_that_it_has_not_replaced() {
         });
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 588")]
+fn a_missing_segment_keeps_no_upload_of_a_failed_job() {
+    play(1, calm(), async |world| {
+        world.save(TEAM, &[Version::new(1, 1, 1)]).await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.starts_with("data"));
+        tokio::time::timeout(seconds(1), world.any().ask(async |node| node.compact().await)).await.ok();
+        world.until_held().await;
+        world.sim.power_loss(&world.any().addr);
+        world.bucket.release();
+        wait(1_000).await;
+        let orphan = world.bucket.data().await.remove(0).location;
+        world.start_all().await;
+        world.flush().await;
+        world.bucket.objects().delete(&world.seal_pair(3).await).await.unwrap();
+        assert!(world.has(&orphan).await);
+        world.delete_trace(1).await;
+        wait(300_000).await;
+        assert!(!world.has(&orphan).await, "bug 588: {:?}", world.obstacle().await);
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 585")]
+fn a_missing_segment_of_a_fresh_seal_keeps_only_its_own_deletions_pending() {
+    play(1, calm(), async |world| {
+        world.save(TEAM, &[Version::new(1, 1, 1)]).await;
+        wait(7_000).await;
+        world.bucket.hold(|verb, path| verb == Verb::Put && path.contains("checkpoints"));
+        world.admin("a seal begins", async |node| node.compact().await).await;
+        world.until_segments(1).await;
+        let objects = world.bucket.data().await.into_iter().map(|object| object.location);
+        let segment = objects.min_by_key(|path| path.filename().map(String::from)).unwrap();
+        world.bucket.objects().delete(&segment).await.unwrap();
+        world.bucket.release();
+        world.delete_trace(3).await;
+        wait(300_000).await;
+        assert_eq!(world.pending().await, 0, "bug 585");
+    });
+}
+
+/// Whichever of the two traces is deleted, the ledger and the bucket tell the same of it.
+fn delete_beside_a_segment_that_is_lost_with_its_directory(number: u64, check: impl AsyncFnOnce(&World, Bucket)) {
+    play(1, calm(), async |world| {
+        let segment = world.seal_pair(1).await;
+        let intact = world.bucket.copy();
+        for object in world.bucket.data().await.into_iter().filter(|object| object.location != segment) {
+            world.bucket.objects().delete(&object.location).await.unwrap();
+        }
+        world.any().caches.set(Some(false));
+        world.lose(&segment, number).await;
+        wait(300_000).await;
+        check(world, intact).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 451")]
+fn a_segment_that_is_lost_with_its_directory_keeps_only_its_own_deletions_pending() {
+    delete_beside_a_segment_that_is_lost_with_its_directory(3, async |world, _| {
+        assert_eq!(world.pending().await, 0, "bug 451");
+    });
+}
+
+#[test]
+fn a_segment_that_was_lost_with_its_directory_brings_no_deleted_trace_back() {
+    delete_beside_a_segment_that_is_lost_with_its_directory(1, async |world, intact| {
+        for object in intact.data().await {
+            world.put_back(&intact, &object.location).await;
+        }
+        assert_eq!(world.spans().await, [Version::new(2, 1, 2)]);
+        assert_eq!(world.pending().await, 1);
+    });
+}
+
+/// The first trace's segment is replaced, and can't be deleted. Then a trace that only a later seal has in its view is deleted.
+fn pending_beside_a_locked_segment(number: u64) -> u64 {
+    play(1, calm(), async |world| {
+        let (running, other) = (Version::new(1, 1, 1), Version::new(2, 1, 2));
+        world.save(TEAM, &[running]).await;
+        world.flush().await;
+        world.bucket.lock(world.bucket.data().await.into_iter().map(|object| object.location).collect());
+        wait(5_000).await;
+        world.save(TEAM, &[finished(running), other]).await;
+        world.flush().await;
+        world
+            .until_within(seconds(3_000), "the first segment is garbage", async || {
+                wait(10_000).await;
+                world.obstacle().await
+            })
+            .await;
+        world.delete_trace(number).await;
+        wait(120_000).await;
+        world.pending().await
+    })
+}
+
+#[test]
+#[should_panic(expected = "bug 411")]
+fn a_locked_segment_keeps_only_its_own_deletions_pending() {
+    assert_eq!(pending_beside_a_locked_segment(2), 0, "bug 411");
+}
+
+#[test]
+fn a_locked_segment_with_a_replaced_span_keeps_its_deletion_pending() {
+    assert_eq!(pending_beside_a_locked_segment(1), 1);
+}

@@ -6,7 +6,7 @@ use tidewrack_index::Filter;
 use super::*;
 use crate::spans::trace;
 
-type PutBack = futures::future::LocalBoxFuture<'static, ()>;
+pub(super) type PutBack = futures::future::LocalBoxFuture<'static, ()>;
 
 /// It starts after the markers, one of which is in the segment.
 fn recent(id: u64) -> Version {
@@ -20,7 +20,7 @@ fn update() -> Version {
 
 impl World {
     /// Deletes an object, and returns what puts it back.
-    async fn take_away(&self, path: &Path) -> PutBack {
+    pub(super) async fn take_away(&self, path: &Path) -> PutBack {
         let (objects, path) = (self.bucket.objects().clone(), path.clone());
         let whole = objects.get(&path).await.unwrap().bytes().await.unwrap();
         objects.delete(&path).await.unwrap();
@@ -38,7 +38,7 @@ impl World {
     }
 
     /// The bucket's objects of the lost and found, each with what it holds.
-    async fn found_objects(&self) -> Vec<(Path, Vec<u8>)> {
+    pub(super) async fn found_objects(&self) -> Vec<(Path, Vec<u8>)> {
         let mut found = Vec::new();
         for object in self.bucket.data().await {
             let Ok(stored) = self.bucket.objects().get(&object.location).await else { continue };
@@ -50,7 +50,7 @@ impl World {
         found
     }
 
-    async fn bucket_has(&self, span: Version) -> bool {
+    pub(super) async fn bucket_has(&self, span: Version) -> bool {
         let body = span.span(&Default::default()).body;
         self.found_objects().await.iter().any(|(_, content)| content.windows(body.len()).any(|it| it == body))
     }
@@ -60,7 +60,7 @@ impl World {
         self.until("recent spans are found", async || self.search(TEAM, &self.any(), question()).await).await
     }
 
-    async fn until_erased(&self, span: Version) {
+    pub(super) async fn until_erased(&self, span: Version) {
         self.until("the span has left the bucket", async || (!self.bucket_has(span).await).then_some(())).await;
     }
 
@@ -112,6 +112,21 @@ fn an_unchecked_span_stays_in_the_bucket_until_its_replay_is_sealed() {
         world.cut_the_power();
         let restored = world.restore("r", world.bucket.clone(), true).await;
         restored.assert_the_update_is_replayed().await;
+        restored.forget_reads();
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 530")]
+fn an_imported_span_stays_in_the_bucket_until_it_is_sealed() {
+    play_with_a_missing_segment(&[], async |world, _, put_back| {
+        put_back.await;
+        assert_eq!(world.import(named(update())).await.cleared, 1);
+        wait(7_000).await;
+        world.cut_the_power();
+        let restored = world.restore("r", world.bucket.clone(), true).await;
+        let is_listed = restored.listed().await.iter().any(|(span, _)| *span == update());
+        assert!(is_listed || restored.spans().await.contains(&update()), "bug 530: it neither stands nor is listed");
         restored.forget_reads();
     });
 }

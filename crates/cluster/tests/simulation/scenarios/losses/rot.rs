@@ -98,6 +98,26 @@ fn an_update_behind_a_rotten_record_stands_if_the_ledger_keeps_its_majority() {
 }
 
 #[test]
+#[should_panic(expected = "bug 330")]
+fn a_span_that_shares_its_text_with_a_rotten_record_stands() {
+    play_with_ledger_nodes(async |world, machines| {
+        let (holders, sharing) = (&machines[3..], renamed(own(3), own(2).name));
+        let ends = world.save_each(holders, &[&[own(1)], &[own(2)], &[sharing]]).await.remove(1);
+        world.cut_the_power();
+        holders[1..].iter().for_each(|holder| world.switch_off(holder));
+        world.rot(&holders[..1], ends);
+        machines[..4].iter().for_each(|machine| world.boot(machine));
+        wait(30_000).await;
+        let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+        assert!(report.contains("Gave up 1 unsealed"), "{report}");
+        let spans = world.spans().await;
+        assert!(spans.contains(&own(1)));
+        assert!(spans.contains(&sharing), "bug 330: it is only listed");
+        world.forget_reads();
+    });
+}
+
+#[test]
 fn holders_with_different_rotten_records_lose_nothing() {
     for loses_voters in [false, true] {
         play_with_ledger_nodes(async |world, machines| {

@@ -469,3 +469,39 @@ fn a_backup_without_its_first_records_is_updated_but_only_by_its_cluster() {
         assert_eq!(world.spans_in(&kept).await, [1, 2, 3].map(span));
     });
 }
+
+#[test]
+fn a_backup_without_its_first_records_is_copied_to_another_such() {
+    play(1, calm(), async |world| {
+        let [first, second] = [(); 2].map(|()| Bucket::new(world.sim.rng()));
+        for (id, kept) in [(1, &second), (2, &first)] {
+            world.seal_each([id]).await;
+            world.try_backup(kept).await.unwrap();
+            take_away_first_records(kept).await;
+        }
+        let before = named(&first, "").await;
+        assert!(backup(&first.store(None), &first.store(None), 1, true).await.is_err());
+        backup(&first.store(None), &second.store(None), 2, true).await.unwrap();
+        assert_eq!(named(&first, "").await, before);
+        assert_eq!(world.spans_in(&second).await, [1, 2].map(span));
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 586")]
+fn an_epoch_without_a_checkpoint_is_not_claimed_again_if_its_record_is_lost() {
+    play(1, calm(), async |world| {
+        world.seal_each([1]).await;
+        world.stop_all();
+        world.try_restore().await.unwrap();
+        world.bucket.hold(|verb, path| verb == crate::bucket::Verb::Put && path.contains("checkpoints/0/00000281"));
+        let new = world.newcomers(1, calm(), &world.bucket);
+        new.start_all().await;
+        new.save(TEAM, &[span(2)]).await;
+        new.stop_all();
+        let (bucket, first) = (world.bucket.copy(), named(&world.bucket, "epochs/").await);
+        drop(take_away(&bucket, first.clone()).await);
+        world.try_restore_of(&bucket, CONFIRMED).await.unwrap();
+        assert_ne!(named(&bucket, "epochs/").await, first, "bug 586");
+    });
+}

@@ -1,0 +1,77 @@
+//! A version that lost to a later one outlasts its own seal for as long as that one is unsealed.
+
+use tidewrack_engine::Class;
+
+use super::*;
+use crate::spans::trace;
+
+/// An extent is then open for 12 to 20 s.
+fn sealing() -> Config {
+    Config { seal_after: seconds(20), ..calm() }
+}
+
+impl World {
+    /// So large a span has an extent of its own. That is sealed after the one which the next requests go to.
+    async fn save_apart(&self, via: &Machine, span: Version) {
+        let spans = vec![span.span_with_long_name(&Default::default(), 2 << 20)];
+        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+        assert_eq!(self.request((TEAM, via), Class::Ingest, ingest).await, Some(Ok(0)));
+    }
+
+    async fn replace_the_holders(&self, machines: &[Rc<Machine>]) {
+        machines[3..].iter().for_each(|holder| self.switch_off(holder));
+        self.let_everything_pass();
+        let others = [(); 3].map(|()| self.add_machine());
+        others.iter().for_each(|other| other.roles.set(machines[3].roles.get()));
+        others.iter().for_each(|other| self.boot(other));
+        wait(5_000).await;
+        let report = self.accept_loss_via(&machines[0], true).await.unwrap();
+        assert!(!report.contains("Gave up 0"), "{report}");
+    }
+}
+
+#[test]
+fn a_loser_stands_if_the_winner_is_lost_after_its_seal() {
+    for losing in [&[span(1)][..], &[span(1), span(2), span(3)]] {
+        play_with_ledger_nodes_in(sealing(), async |world, machines| {
+            world.save(TEAM, &[span(2)]).await;
+            wait(11_000).await;
+            world.save_apart(&machines[3], finished(span(1))).await;
+            world.save(TEAM, losing).await;
+            world.until_segments(1).await;
+            world.replace_the_holders(&machines).await;
+            assert_eq!(world.spans().await, [1, 2, 3].map(span)[..losing.len().max(2)]);
+            assert_eq!(world.listed().await, []);
+        });
+    }
+}
+
+#[test]
+fn a_kept_loser_leaves_the_bucket_once_the_winner_is_sealed() {
+    play_with_ledger_nodes_in(sealing(), async |world, machines| {
+        world.save(TEAM, &[span(2)]).await;
+        wait(11_000).await;
+        world.save_apart(&machines[3], finished(span(1))).await;
+        world.save(TEAM, &[span(1)]).await;
+        world.until_segments(1).await;
+        assert!(world.bucket_has(span(1)).await);
+        assert_eq!((world.team_statuses().await[TEAM].lost_and_found, world.listed().await), (0, vec![]));
+        world.until_erased(span(1)).await;
+    });
+}
+
+#[test]
+fn a_seal_keeps_no_resend_and_no_loser_whose_winner_is_beside_it_or_deleted() {
+    play_with_ledger_nodes_in(sealing(), async |world, machines| {
+        let deleted = Version::new(3, 1, 1_000);
+        world.save(TEAM, &[span(1), finished(span(2)), span(3)]).await;
+        world.save(TEAM, &[span(1), span(2), span(3), span(4)]).await;
+        wait(11_000).await;
+        world.save_apart(&machines[3], finished(span(1))).await;
+        world.save_apart(&machines[3], finished(deleted)).await;
+        assert!(world.delete(TEAM, &machines[3], trace(3)).await);
+        world.save(TEAM, &[deleted]).await;
+        world.until_segments(1).await;
+        assert_eq!(world.found_objects().await, []);
+    });
+}

@@ -1,0 +1,16 @@
+# Bug 642: One missing seal beside a merge stopped the erasure of a whole ledger group
+
+**Found by** a model tester, on real processes. No release has it.
+
+**How it showed.** Another team of the group deleted a trace. Its text stayed in the bucket, and `erasure_refused` was null.
+
+**Cause.** No checkpoint takes the place of one whose segments may stand in for a missing one. That check still guessed by the jobs' numbers, which [bug 588](bug-588-missing-segment-keeps-other-text.md) had ended only for the collector. So it took the seal for a successor of the merge's inputs.
+And a round that failed at its checkpoint reported nothing.
+
+**Fix** (`upkeep/successors.rs`). The check goes by what the ledger remembers of each swap. The status names a missing merge that stops the checkpoints.
+
+**Left.** The guess remains before format 6. While a merge is really missing, none of the group's text is erased, since the checkpoint that is kept needs it.
+
+**Cost.** None.
+
+**Tests.** The last two of the simulation's `losses/kept.rs`.
