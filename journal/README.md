@@ -589,7 +589,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [488](bug-488-newcomer-before-its-verdict.md) | A newcomer on a copy served the original cluster until it had a verdict |
 | [489](bug-489-seal-that-a-replica-lacks.md) | Holders drop a seal that the replica lacks |
 | [490](bug-490-full-second-url.md) | A full second URL stopped checkpoints, erasure and `accept-loss` |
-| [491](bug-491-restore-needs-an-option-after-a-damaged-upload.md) | A restore needs `--without-damaged` though nothing is lost |
+| [491](bug-491-restore-needs-an-option-after-a-damaged-upload.md) | A restore needed `--without-damaged` though nothing was lost |
 | [492](bug-492-group-left-with-four-voters.md) | A group had no leader after a loss that it should have borne |
 | [493](bug-493-import-replaces-the-teams-copy.md) | `import --keep` replaced the team's own spans and annotations |
 | [494](bug-494-rehearsed-upgrade.md) | An upgrade on a copy raised the original's format |
@@ -695,5 +695,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [632](bug-632-invented-messages-under-a-bare-root.md) | A transcript invents messages under a root that has none (open) |
 | [633](bug-633-keyless-reservation-is-adopted.md) | Before the raise, two scripts were both told that a node may stop |
 | [634](bug-634-mcp-saves-a-double-as-an-integer.md) | MCP saved the number 1.0 as the integer 1 |
+| [640](bug-640-loss-forgets-a-kept-extent.md) | `accept-loss` from a checkpoint destroyed a kept extent |
+| [641](bug-641-kept-extent-beside-a-blocked-checkpoint.md) | Drains and new disks lost a kept extent while no checkpoint was stored |
+| [642](bug-642-missing-seal-stops-the-checkpoints.md) | One missing seal beside a merge stopped the erasure of a whole ledger group |
 | [655](bug-655-imported-record-of-format-2.md) | An import doubles log records of format 2 that the team was sent before |
 | [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
