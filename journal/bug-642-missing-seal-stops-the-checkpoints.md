@@ -9,6 +9,8 @@ And a round that failed at its checkpoint reported nothing.
 
 **Fix** (`upkeep/successors.rs`). The check goes by what the ledger remembers of each swap. The status names a missing merge that stops the checkpoints.
 
+The tester's script still failed then, since the ledger notes swaps only once it has been told the date, and a new leader's second try at that came after 2 s. It now comes sooner.
+
 **Left.** The guess remains before format 6. While a merge is really missing, none of the group's text is erased, since the checkpoint that is kept needs it.
 
 **Cost.** None.

@@ -62,8 +62,11 @@ pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
         }
         Some(())
     };
+    // A group remembers what replaces its objects only once it has a date, so a new one must not wait a round for that.
+    let mut pause = ROUND / 32;
     loop {
-        sleep(if tell().await.is_some() { DATING } else { ROUND }).await;
+        pause = ROUND.min(pause * 2);
+        sleep(if tell().await.is_some() { DATING } else { pause }).await;
     }
 }
 

@@ -47,6 +47,20 @@ fn a_loser_stands_if_the_winner_is_lost_after_its_seal() {
 }
 
 #[test]
+fn a_loser_stands_if_the_bucket_is_restored_between_the_two_seals() {
+    play_with_ledger_nodes_in(Config { seal_after: seconds(60), ..calm() }, async |world, machines| {
+        world.save(TEAM, &[span(2)]).await;
+        wait(34_000).await;
+        world.save_apart(&machines[3], finished(span(1))).await;
+        world.save(TEAM, &[span(1)]).await;
+        world.until_segments(1).await;
+        wait(7_000).await;
+        world.cut_the_power();
+        assert_eq!(world.restore("r", world.bucket.clone(), false).await.spans().await, [span(1), span(2)]);
+    });
+}
+
+#[test]
 fn a_kept_loser_leaves_the_bucket_once_the_winner_is_sealed() {
     play_with_ledger_nodes_in(sealing(), async |world, machines| {
         world.save(TEAM, &[span(2)]).await;
@@ -73,5 +87,31 @@ fn a_seal_keeps_no_resend_and_no_loser_whose_winner_is_beside_it_or_deleted() {
         world.save(TEAM, &[deleted]).await;
         world.until_segments(1).await;
         assert_eq!(world.found_objects().await, []);
+    });
+}
+
+#[test]
+fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace() {
+    play_with_ledger_nodes_in(Config { leaf_ids: Some(2), ..sealing() }, async |world, machines| {
+        let late = Version::new(3, 1, 1_000);
+        world.delete_and_archive(&[3]).await;
+        let leaf = world.bucket.data().await.remove(0).location;
+        machines.iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        wait(5_000).await;
+        world.save(TEAM, &[span(2), late]).await;
+        wait(10_500).await;
+        world.save_apart(&machines[3], finished(span(1))).await;
+        world.save(TEAM, &[span(1)]).await;
+        // The seal of the large span comes last, and none of its holders tells of it.
+        world.sim.intercept(|message| only_if(is(message, Service::HoldsSound), Verdict::Lose));
+        drop(world.take_away(&leaf).await);
+        let mut has_kept = false;
+        for _ in 0..30 {
+            has_kept |= world.bucket_has(span(1)).await;
+            assert!(!world.bucket_has(late).await);
+            wait(1_000).await;
+        }
+        assert!(has_kept);
     });
 }
