@@ -10,6 +10,7 @@
 
 **Attempt.** At first the correction noted that time itself. The simulation passed, but half of the runs on real processes still failed, most likely since a tick with a reading from before the step cleared it.
 
-**Cost.** If the date of the restore was the wrong one, that team's annotations are dated ahead for a day, and expire late.
+**Cost.** If the date of the restore was the wrong one, that team's annotations are dated ahead for a day, and expire late. A tester found the same without a restore, if a first retention is set under a wrong date while the bucket is silent.
+In both, nothing confirmed either date, and the later one loses nothing. A test in `retention/open.rs` is expected to fail for it.
 
 **Test.** `a_note_that_is_saved_under_an_old_date_after_a_restore_…` in the simulation's `retention/probation.rs`.

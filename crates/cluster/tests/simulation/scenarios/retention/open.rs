@@ -151,3 +151,21 @@ fn a_restore_keeps_what_a_retention_that_was_lifted_after_the_backup_was_keeping
         assert_eq!(restored.retained().await, [aged(1, 29)], "bug 444");
     });
 }
+
+#[test]
+#[should_panic(expected = "bug 621")]
+fn a_note_has_the_right_date_once_that_of_a_first_retention_without_the_bucket_is_put_right() {
+    play(1, calm(), async |world| {
+        world.offer(&[span(1)]).await;
+        world.silence_the_buckets_clock();
+        set_clock(&world.any(), 40);
+        world.stop_for(seconds(1)).await;
+        world.retain_days(&world.any(), Some(30)).await;
+        world.bucket.release();
+        world.restart_on_day(0, 0).await;
+        world.annotate(1, 7).await;
+        let (team, tomorrow) = (world.team_statuses().await.remove(TEAM).name, EPOCH + DAY.as_nanos() as u64);
+        let early = world.any().ask(async move |node| node.annotations_before(&team, tomorrow).await).await;
+        assert_eq!(early.unwrap().unwrap(), 1, "bug 621");
+    });
+}
