@@ -1,14 +1,17 @@
 # What the fixes since 0.3.0 cost
 
-Release 0.3.0 (`c1d3b2bc`) was timed against three later commits, three runs each. The latest, `0d6f730e`, and `91f077c6`, from before the fixes of bugs 414-420, ran [plain and slowed fleets](#plain-and-slowed-fleets):
+Release 0.3.0 (`c1d3b2bc`) was timed against four later commits, three runs each. Three of them ran [plain and slowed fleets](#plain-and-slowed-fleets): `91f077c6`, from before the fixes of bugs 414-420, then `0d6f730e`, and last `bd4eb5b2`, 257 commits after the release.
 
-- On three plain nodes, acknowledgments and searches were as fast as in 0.3.0. The median CPU a MB of `0d6f730e` was 5% higher (18.1 against 17.3 ms), inside the range of 0.3.0's runs. A cost of that size is neither shown nor ruled out.
-- **On six slowed nodes, a burst that overloads them usually went worse with the fixes.** Its median p99 was 4.7 s with `0d6f730e` against 1.6 s, and 3.2 s with `91f077c6` against 1.4 s.
-  Searches were refused in all six runs with the fixes, and in two of the six of 0.3.0. But the worst run was one of 0.3.0 (6.0 s), and the ranges overlap. [One cause is the fix of bug 416](#why-the-large-burst-is-refused-sooner), which was kept.
-- The small bursts' median p99 on those nodes was 243 ms with `0d6f730e` against 217, and 232 ms with `91f077c6` against 230. No search failed in any run, and no checked answer was wrong.
+**The latest, `bd4eb5b2`, showed neither a cost nor a gain in CPU or searches.** Three runs can't rule out a cost of a few percent, or a much larger one in a burst that overloads the nodes.
+
+- On three plain nodes, acknowledgments and searches were as fast as in 0.3.0. The median CPU a MB was 18.2 ms with `bd4eb5b2` against 18.3. With `0d6f730e` it was 5% higher (18.1 against 17.3 ms), inside the range of 0.3.0's runs.
+- **On six slowed nodes, a burst that overloads them went worse with the fixes in two benchmarks of three.** Its median p99 was 3.2 s with `91f077c6` against 1.4 s, and 4.7 s with `0d6f730e` against 1.6 s, but 2.9 s with `bd4eb5b2` against 3.8 s.
+  That last is no sign of a cure: 0.3.0's own median more than doubled, and its nine runs range from 0.8 to 6.0 s, the worst of any build. Their median is 2.1 s, and that of the nine with fixes 3.2 s.
+  Searches were refused in eight of the nine runs with the fixes, and in five of the nine of 0.3.0. [One cause is the fix of bug 416](#why-the-large-burst-is-refused-sooner), which was kept.
+- The small bursts' median p99 on those nodes was 234 ms with `bd4eb5b2` against 229, 243 ms with `0d6f730e` against 217, and 232 ms with `91f077c6` against 230. No search failed in any run, and no checked answer was wrong.
 - **Not timed:** counts by `@call`, updates with equal ends, limited teams and TLS handshakes. Flushes and freezes were timed only at `cfaa5471`.
 
-The third commit, `cfaa5471`, is 57 commits after the release. The sections before the last are about it. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
+The earliest commit, `cfaa5471`, is 57 commits after the release. The sections before "Plain and slowed fleets" are about it. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
 [303](bug-303-sealing-into-a-replica.md), [312](bug-312-write-from-before-a-pause.md), [413](bug-413-refused-after-the-work.md) and [417](bug-417-backlog-of-writes.md). They were not timed apart.
 
 - At 135 MB/s, the writes' p99 25-35 s after a freeze fell from 34-40 s to 92-117 ms. At 100 MB/s both builds had recovered by then.
@@ -92,7 +95,7 @@ No search failed, and none that the small `--scan` checked was wrong. These burs
 
 ## Plain and slowed fleets
 
-Two benchmarks, each on a virtual machine of 32 AMD EPYC cores that ran nothing else. The builds were made as above, and ran in turn, 0.3.0 first, three times each, with no warm-up. No run is left out.
+Three benchmarks, each on a virtual machine of 32 AMD EPYC cores that ran nothing else. The builds were made as above, and ran in turn, 0.3.0 first, three times each, with no warm-up. No run is left out.
 The later commit's harness drove both builds. Data was on tmpfs, so fsyncs cost nothing. Each run had two fresh clusters side by side, on 16 cores each.
 
 The plain one had three nodes of two cores:
@@ -106,32 +109,33 @@ taskset -c 16-31 tidewrack-harness fleet --binary target/release/tidewrack --out
 The slowed one had six nodes of two cores, and was run by a script that is not in this repository. Every 490 µs, real-time threads took 50% of each node's cores, and 60% of the sixth's. That time doesn't count in the nodes' CPU.
 Each node ingested 15 MB/s, nearly half from one team. Four small bursts had 120 searches a node, and a large one had 360. Ingest then had 37 s to recover. This models slow cores, but not networks, disks or wide fan-out, and its runs vary widely.
 
-A cell has the three runs in their order. In the first benchmark, the first run of 0.3.0 waited 17 s for its host's CPUs, which favours the fixes. Every other run of either waited under 1 s. A dash is a figure that was not kept.
+A cell has the three runs in their order. In the first benchmark, the first run of 0.3.0 waited 17 s for its host's CPUs, which favours the fixes. Every other run of the three benchmarks waited under 1 s. A dash is a figure that was not kept.
 
-| three plain nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` |
-|---|---|---|---|---|
-| ingest, CPU-ms a MB | 21.1; 16.8; 17.8 | 17.9; 19.0; 17.9 | 19.3; 16.7; 17.3 | 18.1; 18.1; 18.3 |
-| acknowledgments' p50, ms | 31; 29; 30 | 31; 31; 29 | 31; 30; 30 | 30; 31; 31 |
-| their p99, ms | 64; 58; 61 | 60; 60; 57 | 61; 61; 60 | 58; 59; 57 |
-| their maximum, ms | - | - | 450; 350; 350 | 400; 400; 350 |
-| top 20's p99, ms | 180; 172; 179 | 183; 179; 177 | 178; 175; 180 | 177; 178; 176 |
-| counts' p99, ms | 187; 189; 184 | 185; 188; 180 | 184; 194; 185 | 178; 191; 192 |
-| merges finished, s later | 17; 15; 17 | 17; 17; 14 | 20; 19; 19 | 14; 14; 20 |
-| refusals | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
+| three plain nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` | 0.3.0, third benchmark | `bd4eb5b2` |
+|---|---|---|---|---|---|---|
+| ingest, CPU-ms a MB | 21.1; 16.8; 17.8 | 17.9; 19.0; 17.9 | 19.3; 16.7; 17.3 | 18.1; 18.1; 18.3 | 19.1; 16.9; 18.3 | 17.0; 18.2; 19.0 |
+| acknowledgments' p50, ms | 31; 29; 30 | 31; 31; 29 | 31; 30; 30 | 30; 31; 31 | 31; 30; 30 | 29; 31; 30 |
+| their p99, ms | 64; 58; 61 | 60; 60; 57 | 61; 61; 60 | 58; 59; 57 | 60; 58; 56 | 55; 59; 58 |
+| their maximum, ms | - | - | 450; 350; 350 | 400; 400; 350 | 600; 350; 500 | 450; 300; 450 |
+| top 20's p99, ms | 180; 172; 179 | 183; 179; 177 | 178; 175; 180 | 177; 178; 176 | 177; 178; 178 | 175; 179; 178 |
+| counts' p99, ms | 187; 189; 184 | 185; 188; 180 | 184; 194; 185 | 178; 191; 192 | 183; 191; 176 | 188; 192; 185 |
+| merges finished, s later | 17; 15; 17 | 17; 17; 14 | 20; 19; 19 | 14; 14; 20 | 16; 18; 16 | 17; 17; 16 |
+| refusals | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 |
 
-| six slowed nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` |
-|---|---|---|---|---|
-| ingest, CPU-ms a MB | 29.5; 24.5; 26.0 | 26.1; 27.4; 25.7 | 28.7; 25.7; 24.8 | 26.2; 25.8; 27.5 |
-| small bursts' p99, ms | 304; 209; 230 | 233; 232; 211 | 337; 217; 210 | 247; 243; 221 |
-| **the large burst's p99, ms** | 1,356; 4,387; 1,090 | 1,690; 4,635; 3,216 | 6,001; 815; 1,574 | 2,451; 4,996; 4,703 |
-| **refusals of searches** | 0; 979; 0 | 6; 1,266; 766 | 1,502; 0; 0 | 249; 1,132; 1,254 |
-| searches sent more than once | - | - | 683; 2; 145 | 353; 649; 675 |
-| acknowledgments' p99 with ingest alone, ms | - | - | 159; 80; 82 | 88; 86; 90 |
-| their worst p99 before the large burst, ms | 250; 95; 112 | 86; 113; 94 | 171; 86; 93 | 113; 107; 131 |
-| in it | 166; 186; 113 | 152; 181; 164 | 500; 110; 188 | 195; 182; 159 |
-| at the end | 93; 96; 83 | 96; 98; 94 | 92; 113; 82 | 87; 87; 88 |
+| six slowed nodes | 0.3.0, first benchmark | `91f077c6` | 0.3.0, second benchmark | `0d6f730e` | 0.3.0, third benchmark | `bd4eb5b2` |
+|---|---|---|---|---|---|---|
+| ingest, CPU-ms a MB | 29.5; 24.5; 26.0 | 26.1; 27.4; 25.7 | 28.7; 25.7; 24.8 | 26.2; 25.8; 27.5 | 28.5; 25.2; 26.1 | 25.6; 25.7; 27.1 |
+| small bursts' p99, ms | 304; 209; 230 | 233; 232; 211 | 337; 217; 210 | 247; 243; 221 | 266; 229; 226 | 249; 216; 234 |
+| **the large burst's p99, ms** | 1,356; 4,387; 1,090 | 1,690; 4,635; 3,216 | 6,001; 815; 1,574 | 2,451; 4,996; 4,703 | 4,575; 2,140; 3,821 | 2,941; 3,491; 769 |
+| **refusals of searches** | 0; 979; 0 | 6; 1,266; 766 | 1,502; 0; 0 | 249; 1,132; 1,254 | 1,308; 103; 823 | 546; 879; 0 |
+| searches sent more than once | - | - | 683; 2; 145 | 353; 649; 675 | 718; 404; 526 | 437; 636; 0 |
+| acknowledgments' p99 with ingest alone, ms | - | - | 159; 80; 82 | 88; 86; 90 | 154; 80; 87 | 81; 78; 103 |
+| their worst p99 before the large burst, ms | 250; 95; 112 | 86; 113; 94 | 171; 86; 93 | 113; 107; 131 | 154; 93; 132 | 103; 131; 103 |
+| in it | 166; 186; 113 | 152; 181; 164 | 500; 110; 188 | 195; 182; 159 | 250; 142; 163 | 188; 162; 140 |
+| at the end | 93; 96; 83 | 96; 98; 94 | 92; 113; 82 | 87; 87; 88 | 106; 122; 150 | 90; 89; 84 |
 
-In the second benchmark, a plain run checked 591-593 of its 2,549 answers, and accounted for every acknowledged span. A slowed run checked about 3,220 of 5,220, and ended at the full rate of ingest.
+In the second and third benchmarks, a plain run checked 590-593 of its 2,549 answers, and accounted for every acknowledged span. A slowed run checked about 3,220 of 5,220, and ended at the full rate of ingest.
+In the third, no write was refused in either cluster. The slowed nodes' acknowledgments at the end were faster in every run of `bd4eb5b2` than in any of 0.3.0 beside it, but no faster than 0.3.0's best in the earlier benchmarks.
 
 ## Why the large burst is refused sooner
 
