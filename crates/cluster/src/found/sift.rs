@@ -204,7 +204,9 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             _ => None,
         };
         // The ledger may have the commit though it lists no such batch, as after a seal that made no segment.
-        let is_in_ledger = receipt.is_some_and(|saved| saved <= evidence.settled.min(settled));
+        // But a copy that was only written for its receipt may be the last, and its extent is listed without it.
+        let is_spare = logged.is_none() && evidence.view.extents.contains_key(&place.0);
+        let is_in_ledger = !is_spare && receipt.is_some_and(|saved| saved <= evidence.settled.min(settled));
         if is_in_ledger || logged.is_some_and(|at| at <= settled) || noted.spans.as_ref().is_some_and(Vec::is_empty) {
             continue;
         }

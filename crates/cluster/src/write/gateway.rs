@@ -114,8 +114,9 @@ struct Attempt {
     work: Work,
     gate: Arc<Gate>,
     request: found::Request,
-    /// The sequence number of the last try that was committed, and has no receipt.
-    committed: Option<u64>,
+    /// What became of the try that was committed. Later ones only leave copies beside which its receipt can stand.
+    committed: Option<Applied>,
+    lacks_receipt: bool,
     /// See [`TeamCommand::Commit`].
     print: Option<[u8; 16]>,
     /// Whether the ledger may hold a stage for it.
@@ -259,6 +260,7 @@ impl Writing {
                 gate: gate.clone(),
                 request,
                 committed,
+                lacks_receipt: false,
                 print: print_of(content).filter(|_| caller.seen.is_some() && tidewrack_format::current() >= 6),
                 staged: false,
                 floor: 0,
@@ -271,7 +273,7 @@ impl Writing {
             };
             match Box::pin(attempt.run(content, length)).await {
                 // A copy in another extent gets a receipt there. No refusal may name the tries so far.
-                Err(_) if attempt.committed != committed && rewrites < MOST_REWRITES => {
+                Err(_) if attempt.lacks_receipt && rewrites < MOST_REWRITES => {
                     (again, committed, rewrites) = (true, attempt.committed, rewrites + 1);
                     tries.clear();
                 }
@@ -399,12 +401,32 @@ impl Attempt {
     }
 
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
+        // A second commit would show its spans to followers again, and could undo what has replaced them.
+        let applied = match self.committed {
+            Some(applied) => applied,
+            None => self.propose(parts, staged).await?,
+        };
+        // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
+        if self.committed.is_some() || self.caller.seen.is_some() || applied.has_rival || *self.has_rival.get_mut() {
+            let last = self.written_at.get_mut().last().cloned().ok_or_else(Fault::garbled)?;
+            let terms = Box::pin(self.terms(applied, last.1)).await?;
+            let receipt = (Note::Receipt { request: self.request.id, saved: applied.saved }, Some(&terms));
+            let logged = match self.caller.seen {
+                Some(_) => self.write_everywhere(receipt).await,
+                None => self.write_outcome(&last, receipt).await,
+            };
+            logged.inspect_err(|_| (self.committed, self.lacks_receipt) = (Some(applied), true))?;
+        }
+        Ok(applied)
+    }
+
+    async fn propose(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
         let began = Instant::now();
         // Few requests replace a copy with an equal end, so only those have their horizon looked at.
-        let (mut horizon, is_committed) = (Horizon::of(&self.caller), self.committed.is_some());
+        let mut horizon = Horizon::of(&self.caller);
         let unnamed = if horizon.is_some() { 0 } else { self.request.seen };
-        let mut seen = self.committed.or(self.caller.seen).unwrap_or(unnamed);
-        let applied @ Applied { saved, has_rival, .. } = loop {
+        let mut seen = self.caller.seen.unwrap_or(unnamed);
+        let applied = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit {
                 request,
@@ -425,11 +447,6 @@ impl Attempt {
                 Done::Saved { advice, applied } => {
                     *self.gate.advice.lock() = advice;
                     break applied;
-                }
-                // Searches may have shown it, and then what has replaced it. So it can't be saved after that.
-                Done::Overtaken(_) if is_committed => {
-                    self.is_in_line = true;
-                    return Err(Fault::elsewhere("its writer has failed, and another request updates its spans"));
                 }
                 // An open connection doesn't show that this client is still waiting. Sending it again does.
                 Done::Overtaken(_) if self.caller.seen.is_some() => {
@@ -454,17 +471,6 @@ impl Attempt {
             tracing::debug!(group = self.writing.ledger.group_of(self.caller.team), took = ?began.elapsed(), "a commit was slow");
         }
         (self.staged, self.is_in_line) = (false, false);
-        // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
-        if self.caller.seen.is_some() || has_rival || *self.has_rival.get_mut() {
-            let last = self.written_at.get_mut().last().cloned().ok_or_else(Fault::garbled)?;
-            let terms = Box::pin(self.terms(applied, last.1)).await?;
-            let receipt = (Note::Receipt { request: self.request.id, saved }, Some(&terms));
-            let logged = match self.caller.seen {
-                Some(_) => self.write_everywhere(receipt).await,
-                None => self.write_outcome(&last, receipt).await,
-            };
-            logged.inspect_err(|_| self.committed = Some(saved))?;
-        }
         Ok(applied)
     }
 
