@@ -42,15 +42,17 @@ impl Horizon {
             return Some(seen);
         }
         let horizon = self.arrival.at + GRACE;
-        let through = match Instant::now() <= horizon {
-            true => latest,
+        let (through, is_narrow) = match Instant::now() <= horizon {
+            true => (latest, false),
             false => match writing.judge(request, horizon, latest, &mut self.voter).await {
-                Judgment::Clear(through) if through > seen => through,
+                Judgment::Clear { through, is_narrow } if through > seen => (through, is_narrow),
                 Judgment::Late => return None,
-                Judgment::Clear(_) | Judgment::Unknown => return Some(seen),
+                Judgment::Clear { .. } | Judgment::Unknown => return Some(seen),
             },
         };
         // Both ways go by this node's clock, so this comes last.
-        (!writing.may_have_held(self.arrival).await).then_some(through)
+        let is_held = writing.may_have_held(self.arrival).await;
+        let is_doubted = is_held || (is_narrow && writing.standstills.was_slewed_since(horizon));
+        (!is_doubted).then_some(through)
     }
 }

@@ -1,7 +1,7 @@
 //! Tells which requests may have waited while this node stood still, as in a pause of its process or its machine.
 //!
 //! Nothing tells how old those are. The node's clocks may have stood still too, which only those of other nodes show.
-//! A standstill shows against every such *witness*, so one that has counted no more than this node overrules the others.
+//! Such a *witness* may have a fast clock, or may have stood still too. So a gap counts unless most of the root's voters show none.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -34,6 +34,8 @@ const COMPARING: (Duration, Duration) = (Duration::from_secs(30), Duration::from
 const DRIFT: u32 = 1_000;
 /// While clocks are slewed apart by more than one part in so many, they are compared so often that this adds up to no standstill.
 const SLEW: (u32, Duration) = (100, Duration::from_secs(2));
+/// A witness may seem to lag by this much for the time that its answer takes.
+const TRANSIT: Duration = Duration::from_millis(100);
 
 pub struct Standstills {
     cx: Arc<Context>,
@@ -49,6 +51,17 @@ struct State {
     /// A request that arrived until then may be from before the end of a standstill.
     doubted_until: Option<Instant>,
     witnesses: Readings,
+    /// The readings of the last regular comparison, which are old enough to show a slew.
+    regular: Readings,
+    /// When a witness's clock was last found to run faster than this node's.
+    slewed: Option<Instant>,
+}
+
+/// The other voters of the root group.
+struct Witnesses {
+    nodes: Vec<Addr>,
+    /// How many make a majority, with this node if it votes. So many are up for as long as the cluster is.
+    needed: usize,
 }
 
 /// Witnesses' answers, each with when it was asked.
@@ -81,6 +94,14 @@ impl Run {
         let (before, then) = earlier.filter(|(before, _)| before.boot == self.boot)?;
         Some(self.length.saturating_sub(before.length + then.elapsed() + then.elapsed() / parts))
     }
+
+    /// Whether it has counted so much less that it could hide a standstill of this node.
+    fn lags(self, earlier: Option<&(Run, Instant)>) -> bool {
+        let earlier = earlier.filter(|(before, _)| before.boot == self.boot);
+        earlier.is_some_and(|(before, then)| {
+            self.length + TRANSIT + then.elapsed() / SLEW.0 < before.length + then.elapsed()
+        })
+    }
 }
 
 impl State {
@@ -91,9 +112,9 @@ impl State {
     }
 
     /// Takes in a comparison's readings, with the gaps of those that had an earlier one.
-    fn note_readings(&mut self, mut readings: Readings, gaps: &BTreeMap<Addr, Duration>) {
-        match gaps.values().min() {
-            Some(&gap) if gap >= SHORTEST => {
+    fn note_readings(&mut self, mut readings: Readings, gaps: &BTreeMap<Addr, Duration>, is_overruled: bool) {
+        match gaps.values().filter(|&&gap| gap >= SHORTEST).min() {
+            Some(&gap) if !is_overruled => {
                 self.note_gap(gap);
                 // The others would tell of the same one later.
                 self.witnesses.clear();
@@ -108,7 +129,8 @@ impl State {
 impl Standstills {
     pub fn new(cx: &Arc<Context>) -> Self {
         let started = Instant::now();
-        let state = State { pulse: (started, (cx.wall_clock)()), doubted_until: None, witnesses: BTreeMap::new() };
+        let (pulse, (witnesses, regular)) = ((started, (cx.wall_clock)()), Default::default());
+        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None };
         Self { cx: cx.clone(), started, state: Mutex::new(state), comparisons: Rounds::default() }
     }
 
@@ -120,38 +142,45 @@ impl Standstills {
         state.doubted_until
     }
 
-    /// Asks the witnesses, until `is_enough` says so of an answer and its gap. Returns the answers.
-    async fn compare(
-        &self,
-        witnesses: &[Addr],
-        mut is_enough: impl FnMut(&Addr, Run, Option<Duration>) -> bool,
-    ) -> Readings {
+    /// Whether this node's clock may have been running slow since then, as far as the comparisons so far show.
+    pub(super) fn was_slewed_since(&self, since: Instant) -> bool {
+        self.state.lock().slewed >= Some(since)
+    }
+
+    /// Asks the witnesses, until so many show no gap that they are `enough`. Returns the answers, and whether one of them lags.
+    async fn compare(&self, witnesses: &Witnesses, enough: usize) -> (Readings, bool) {
         let (asked, mut readings, mut gaps) = (Instant::now(), Readings::new(), BTreeMap::new());
-        let mut answers = FuturesUnordered::new();
-        for witness in witnesses {
+        let (mut answers, mut agreeing, mut lags) = (FuturesUnordered::new(), 0, false);
+        for witness in &witnesses.nodes {
             answers.push(async move { (witness, timeout(COMPARING.1, self.cx.call(witness, &Uptime)).await) });
         }
         while let Some((witness, answer)) = answers.next().await {
             let Ok(Ok(run)) = answer else { continue };
-            let gap = run.lead(self.state.lock().witnesses.get(witness), DRIFT);
+            let mut state = self.state.lock();
+            if run.lead(state.regular.get(witness), SLEW.0).is_some_and(|lead| !lead.is_zero()) {
+                state.slewed = Some(Instant::now());
+            }
+            lags |= run.lags(state.regular.get(witness));
+            let gap = run.lead(state.witnesses.get(witness), DRIFT);
             readings.insert(witness.clone(), (run, asked));
             gaps.extend(gap.map(|gap| (witness.clone(), gap)));
-            if is_enough(witness, run, gap) {
+            agreeing += usize::from(gap.is_some_and(|gap| gap < SHORTEST));
+            if agreeing >= enough {
                 break;
             }
         }
-        self.state.lock().note_readings(readings.clone(), &gaps);
-        readings
+        self.state.lock().note_readings(readings.clone(), &gaps, agreeing >= witnesses.needed);
+        (readings, lags)
     }
 }
 
 impl Writing {
-    /// The other voters of the root group, of which some are up for as long as the cluster is.
-    fn witnesses(&self) -> Vec<Addr> {
-        let mut voters = self.members.placement().roster.voters.last().cloned().unwrap_or_default();
-        voters.retain(|voter| *voter != self.cx.me);
-        self.standstills.state.lock().witnesses.retain(|witness, _| voters.contains(witness));
-        voters
+    fn witnesses(&self) -> Witnesses {
+        let mut nodes = self.members.placement().roster.voters.last().cloned().unwrap_or_default();
+        let spared = nodes.len().saturating_sub(1) / 2;
+        nodes.retain(|voter| *voter != self.cx.me);
+        self.standstills.state.lock().witnesses.retain(|witness, _| nodes.contains(witness));
+        Witnesses { needed: nodes.len() - spared, nodes }
     }
 
     /// Whether a standstill before this call can't be ruled out for a request. It does not wait for the next pulse, since any
@@ -163,9 +192,9 @@ impl Writing {
 
     async fn compare_for_requests(self: Arc<Self>) -> Outcome<bool> {
         let witnesses = self.witnesses();
-        let readings = self.standstills.compare(&witnesses, |_, _, gap| gap.is_some_and(|gap| gap < SHORTEST)).await;
+        let (readings, _) = self.standstills.compare(&witnesses, witnesses.needed).await;
         // Nodes of release 0.3.0 don't answer.
-        Ok(!readings.is_empty() || witnesses.is_empty() || tidewrack_format::current() < 6)
+        Ok(readings.len() >= witnesses.needed || tidewrack_format::current() < 6)
     }
 }
 
@@ -178,12 +207,12 @@ pub async fn watch(writing: Arc<Writing>) {
 
 /// Sees that there is a reading of each witness's clock from before the next standstill.
 pub async fn keep_witnesses(writing: Arc<Writing>) {
-    let (mut pause, mut version, mut last) = (PULSE, Vec::new(), Readings::new());
+    let (mut pause, mut version) = (PULSE, Vec::new());
     loop {
         let due = Instant::now() + pause;
         // A witness that is new or has restarted changes the roster.
         let last_change = || {
-            let (roster, witnesses) = (&writing.members.placement().roster, writing.witnesses());
+            let (roster, witnesses) = (&writing.members.placement().roster, writing.witnesses().nodes);
             witnesses
                 .iter()
                 .filter_map(|witness| roster.members.get(witness))
@@ -194,12 +223,11 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
             writing.cx.tasks.pause(SHORTEST).await;
         }
         (version, pause) = (last_change(), COMPARING.0.min(2 * pause));
-        let note_slew = |witness: &Addr, run: Run, _| {
-            if run.lead(last.get(witness), SLEW.0).is_some_and(|lead| !lead.is_zero()) {
-                pause = pause.min(SLEW.1);
-            }
-            false
-        };
-        last = writing.standstills.compare(&writing.witnesses(), note_slew).await;
+        let (began, standstills) = (Instant::now(), &writing.standstills);
+        let (readings, lags) = standstills.compare(&writing.witnesses(), usize::MAX).await;
+        standstills.state.lock().regular = readings;
+        if lags || standstills.was_slewed_since(began) {
+            pause = pause.min(SLEW.1);
+        }
     }
 }

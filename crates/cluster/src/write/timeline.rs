@@ -1,7 +1,7 @@
 //! Remembers when each team's requests reached the ledger, as this voter saw them. That is no part of the replicated state.
 //!
 //! A gateway asks for a request which has been slow, to tell the copies from before its [horizon](super::horizon) from later ones.
-//! A voter that lacks a fact takes the copy for later, so any one voter's leave is enough.
+//! A voter that lacks a fact takes the copy for later, so one voter's leave is enough, unless it is so narrow that a slewed clock could explain it.
 
 mod line;
 
@@ -33,6 +33,8 @@ const ROUND: Duration = Duration::from_millis(200);
 const PATIENCE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(20));
 /// The most resent spans that a node remembers.
 const MOST_RESENT: usize = 1 << 18;
+/// A clock that is being slewed gains less than one part in so many. chrony's most is a twelfth.
+const WORST_SLEW: u32 = 8;
 
 #[derive(Default)]
 pub struct Timelines(Mutex<BTreeMap<TeamId, Line>>);
@@ -53,11 +55,27 @@ pub struct Rivals {
     through: u64,
     /// All of them had reached the ledger so long ago. An age only grows on its way, so a slow reply errs on the safe side.
     age: Option<Duration>,
+    /// Whether that is only how far back the voter remembers.
+    is_forgotten: bool,
+}
+
+/// What one voter's answer says of them.
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    /// They came before the horizon.
+    Clear,
+    /// So they did, if its clock and this node's run alike.
+    Narrow,
+    Late,
+    Forgotten,
 }
 
 pub enum Judgment {
     /// Up to this sequence number, all that it would replace is from before its horizon.
-    Clear(u64),
+    Clear {
+        through: u64,
+        is_narrow: bool,
+    },
     Late,
     /// No voter can tell just now.
     Unknown,
@@ -72,7 +90,7 @@ impl Call for Timeline {
         let behind = || Fault::elsewhere("this node's copy of the ledger is behind");
         let ledger = writing.ledger.groups.local(writing.ledger.group_of(self.team)).ok_or_else(behind)?;
         let progress = ledger.progress_of(self.team).ok_or_else(behind)?;
-        let (staged, mut last) = (progress.staged(self.request), None);
+        let (staged, mut last, mut is_forgotten) = (progress.staged(self.request), None, false);
         if staged.len() != self.staged {
             return Err(behind());
         }
@@ -83,12 +101,13 @@ impl Call for Timeline {
                 let line = all.entry(self.team).or_insert_with(|| Line::new(progress.sequence()));
                 line.follow(progress);
                 last = ties.into_iter().map(|(key, standing)| line.sent_by(key, standing)).max().max(last);
+                is_forgotten = last.is_some_and(|last| line.has_forgotten(last));
             }
             if !staged.is_empty() {
                 yield_now().await;
             }
         }
-        Ok((Rivals { through: progress.sequence(), age: last.map(|last| last.elapsed()) }, Vec::new()))
+        Ok((Rivals { through: progress.sequence(), age: last.map(|last| last.elapsed()), is_forgotten }, Vec::new()))
     }
 }
 
@@ -132,30 +151,57 @@ impl Writing {
         let voters = roster.voters.get(group as usize).map_or(&[][..], Vec::as_slice);
         let patience = PATIENCE.0 + PATIENCE.1 * request.staged as u32;
         let ask = |voter: Addr| async move {
-            let Rivals { through, age } = timeout(patience, self.cx.call(&voter, request)).await.ok()?.ok()?;
-            Some((voter, through, age.is_none_or(|age| age >= horizon.elapsed())))
+            let rivals = timeout(patience, self.cx.call(&voter, request)).await.ok()?.ok()?;
+            Some((voter, rivals.through, rivals.finding(horizon)))
         };
-        // The furthest that a voter has come, and that one has cleared it.
-        let (mut known, mut clear) = (None, None);
+        let mut findings = BTreeMap::new();
         for mut asked in [Vec::from_iter(favourite.take()), voters.to_vec()] {
             asked.retain(|voter| !self.cx.network.suspect(voter));
             let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
             while let Some(answer) = answers.next().await {
-                let Some((voter, through, is_clear)) = answer else { continue };
-                if is_clear && through >= latest {
+                let Some((voter, through, finding)) = answer else { continue };
+                if finding == Finding::Clear && through >= latest {
                     *favourite = Some(voter);
-                    return Judgment::Clear(through);
+                    return Judgment::Clear { through, is_narrow: false };
                 }
-                (known, clear) = (known.max(Some(through)), clear.max(is_clear.then_some(through)));
+                findings.insert(voter, (finding, through));
+                if findings.values().filter(|&&(it, through)| it == Finding::Narrow && through >= latest).count() > 1 {
+                    return Judgment::Clear { through: latest, is_narrow: true };
+                }
             }
         }
         let is_of_0_3 = |voter| roster.members.get(voter).is_some_and(|member| member.profile.format < 6);
-        match clear {
-            _ if known > clear => Judgment::Late,
-            Some(through) => Judgment::Clear(through),
+        match weigh(&Vec::from_iter(findings.into_values())) {
             // Voters of that release can't tell.
-            None if tidewrack_format::current() < 6 && voters.iter().any(is_of_0_3) => Judgment::Clear(latest),
-            None => Judgment::Unknown,
+            Judgment::Unknown if tidewrack_format::current() < 6 && voters.iter().any(is_of_0_3) => {
+                Judgment::Clear { through: latest, is_narrow: false }
+            }
+            judgment => judgment,
         }
+    }
+}
+
+impl Rivals {
+    fn finding(&self, horizon: Instant) -> Finding {
+        match self.age {
+            None => Finding::Clear,
+            Some(age) if age - age / WORST_SLEW >= horizon.elapsed() => Finding::Clear,
+            Some(age) if age >= horizon.elapsed() => Finding::Narrow,
+            Some(_) if self.is_forgotten => Finding::Forgotten,
+            Some(_) => Finding::Late,
+        }
+    }
+}
+
+/// Judges by the voters' findings, each with the sequence number that its voter has reached.
+fn weigh(findings: &[(Finding, u64)]) -> Judgment {
+    let of = |wanted| findings.iter().filter(move |(finding, _)| *finding == wanted).map(|&(_, through)| through);
+    let (late, clear) = (of(Finding::Late).max(), of(Finding::Clear).max());
+    let narrow = of(Finding::Narrow).max().filter(|_| late.is_none() || of(Finding::Narrow).count() > 1);
+    match clear.max(narrow) {
+        leave if late > leave => Judgment::Late,
+        Some(through) => Judgment::Clear { through, is_narrow: narrow > clear },
+        None if findings.is_empty() => Judgment::Unknown,
+        None => Judgment::Late,
     }
 }

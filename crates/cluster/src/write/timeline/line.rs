@@ -67,6 +67,11 @@ impl Line {
         self.proposed(saved).max(*self.resent.get(&key).unwrap_or(&self.forgotten)).max(self.forgotten)
     }
 
+    /// Whether a time that it has given only says how far back it remembers.
+    pub fn has_forgotten(&self, sent_by: Instant) -> bool {
+        sent_by <= self.forgotten
+    }
+
     pub fn age(&mut self) {
         while self.reached.get(1).is_some_and(|(_, at)| at.elapsed() > KEPT) {
             self.reached.pop_front();

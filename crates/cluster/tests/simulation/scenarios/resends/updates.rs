@@ -187,40 +187,71 @@ fn updates_do_not_wait_for_each_others_comparisons_of_clocks() {
     });
 }
 
-/// Returns the update's outcome, and the name of the version that stands.
-fn lose_the_writer_before_its_receipt(is_guarded: bool, is_replaced: bool) -> (Option<Result<u64>>, u64) {
-    play(3, calm(), async |world| {
-        let (machines, gateway) = (world.machines(), world.add_gateway().await);
-        assert!(world.update(&gateway, &[span(1)]).await);
-        let (writer, from) = (Arc::new(Mutex::new(None)), gateway.addr.clone());
-        let noted = writer.clone();
-        world.sim.intercept(move |message| {
-            let is_receipt = message.from == from && is(message, Service::Receipt);
-            only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
+/// A jump of all other clocks stands in for the time that the frozen ones have lost.
+#[test]
+fn two_nodes_that_freeze_together_do_not_vouch_for_each_other() {
+    for (running, is_saved) in [(3, false), (2, true)] {
+        play(5, calm(), async |world| {
+            let machines = world.machines();
+            assert!(world.update(&machines[4], &[span(1)]).await);
+            wait(10_000).await;
+            machines[..running].iter().for_each(|other| world.sim.jump_clock(&other.addr, Duration::from_millis(700)));
+            assert_eq!(world.update(&machines[4], &[named(1, 1)]).await, is_saved, "{running} clocks ran on");
         });
-        let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
-        let (outcome, ()) = tokio::join!(world.send_as(&gateway, &update, sent), async {
-            let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
-            assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
-            world.sim.crash(&writer);
-            world.let_everything_pass();
-        });
-        (outcome, world.name_of(1).await)
-    })
+    }
 }
 
+/// Clocks gain in steps that are too small for a standstill.
 #[test]
-fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_unless_another_has_replaced_it() {
-    for (is_guarded, is_replaced) in [(false, false), (true, false), (false, true), (true, true)] {
-        let expected = if is_replaced { (None, 2) } else { (Some(Ok(0)), 1) };
-        assert_eq!(lose_the_writer_before_its_receipt(is_guarded, is_replaced), expected, "guarded: {is_guarded}");
+fn slewed_clocks_let_no_slow_update_undo_a_later_version() {
+    for (fast, is_later) in [(1..2, true), (1..3, true), (1..2, false), (1..3, false)] {
+        play(3, calm(), async |world| {
+            let machines = world.machines();
+            let slew = async |seconds| {
+                for _ in 0..seconds {
+                    wait(1_000).await;
+                    machines[fast.clone()]
+                        .iter()
+                        .for_each(|it| world.sim.jump_clock(&it.addr, Duration::from_millis(80)));
+                }
+            };
+            assert!(world.update(&machines[1], &[span(1)]).await);
+            slew(40).await;
+            let began = Instant::now();
+            slew(2).await;
+            assert!(!is_later || world.update(&machines[1], &[named(1, 2)]).await);
+            slew(22).await;
+            world.send_as(&machines[0], &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await;
+            assert_eq!(world.name_of(1).await, if is_later { 2 } else { 1 }, "{fast:?} are fast");
+        });
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 407")]
-fn an_update_whose_writer_dies_is_acknowledged_though_another_has_replaced_it() {
-    assert_eq!(lose_the_writer_before_its_receipt(false, true), (Some(Ok(0)), 2), "bug 407");
+fn an_update_whose_writer_dies_before_its_receipt_is_acknowledged_and_committed_once() {
+    for (is_guarded, is_replaced) in [(false, false), (true, false), (false, true), (true, true)] {
+        play(3, calm(), async |world| {
+            let (machines, gateway) = (world.machines(), world.add_gateway().await);
+            assert!(world.update(&gateway, &[span(1)]).await);
+            let (writer, from) = (Arc::new(Mutex::new(None)), gateway.addr.clone());
+            let noted = writer.clone();
+            world.sim.intercept(move |message| {
+                let is_receipt = message.from == from && is(message, Service::Receipt);
+                only_if(is_receipt && *noted.lock().get_or_insert(message.to.clone()) == message.to, Verdict::Hold)
+            });
+            let (update, sent) = ([named(1, 1)], Sent { revision: is_guarded.then_some(1), ..Sent::default() });
+            let (outcome, ()) = tokio::join!(world.send_as(&gateway, &update, sent), async {
+                let writer = world.until("the receipt is asked for", async || writer.lock().clone()).await;
+                assert!(!is_replaced || world.update(&machines[0], &[named(1, 2)]).await);
+                world.sim.crash(&writer);
+                world.let_everything_pass();
+            });
+            let updates = 1 + u64::from(is_replaced);
+            assert_eq!((outcome, world.name_of(1).await), (Some(Ok(0)), updates), "guarded: {is_guarded}");
+            let probe = world.send_as(&gateway, &[named(1, 3)], Sent { revision: Some(0), ..Sent::default() }).await;
+            assert_eq!(probe, Some(Err(Error::Stale(1 + updates))), "each request has one commit");
+        });
+    }
 }
 
 #[test]
