@@ -1,7 +1,7 @@
 //! Tells which requests may have waited while this node stood still, as in a pause of its process or its machine.
 //!
 //! Nothing tells how old those are. The node's clocks may have stood still too, which only those of other nodes show.
-//! Such a *witness* may have a fast clock, or may have stood still too. So a gap counts unless most of the root's voters show none.
+//! Any one such *witness* that has counted more is believed, since the others may have stood still too.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::Writing;
 use crate::{
@@ -34,8 +34,8 @@ const COMPARING: (Duration, Duration) = (Duration::from_secs(30), Duration::from
 const DRIFT: u32 = 1_000;
 /// While clocks are slewed apart by more than one part in so many, they are compared so often that this adds up to no standstill.
 const SLEW: (u32, Duration) = (100, Duration::from_secs(2));
-/// A witness may seem to lag by this much for the time that its answer takes.
-const TRANSIT: Duration = Duration::from_millis(100);
+/// How long a request waits for the other witnesses, once a majority has answered.
+const STRAGGLING: Duration = Duration::from_millis(200);
 
 pub struct Standstills {
     cx: Arc<Context>,
@@ -94,14 +94,6 @@ impl Run {
         let (before, then) = earlier.filter(|(before, _)| before.boot == self.boot)?;
         Some(self.length.saturating_sub(before.length + then.elapsed() + then.elapsed() / parts))
     }
-
-    /// Whether it has counted so much less that it could hide a standstill of this node.
-    fn lags(self, earlier: Option<&(Run, Instant)>) -> bool {
-        let earlier = earlier.filter(|(before, _)| before.boot == self.boot);
-        earlier.is_some_and(|(before, then)| {
-            self.length + TRANSIT + then.elapsed() / SLEW.0 < before.length + then.elapsed()
-        })
-    }
 }
 
 impl State {
@@ -111,16 +103,12 @@ impl State {
         }
     }
 
-    /// Takes in a comparison's readings, with the gaps of those that had an earlier one.
-    fn note_readings(&mut self, mut readings: Readings, gaps: &BTreeMap<Addr, Duration>, is_overruled: bool) {
-        match gaps.values().filter(|&&gap| gap >= SHORTEST).min() {
-            Some(&gap) if !is_overruled => {
-                self.note_gap(gap);
-                // The others would tell of the same one later.
-                self.witnesses.clear();
-            }
-            // A witness that is overruled may have been the first to answer after a standstill, and must go on showing it.
-            _ => readings.retain(|witness, _| gaps.get(witness).is_none_or(|&gap| gap < SHORTEST)),
+    /// Takes in a comparison's readings, and the largest gap that they show.
+    fn note_readings(&mut self, readings: Readings, gap: Duration) {
+        if gap >= SHORTEST {
+            self.note_gap(gap);
+            // The others would tell of the same one later.
+            self.witnesses.clear();
         }
         self.witnesses.extend(readings);
     }
@@ -147,30 +135,29 @@ impl Standstills {
         self.state.lock().slewed >= Some(since)
     }
 
-    /// Asks the witnesses, until so many show no gap that they are `enough`. Returns the answers, and whether one of them lags.
-    async fn compare(&self, witnesses: &Witnesses, enough: usize) -> (Readings, bool) {
-        let (asked, mut readings, mut gaps) = (Instant::now(), Readings::new(), BTreeMap::new());
-        let (mut answers, mut agreeing, mut lags) = (FuturesUnordered::new(), 0, false);
-        for witness in &witnesses.nodes {
-            answers.push(async move { (witness, timeout(COMPARING.1, self.cx.call(witness, &Uptime)).await) });
-        }
-        while let Some((witness, answer)) = answers.next().await {
-            let Ok(Ok(run)) = answer else { continue };
+    /// Asks the witnesses, and returns their answers. Once so many have come that they are `enough`, it waits only for stragglers.
+    async fn compare(&self, witnesses: &[Addr], enough: usize) -> Readings {
+        let (asked, mut readings, mut gap) = (Instant::now(), Readings::new(), Duration::ZERO);
+        let ask = |witness| async move { (witness, self.cx.call(witness, &Uptime).await) };
+        let (mut answers, mut until) = (FuturesUnordered::from_iter(witnesses.iter().map(ask)), asked + COMPARING.1);
+        while let Ok(Some((witness, answer))) = timeout_at(until, answers.next()).await {
+            let Ok(run) = answer else { continue };
             let mut state = self.state.lock();
             if run.lead(state.regular.get(witness), SLEW.0).is_some_and(|lead| !lead.is_zero()) {
                 state.slewed = Some(Instant::now());
             }
-            lags |= run.lags(state.regular.get(witness));
-            let gap = run.lead(state.witnesses.get(witness), DRIFT);
+            gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT).unwrap_or_default());
+            drop(state);
             readings.insert(witness.clone(), (run, asked));
-            gaps.extend(gap.map(|gap| (witness.clone(), gap)));
-            agreeing += usize::from(gap.is_some_and(|gap| gap < SHORTEST));
-            if agreeing >= enough {
-                break;
+            if readings.len() >= enough {
+                if witnesses.iter().all(|other| readings.contains_key(other) || self.cx.network.suspect(other)) {
+                    break;
+                }
+                until = until.min(Instant::now() + STRAGGLING);
             }
         }
-        self.state.lock().note_readings(readings.clone(), &gaps, agreeing >= witnesses.needed);
-        (readings, lags)
+        self.state.lock().note_readings(readings.clone(), gap);
+        readings
     }
 }
 
@@ -192,7 +179,7 @@ impl Writing {
 
     async fn compare_for_requests(self: Arc<Self>) -> Outcome<bool> {
         let witnesses = self.witnesses();
-        let (readings, _) = self.standstills.compare(&witnesses, witnesses.needed).await;
+        let readings = self.standstills.compare(&witnesses.nodes, witnesses.needed).await;
         // Nodes of release 0.3.0 don't answer.
         Ok(readings.len() >= witnesses.needed || tidewrack_format::current() < 6)
     }
@@ -224,9 +211,9 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
         }
         (version, pause) = (last_change(), COMPARING.0.min(2 * pause));
         let (began, standstills) = (Instant::now(), &writing.standstills);
-        let (readings, lags) = standstills.compare(&writing.witnesses(), usize::MAX).await;
+        let readings = standstills.compare(&writing.witnesses().nodes, usize::MAX).await;
         standstills.state.lock().regular = readings;
-        if lags || standstills.was_slewed_since(began) {
+        if standstills.was_slewed_since(began) {
             pause = pause.min(SLEW.1);
         }
     }

@@ -143,22 +143,24 @@ fn a_slow_update_is_refused_for_a_later_version_or_resend_of_its_own_span_alone(
     }
 }
 
+/// To the gateway this is also what two freezes in turn look like, of itself and of the witness that answers first.
 #[test]
-fn one_witness_whose_clock_runs_ahead_gets_no_update_refused() {
-    play_every_cast(calm(), async |world, [gateway, fast, slow]| {
+fn one_witness_that_has_counted_more_is_believed_though_it_answers_last() {
+    play_every_cast(calm(), async |world, [gateway, fast, _]| {
         assert!(world.update(&gateway, &[span(1)]).await);
         wait(10_000).await;
         world.sim.jump_clock(&fast.addr, Duration::from_millis(700));
-        // So that it is the first to answer.
         let mut first = None;
         world.sim.intercept({
-            let slow = slow.addr.clone();
+            let fast = fast.addr.clone();
             move |message| {
                 let now = tidewrack_mesh::sim::turn().0;
-                let is_asked = message.to == slow && is(message, Service::Uptime);
-                only_if(is_asked && now < *first.get_or_insert(now) + Duration::from_millis(200), Verdict::Hold)
+                let is_asked = message.to == fast && is(message, Service::Uptime);
+                only_if(is_asked && now < *first.get_or_insert(now) + Duration::from_millis(100), Verdict::Hold)
             }
         });
+        assert!(!world.update(&gateway, &[named(1, 1)]).await);
+        wait(2_000).await;
         assert!(world.update(&gateway, &[named(1, 1)]).await);
     });
 }
@@ -190,7 +192,7 @@ fn updates_do_not_wait_for_each_others_comparisons_of_clocks() {
 /// A jump of all other clocks stands in for the time that the frozen ones have lost.
 #[test]
 fn two_nodes_that_freeze_together_do_not_vouch_for_each_other() {
-    for (running, is_saved) in [(3, false), (2, true)] {
+    for (running, is_saved) in [(3, false), (0, true)] {
         play(5, calm(), async |world| {
             let machines = world.machines();
             assert!(world.update(&machines[4], &[span(1)]).await);
