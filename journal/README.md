@@ -699,4 +699,8 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [641](bug-641-kept-extent-beside-a-blocked-checkpoint.md) | Drains and new disks lost a kept extent while no checkpoint was stored |
 | [642](bug-642-missing-seal-stops-the-checkpoints.md) | One missing seal beside a merge stopped the erasure of a whole ledger group |
 | [655](bug-655-imported-record-of-format-2.md) | An import doubles log records of format 2 that the team was sent before |
-| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
+| [656](bug-656-follower-gets-a-rewritten-request.md) | A follower got spans twice that were sent once |
+| [657](bug-657-frozen-witnesses.md) | Nodes that had both stood still vouched for each other |
+| [658](bug-658-fast-clock-clears-a-slow-write.md) | A voter's fast clock let a slow upload undo a later version |
+| [659](bug-659-restarted-voter-refuses.md) | After a rolling restart, slow updates without a rival were refused |
+| [419](bug-419-long-usage-text.md) | A long usage text held a thread |

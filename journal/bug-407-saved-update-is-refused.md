@@ -6,11 +6,9 @@
 
 **Cause.** Such an update is acknowledged only once its extent has a receipt, which only that extent's writer can add. If the writer died after the commit, the gateway gave up.
 
-**Fix** (`write/gateway.rs`). The gateway writes the request again, to another writer, and that copy gets the receipt. This try has seen only the first one's commit, so it can't undo what came in between.
+**Fix** (`write/gateway.rs`). The gateway writes the request again, to another writer, and that copy gets the receipt of the first commit. It is never committed itself.
 Whatever stops it is a 503, never a 401 or a 412, and no refusal is logged for the try that was committed.
 
-**Cost.** A follower of the team's changes may see those spans twice, as after any resend.
-
-**Left.** If another request updates one of the same spans just then, the 503 stays. Saving the first again would show it, then the other, and then the first once more. A test in `resends/updates.rs` is expected to fail for that.
+**First attempt.** The copy was committed too. That [showed its spans to followers twice](bug-656-follower-gets-a-rewritten-request.md), and left the 503 if another request had updated one of them.
 
 **Tests.** `an_update_whose_writer_dies_…` in the simulation, and `faults/scripts/saved_update_is_refused_as_a_node_dies.py`.

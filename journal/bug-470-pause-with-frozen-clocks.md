@@ -6,7 +6,7 @@
 
 **Cause.** The node's own two clocks are the only evidence of a standstill.
 
-**Fix** (`write/standstill.rs`). Every 30 s a node asks the root group's voters how long they have run, and it asks again before a request replaces a copy with the same end. If [all](bug-543-fast-clock-of-a-peer-refuses.md) have counted 0.5 s more than the node has, the node has stood still.
+**Fix** (`write/standstill.rs`). Every 30 s a node asks the root group's voters how long they have run, and it asks again before a request replaces a copy with the same end. If [any](bug-657-frozen-witnesses.md) has counted 0.5 s more than the node has, the node has stood still.
 
 **Turned down.** The ledger's clock ticks once a second and runs slow, so it shows no short pause. Clocks in every reply would need another wire protocol, and a node has no earlier reading of a peer that it has not called.
 

@@ -212,6 +212,11 @@ Another model read these. The first three ask as much as before. The test of lea
 `writes_go_on_while_extents_pile_up_…` limits the offers of seals in four seconds in which no node has room. On one seed in eight, before this round's fixes too, a seal failed just then and made room.
 The limit of 600 now holds for the first such stretch that no failure is in or just before. Earlier ones have the limit from before offers were slowed, 1,500.
 
+| Test | Why it changed | Now |
+|---|---|---|
+| `one_witness_whose_clock_runs_ahead_gets_no_update_refused` | What it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) | It asks for the opposite, as `one_witness_that_has_counted_more_…`. The refusal is open again as bug 543 |
+| `an_update_whose_writer_dies_…` | It allowed a 503 beside a rival, and a second commit | It allows neither |
+
 ### Floods
 
 Every flood is judged from its first second, and the start of one is no longer the middle of three. A round over 4x for three seconds on a quiet machine fails at once. One round over 2x is still forgiven if four keep it.

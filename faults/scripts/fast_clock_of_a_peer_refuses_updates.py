@@ -9,22 +9,8 @@ Goes wrong: a node believes any one witness that has counted 0.5 s more, and tak
 
 import time
 
-from rigs.base import CONTROL, call, libfaketime, verdict
-from rigs.surroundings import Place
-
-LIBRARY = libfaketime()
-
-
-class Slewed(Place):
-    def spawn(s, name, *args):
-        env = s.env
-        if name == "node2":
-            s.env = {**env, "LD_PRELOAD": LIBRARY, "FAKETIME": "+0 x1" if CONTROL else "+0 x1.08"}
-        try:
-            return super().spawn(name, *args)
-        finally:
-            s.env = env
-
+from rigs.base import call, verdict
+from rigs.surroundings import Slewed
 
 with Slewed(3, latency="1-5", fail=0) as c:
     key, replies = c.team("a"), []

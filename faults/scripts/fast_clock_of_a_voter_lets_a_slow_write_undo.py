@@ -13,23 +13,10 @@ CONTROL=1 leaves the clocks alone.
 import http.client
 import time
 
-from rigs.base import CONTROL, libfaketime, request, span, threads, untested, verdict
-from rigs.surroundings import Place
+from rigs.base import request, span, threads, untested, verdict
+from rigs.surroundings import Slewed
 
-LIBRARY = libfaketime()
 SECONDS, TEAMS = 24, 4
-
-
-class Slewed(Place):
-    def spawn(s, name, *args):
-        env = s.env
-        if name == "node2":
-            s.env = {**env, "LD_PRELOAD": LIBRARY, "FAKETIME": "+0 x1" if CONTROL else "+0 x1.08"}
-        try:
-            return super().spawn(name, *args)
-        finally:
-            s.env = env
-
 
 with Slewed(3, latency="1-5", fail=0) as c:
     keys, statuses = [c.team(f"t{i}") for i in range(TEAMS)], []

@@ -14,31 +14,12 @@ CONTROL=1: its clocks run on during the pause.
 import signal
 import time
 
-from rigs.base import CONTROL, PORT, call, libfaketime, now, request, span, threads, untested, verdict
-from rigs.surroundings import Dated, Place, Proxy
+from rigs.base import CONTROL, PORT, call, now, request, span, threads, untested, verdict
+from rigs.surroundings import Guests, Proxy
 
 PAUSE = 12
 
-
-class Guest(Dated):
-    def spawn(s, name, *args):
-        lib, env = libfaketime(), s.env
-        if name == "node2":
-            s.date(f"+{PAUSE}", name)
-            s.env = {
-                **env,
-                "LD_PRELOAD": lib,
-                "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-            }
-        try:
-            return Place.spawn(s, name, *args)
-        finally:
-            s.env = env
-
-
-with Guest(3, fail=0) as c:
+with Guests(3, ["node2"], PAUSE, fail=0) as c:
     key, old = c.team("a"), {}
     Proxy(PORT + 90, c.api(2))
     c.save(key, [99], via=2)

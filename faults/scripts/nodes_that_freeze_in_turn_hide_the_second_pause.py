@@ -13,32 +13,12 @@ CONTROL=1: node 1 is not paused.
 import signal
 import time
 
-from rigs.base import CONTROL, PORT, call, libfaketime, now, request, span, threads, untested, verdict
-from rigs.surroundings import Dated, Place, Proxy
+from rigs.base import CONTROL, PORT, call, now, request, span, threads, untested, verdict
+from rigs.surroundings import Guests, Proxy
 
-LIBRARY = libfaketime()
 PAUSE, SPANS = 3, set(range(1, 11))
 
-
-class Guests(Dated):
-    def spawn(s, name, *args):
-        env = s.env
-        if name in ("node1", "node2"):
-            s.date(f"+{PAUSE}", name)
-            s.env = {
-                **env,
-                "LD_PRELOAD": LIBRARY,
-                "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-            }
-        try:
-            return Place.spawn(s, name, *args)
-        finally:
-            s.env = env
-
-
-with Guests(3, latency="1-5", fail=0) as c:
+with Guests(3, ["node1", "node2"], PAUSE, latency="1-5", fail=0) as c:
     key, old = c.team("a"), set()
     Proxy(PORT + 90, c.api(2))
     c.save(key, [99], via=2)

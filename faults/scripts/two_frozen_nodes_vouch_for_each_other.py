@@ -13,32 +13,12 @@ CONTROL=1: the clocks of node 3 run on during its pause.
 import signal
 import time
 
-from rigs.base import CONTROL, PORT, call, libfaketime, now, request, span, threads, untested, verdict
-from rigs.surroundings import Dated, Place, Proxy
+from rigs.base import CONTROL, PORT, call, now, request, span, threads, untested, verdict
+from rigs.surroundings import Guests, Proxy
 
-LIBRARY = libfaketime()
 PAUSE, SPANS = 6, set(range(1, 11))
 
-
-class Guests(Dated):
-    def spawn(s, name, *args):
-        env = s.env
-        if name in ("node3", "node4"):
-            s.date(f"+{PAUSE}", name)
-            s.env = {
-                **env,
-                "LD_PRELOAD": LIBRARY,
-                "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "0",
-            }
-        try:
-            return Place.spawn(s, name, *args)
-        finally:
-            s.env = env
-
-
-with Guests(5, latency="1-5", fail=0) as c:
+with Guests(5, ["node3", "node4"], PAUSE, latency="1-5", fail=0) as c:
     key, old = c.team("a"), set()
     Proxy(PORT + 90, c.api(4))
     c.save(key, [99], via=4)

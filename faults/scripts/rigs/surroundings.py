@@ -10,7 +10,7 @@ import subprocess
 import threading
 import urllib.parse
 
-from rigs.base import call, insist, libfaketime, request, span
+from rigs.base import CONTROL, call, insist, libfaketime, request, span
 from rigs.members import Site
 
 
@@ -92,6 +92,8 @@ class Proxy:
 class Dated(Place):
     """`date(offset, names)` steps the date of processes, such as 'node0' and 'store', also while they run. It needs libfaketime."""
 
+    fakes_steady_clocks = False
+
     def date(s, offset, *names):
         for name in names:
             with open(f"{s.dir}/date", "w") as f:
@@ -107,8 +109,37 @@ class Dated(Place):
             "LD_PRELOAD": lib,
             "FAKETIME_TIMESTAMP_FILE": f"{s.dir}/{name}.date",
             "FAKETIME_CACHE_DURATION": "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+            "FAKETIME_DONT_FAKE_MONOTONIC": "0" if s.fakes_steady_clocks else "1",
         }
+        try:
+            return super().spawn(name, *args)
+        finally:
+            s.env = env
+
+
+class Guests(Dated):
+    """All clocks of the named processes start so many seconds ahead. `date("+0", name)` in a pause makes them lose that time."""
+
+    fakes_steady_clocks = True
+
+    def __init__(s, n, names, ahead, **more):
+        super().__init__(n, **more)
+        s.guests, s.ahead = names, ahead
+
+    def spawn(s, name, *args):
+        if name not in s.guests:
+            return Place.spawn(s, name, *args)
+        s.date(f"+{s.ahead}", name)
+        return super().spawn(name, *args)
+
+
+class Slewed(Place):
+    """The clocks of node 2 run 8% fast, except in the control."""
+
+    def spawn(s, name, *args):
+        env = s.env
+        if name == "node2":
+            s.env = {**env, "LD_PRELOAD": libfaketime(), "FAKETIME": "+0 x1" if CONTROL else "+0 x1.08"}
         try:
             return super().spawn(name, *args)
         finally:

@@ -1,0 +1,12 @@
+# Bug 656: A follower got spans twice that were sent once
+
+**Found by** a model tester, on real processes. The first fix of [bug 407](bug-407-saved-update-is-refused.md) caused it, and no release has it.
+
+**How it showed.** A request has a new span and an update, and its writer is paused between the commit and the receipt. The client gets one 200, and a follower gets the new span twice. It showed in 4 of 4 runs.
+
+**Cause.** The gateway wrote and committed the request again, so each span got a second sequence number.
+
+**Fix** (`write/gateway.rs`). The second copy is only written, and gets the first commit's receipt. After a loss that takes the commit, it is proven like any batch with a receipt.
+If the commit is left and the first copy's holders are not, it is the last copy, so `found/sift.rs` lists it. No test shows that last case.
+
+**Tests.** `an_update_whose_writer_dies_…_and_committed_once` in the simulation, and `faults/scripts/follower_gets_a_span_twice_as_a_writer_pauses.py`, which fails without the fix.

@@ -1,0 +1,16 @@
+# Bug 657: Nodes that had both stood still vouched for each other
+
+**Found by** a model tester, on real processes. The first fix of [bug 543](bug-543-fast-clock-of-a-peer-refuses.md) caused it.
+
+**How it showed.** Two of five nodes freeze together with their clocks, or two of three in turn. Writes that were given up meanwhile then undo ten of ten later versions.
+
+**Cause.** One witness that had counted no more than the node overruled all others, though it had lost as much time.
+
+**Fix** (`write/standstill.rs`). The largest gap counts. A request needs the answers of a majority of the root's voters, and waits 200 ms more for any others that aren't suspected.
+
+**Failed attempt.** I first let a majority overrule. That mends the pair of five, but two of three that freeze in turn are a majority.
+
+**Cost.** While a witness is slow and not yet suspected, an update with an equal end takes up to 200 ms longer. The start of a slew refuses updates once, which is what is left of bug 543.
+
+**Tests.** `two_nodes_that_freeze_together_…` and `one_witness_that_has_counted_more_…` in the simulation. `faults/scripts/two_frozen_nodes_vouch_for_each_other.py` fails without the fix.
+So did the tester's script for two freezes in turn, which passes with it. CI leaves that one out: on a loaded machine, nodes with a faked steady clock often did not get ready in it, with or without the fix.
