@@ -7,10 +7,10 @@
 **Cause.** The voter gave that version's age by its own clock, the gateway compared it with its own, and one voter's leave was enough.
 
 **Fix** (`write/timeline.rs`, `write/horizon.rs`). A leave is *narrow* if it would not hold with an eighth taken off the age. If another voter objects, it needs a second.
-A gateway whose own clock is slow would get narrow leaves from all, so it takes none if a witness has gained over 1% on it meanwhile.
+A gateway whose own clock is slow would get narrow leaves from all, so it takes none if all witnesses have gained over 1% on it meanwhile. At first one was enough, and a tester showed that a peer's fast clock then got sound uploads refused.
 
 **Turned down.** Always taking the eighth off would refuse sound updates that wait in a long line, or whose last version came just before a slow upload.
 
-**Cost.** During a slew, those are refused, and a retry is saved. A gateway's clock that is slow by under 1% still lengthens the 0.8 s by that share of the request's age.
+**Cost.** A gateway whose own clock is being slowed refuses those, and a retry is saved. A gateway's clock that is slow by under 1% still lengthens the 0.8 s by that share of the request's age.
 
 **Tests.** `slewed_clocks_let_no_slow_update_undo_a_later_version` in the simulation, and `faults/scripts/fast_clock_of_a_voter_lets_a_slow_write_undo.py`, which fails without the fix.

@@ -213,9 +213,9 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
         let (rank, claim) = match (noted.note, receipt) {
             (Some(Note::Part { request, .. }), None) if evidence.revoked.contains(&request.key) => out(Reason::Revoked),
             (Some(Note::Part { request, .. }), None) if may_be_refused(request) => out(Reason::Refused),
-            _ if state == State::ShutOut => out(Reason::Uncommitted),
+            (_, None) if state == State::ShutOut => out(Reason::Uncommitted),
             // Unless a disk is old, the logs have this commit too, and may have later ones.
-            (_, Some(saved)) if saved <= settled => out(Reason::Conflict),
+            (_, Some(saved)) if saved <= settled || state == State::ShutOut => out(Reason::Conflict),
             (_, Some(saved)) => (Rank::Proven(saved), (loss, Claim::Proven)),
             _ if evidence.has_most_logs => out(Reason::Uncommitted),
             (Some(Note::Part { request, of, .. }), _) if logged.is_none() && parts[&request.id].len() < of as usize => {

@@ -52,7 +52,7 @@ impl Horizon {
         };
         // Both ways go by this node's clock, so this comes last.
         let is_held = writing.may_have_held(self.arrival).await;
-        let is_doubted = is_held || (is_narrow && writing.standstills.was_slewed_since(horizon));
+        let is_doubted = is_held || (is_narrow && writing.standstills.was_slow_since(horizon));
         (!is_doubted).then_some(through)
     }
 }

@@ -34,8 +34,8 @@ const COMPARING: (Duration, Duration) = (Duration::from_secs(30), Duration::from
 const DRIFT: u32 = 1_000;
 /// While clocks are slewed apart by more than one part in so many, they are compared so often that this adds up to no standstill.
 const SLEW: (u32, Duration) = (100, Duration::from_secs(2));
-/// How long a request waits for the other witnesses, once a majority has answered.
-const STRAGGLING: Duration = Duration::from_millis(200);
+/// How long a request waits for the other witnesses once a majority has answered, and for how long none does if that was in vain.
+const STRAGGLING: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
 
 pub struct Standstills {
     cx: Arc<Context>,
@@ -53,8 +53,11 @@ struct State {
     witnesses: Readings,
     /// The readings of the last regular comparison, which are old enough to show a slew.
     regular: Readings,
-    /// When a witness's clock was last found to run faster than this node's.
+    /// When the clock of some witness, and those of all that answered, were last found to run faster than this node's.
     slewed: Option<Instant>,
+    slow: Option<Instant>,
+    /// When a comparison last waited for a witness in vain.
+    straggled: Option<Instant>,
 }
 
 /// The other voters of the root group.
@@ -118,7 +121,7 @@ impl Standstills {
     pub fn new(cx: &Arc<Context>) -> Self {
         let started = Instant::now();
         let (pulse, (witnesses, regular)) = ((started, (cx.wall_clock)()), Default::default());
-        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None };
+        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None, slow: None, straggled: None };
         Self { cx: cx.clone(), started, state: Mutex::new(state), comparisons: Rounds::default() }
     }
 
@@ -131,32 +134,41 @@ impl Standstills {
     }
 
     /// Whether this node's clock may have been running slow since then, as far as the comparisons so far show.
-    pub(super) fn was_slewed_since(&self, since: Instant) -> bool {
-        self.state.lock().slewed >= Some(since)
+    pub(super) fn was_slow_since(&self, since: Instant) -> bool {
+        self.state.lock().slow >= Some(since)
     }
 
     /// Asks the witnesses, and returns their answers. Once so many have come that they are `enough`, it waits only for stragglers.
     async fn compare(&self, witnesses: &[Addr], enough: usize) -> Readings {
-        let (asked, mut readings, mut gap) = (Instant::now(), Readings::new(), Duration::ZERO);
+        let (asked, mut readings, mut gap, mut gains) = (Instant::now(), Readings::new(), Duration::ZERO, Vec::new());
         let ask = |witness| async move { (witness, self.cx.call(witness, &Uptime).await) };
         let (mut answers, mut until) = (FuturesUnordered::from_iter(witnesses.iter().map(ask)), asked + COMPARING.1);
-        while let Ok(Some((witness, answer))) = timeout_at(until, answers.next()).await {
-            let Ok(run) = answer else { continue };
-            let mut state = self.state.lock();
-            if run.lead(state.regular.get(witness), SLEW.0).is_some_and(|lead| !lead.is_zero()) {
-                state.slewed = Some(Instant::now());
-            }
+        let has_straggled = loop {
+            let (witness, run) = match timeout_at(until, answers.next()).await {
+                Ok(Some((witness, Ok(run)))) => (witness, run),
+                Ok(Some(_)) => continue,
+                Ok(None) => break false,
+                Err(_) => break readings.len() >= enough,
+            };
+            let state = self.state.lock();
+            gains.extend(run.lead(state.regular.get(witness), SLEW.0).map(|lead| !lead.is_zero()));
             gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT).unwrap_or_default());
+            let is_patient = state.straggled.is_none_or(|at| at.elapsed() > STRAGGLING.1);
             drop(state);
             readings.insert(witness.clone(), (run, asked));
             if readings.len() >= enough {
-                if witnesses.iter().all(|other| readings.contains_key(other) || self.cx.network.suspect(other)) {
-                    break;
+                let is_awaited = |other| !readings.contains_key(other) && !self.cx.network.suspect(other);
+                if !is_patient || !witnesses.iter().any(is_awaited) {
+                    break false;
                 }
-                until = until.min(Instant::now() + STRAGGLING);
+                until = until.min(Instant::now() + STRAGGLING.0);
             }
-        }
-        self.state.lock().note_readings(readings.clone(), gap);
+        };
+        let (mut state, now_if) = (self.state.lock(), |it: bool| it.then(Instant::now));
+        state.slewed = now_if(gains.contains(&true)).or(state.slewed);
+        state.slow = now_if(gains.contains(&true) && !gains.contains(&false)).or(state.slow);
+        state.straggled = now_if(has_straggled).or(state.straggled);
+        state.note_readings(readings.clone(), gap);
         readings
     }
 }
@@ -213,7 +225,7 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
         let (began, standstills) = (Instant::now(), &writing.standstills);
         let readings = standstills.compare(&writing.witnesses().nodes, usize::MAX).await;
         standstills.state.lock().regular = readings;
-        if standstills.was_slewed_since(began) {
+        if standstills.state.lock().slewed >= Some(began) {
             pause = pause.min(SLEW.1);
         }
     }

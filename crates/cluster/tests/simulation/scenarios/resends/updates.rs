@@ -166,6 +166,24 @@ fn one_witness_that_has_counted_more_is_believed_though_it_answers_last() {
 }
 
 #[test]
+fn a_slow_witness_is_seldom_waited_for() {
+    play_every_cast(calm(), async |world, [gateway, silent, _]| {
+        assert!(world.update(&gateway, &[span(1)]).await);
+        let (silent, mut times) = (silent.addr.clone(), Vec::new());
+        world
+            .sim
+            .intercept(move |message| only_if(message.to == silent && is(message, Service::Uptime), Verdict::Hold));
+        for name in 1..=10 {
+            let began = Instant::now();
+            assert!(world.update(&gateway, &[named(1, name)]).await);
+            times.push(began.elapsed());
+        }
+        let slow = times.iter().filter(|&&time| time >= Duration::from_millis(200)).count();
+        assert!(times[0] >= Duration::from_millis(200) && slow <= 3, "{times:?}");
+    });
+}
+
+#[test]
 #[should_panic(expected = "bug 543")]
 fn a_clock_that_begins_to_run_slow_gets_no_update_refused() {
     play(3, calm(), async |world| {
