@@ -6,12 +6,13 @@
 
 **Cause.** One witness that had counted no more than the node overruled all others, though it had lost as much time.
 
-**Fix** (`write/standstill.rs`). The largest gap counts. A request needs the answers of a majority of the root's voters, and waits 200 ms more for any others that aren't suspected. If that was in vain, none waits for 5 s.
+**Fix** (`write/standstill.rs`). The largest gap counts. A request needs the answers of a majority of the root's voters, and waits 200 ms more for any others that aren't suspected. If that was in vain, that witness is not waited for in the next 5 s.
 
 **Failed attempt.** I first let a majority overrule. That mends the pair of five, but two of three that freeze in turn are a majority.
 Then every comparison waited the 200 ms. Another tester showed that one node with slow links made contended updates 20 times slower on the others, and got some refused.
+One flag for all witnesses came next, but the first freeze would set it, and the sound witness would be passed over in the second.
 
 **Cost.** While a witness is slow, updates with an equal end wait 200 ms for it once in 5 s. Its word is missing meanwhile, which matters only if the others have both frozen: a third fault. The start of a slew refuses updates once, which is what is left of bug 543.
 
-**Tests.** `two_nodes_that_freeze_together_…`, `a_slow_witness_is_seldom_waited_for` and `one_witness_that_has_counted_more_…` in the simulation. `faults/scripts/two_frozen_nodes_vouch_for_each_other.py` fails without the fix.
-So did the tester's script for two freezes in turn, which passes with it. CI leaves that one out: on a loaded machine, nodes with a faked steady clock often did not get ready in it, with or without the fix.
+**Tests.** `two_nodes_that_freeze_together_…`, `a_slow_witness_is_seldom_waited_for` and `one_witness_that_has_counted_more_…` in the simulation.
+The tester's two scripts failed without the fix, and passed with it. CI leaves them out: on a loaded machine, their nodes with faked steady clocks often hung, with or without the fix, probably in libfaketime's lock.

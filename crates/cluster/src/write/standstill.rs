@@ -34,7 +34,7 @@ const COMPARING: (Duration, Duration) = (Duration::from_secs(30), Duration::from
 const DRIFT: u32 = 1_000;
 /// While clocks are slewed apart by more than one part in so many, they are compared so often that this adds up to no standstill.
 const SLEW: (u32, Duration) = (100, Duration::from_secs(2));
-/// How long a request waits for the other witnesses once a majority has answered, and for how long none does if that was in vain.
+/// How long a request waits for the other witnesses once a majority has answered, and for how long one is passed over if that was in vain.
 const STRAGGLING: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(5));
 
 pub struct Standstills {
@@ -56,8 +56,8 @@ struct State {
     /// When the clock of some witness, and those of all that answered, were last found to run faster than this node's.
     slewed: Option<Instant>,
     slow: Option<Instant>,
-    /// When a comparison last waited for a witness in vain.
-    straggled: Option<Instant>,
+    /// The witnesses that a comparison has lately waited for in vain, and when.
+    stragglers: BTreeMap<Addr, Instant>,
 }
 
 /// The other voters of the root group.
@@ -120,8 +120,8 @@ impl State {
 impl Standstills {
     pub fn new(cx: &Arc<Context>) -> Self {
         let started = Instant::now();
-        let (pulse, (witnesses, regular)) = ((started, (cx.wall_clock)()), Default::default());
-        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None, slow: None, straggled: None };
+        let (pulse, (witnesses, regular, stragglers)) = ((started, (cx.wall_clock)()), Default::default());
+        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None, slow: None, stragglers };
         Self { cx: cx.clone(), started, state: Mutex::new(state), comparisons: Rounds::default() }
     }
 
@@ -153,12 +153,12 @@ impl Standstills {
             let state = self.state.lock();
             gains.extend(run.lead(state.regular.get(witness), SLEW.0).map(|lead| !lead.is_zero()));
             gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT).unwrap_or_default());
-            let is_patient = state.straggled.is_none_or(|at| at.elapsed() > STRAGGLING.1);
-            drop(state);
             readings.insert(witness.clone(), (run, asked));
             if readings.len() >= enough {
-                let is_awaited = |other| !readings.contains_key(other) && !self.cx.network.suspect(other);
-                if !is_patient || !witnesses.iter().any(is_awaited) {
+                let is_slow = |other: &Addr| state.stragglers.get(other).is_some_and(|at| at.elapsed() < STRAGGLING.1);
+                let is_awaited =
+                    |other: &Addr| !readings.contains_key(other) && !is_slow(other) && !self.cx.network.suspect(other);
+                if !witnesses.iter().any(is_awaited) {
                     break false;
                 }
                 until = until.min(Instant::now() + STRAGGLING.0);
@@ -167,7 +167,9 @@ impl Standstills {
         let (mut state, now_if) = (self.state.lock(), |it: bool| it.then(Instant::now));
         state.slewed = now_if(gains.contains(&true)).or(state.slewed);
         state.slow = now_if(gains.contains(&true) && !gains.contains(&false)).or(state.slow);
-        state.straggled = now_if(has_straggled).or(state.straggled);
+        state.stragglers.retain(|witness, at| !readings.contains_key(witness) && at.elapsed() < STRAGGLING.1);
+        let unheard = witnesses.iter().filter(|&witness| has_straggled && !readings.contains_key(witness));
+        state.stragglers.extend(unheard.map(|witness| (witness.clone(), Instant::now())));
         state.note_readings(readings.clone(), gap);
         readings
     }
