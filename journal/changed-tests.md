@@ -224,7 +224,7 @@ The mark of bug 88 is off `the_start_of_a_flood_of_large_writes_…`.
 
 ## The last check of 0.4.0
 
-A model that wrote none of these tests took fixes out, one at a time, and ran them. Nobody has checked the tests that it added or changed.
+A model that wrote none of these tests took fixes out, one at a time, and ran them. Another [read those that it changed](#since-e5d9e05b). Nobody has checked those that it added.
 
 | Fix taken out | Did its test fail? | Added, and seen to fail |
 |---|---|---|
@@ -264,3 +264,39 @@ All pass. That of 395 now holds only the records of voters, since a node that ca
 | 536, 588 | Back: they also check a name of two ids, and that no deletion stays pending |
 | 393, 406, 410, 412, 503 to 506, 535, 540 | The successors ask as much or more |
 | 541 | The successor has a slower bucket, and a restore. The script needs 24 to 27 s of the 30 that it allows, so it would fail by chance |
+
+## Since `e5d9e05b`
+
+A model that wrote none of them read the changes to existing tests, scripts and rigs up to `0cdd214e`. It ran nothing. Another read and judged `resends/updates.rs`.
+
+### Weaker
+
+| Test | What it no longer shows | Justified? |
+|---|---|---|
+| `one_witness_whose_clock_runs_ahead_…` | It is reversed, and requires the refusal that it forbade. Its witness is 100 ms late in place of 200, so nothing shows one that is too late to be heard. The expected failure of bug 543 moves both other clocks, not one | Yes: what it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) |
+| The script `lost_segment_of_format_5_blocks_its_team`, deleted | Two unit tests of the ledger replace it. Nothing shows that real nodes find a segment of 0.3.0 lost and then answer again | No. It passed, though near its time limit, and could have stayed as `never` |
+| `the_nodes_own_looks_do_not_keep_a_tiny_store_…` | It wanted fewer refused reads than served ones. It now wants a tenth of the store's room left, and bounds no refusals. The fix of bug 560 missed the old bound in 5 of 24 runs | Yes: 21 of 24 runs missed it without any outage, and the new bound fails without the fix |
+| `work_that_is_repeated_keeps_off_…` | A first step must stay on the event loop in one of 10,000 tries, in place of the only one. A repeated step must now keep off it 20 times | In part. It failed 3 of 200 runs by chance, but a few tries would do |
+| `test_giant_seals_that_wait_…` | It no longer needs two giant tails in use, and passes with the second fix of bug 85 taken out | Yes: it used to skip, that state is gone, and a unit test has the fix |
+| The test of bug 478, now `a_first_retention_waits_…` | It wanted the right cutoff while the bucket is silent, and was expected to fail. It passes with a 503 | Yes, as a documented limit. It adds a jump the other way |
+| `a_key_and_a_retention_work_…` | The retention that it sets after the jump is no longer the first | Yes, by the same limit |
+| The test of bug 482, now `a_key_that_only_one_of_two_clocks_…` | It wanted the key listed, and was expected to fail. It passes with a 503 | Yes, as a documented limit. The expected failure now judges an annotation's date |
+| The script of bug 395 | Only the records of voters land late, not every put | Yes: those are the bug's, and a node that can store nothing no longer joins |
+| The script of bug 396 | It makes 6 stops in place of 30, so it can miss a narrow race | Yes, for its time. Both scripts were absent at `e5d9e05b` |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `an_update_whose_writer_dies_…` | Stricter. Two cases that required no reply require a 200, and all four count the commits |
+| `a_restore_notices_a_lost_checkpoint_…` | Stricter. It wants the same spans without the option, and still the refusal if no record says what was relied on. `test_restore_damage.py` has the option |
+| `groups_with_damaged_uploads` | Stricter. Random runs must restore a group that has such a record without the option |
+| `idle_teams_leave_a_quiet_team_…` | Stricter: 8 of 8 teams in place of 4, and also in one group |
+| `a_tool_counts_once_however_many_others_…` | Stricter: the exact hit and no hint. The test of bug 570 requires the hint, in an assertion that is not expected to fail |
+| `work_ends_with_its_caller_…` | Stricter. Fewer rebuilds earn another try, and the limit is the same |
+| `test_no_try_of_a_refused_request_…` | Stricter, since it fails where it skipped. But it passes without its own fix |
+| `test_a_count_that_starts_again_…` | Stricter, since a count must start again and be right. One that fails after 55 s is now tried again with less text |
+| `test_starved_nodes_save_…` | As strict. What skipped is now an expected failure, so the run no longer shows that the flood was never sent |
+| The fault tests of bugs 443 and 491, and the scripts of 465, 579 and 618 | Stricter: they must pass |
+| `one_long_tick_…`, `test_removed_spans_leave_…`, and two of `cli/files.rs` | They keep their cases, and have more |
+| The scripts' rigs, the scripts of bugs 470 and 543, and tests whose bodies became shared functions | The same faults, limits and assertions |
