@@ -17,3 +17,4 @@
 **Left.** Before the raise it does not help if a node of 0.3.0 takes the request, or if the equal copy is a rescue's or was unsealed at an accepted loss.
 
 **Tests.** `test_the_rescue_keeps_a_newer_write_…` in `faults/test_rescue.py`, and `faults/scripts/rescue_in_format_5_undoes_a_write_that_equals_the_backup.py`.
+`faults/scripts/rescue_after_a_loss_undoes_an_equal_write_in_format_5.py` shows the gap after an accepted loss, and is expected to fail.

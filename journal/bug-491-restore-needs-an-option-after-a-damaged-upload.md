@@ -16,3 +16,4 @@ So a missing record gives a refusal, and one that lands late changes nothing. Th
 **Left.** Before the raise there are no records, since a leader of 0.3.0 would rely on a checkpoint without one. The option is still needed then, and until a group's first record.
 
 **Tests.** `test_a_checkpoint_that_arrived_damaged_…` in `faults/test_restore_damage.py`. In the simulation, `a_restore_notices_a_lost_checkpoint_…` and `no_late_write_makes_an_older_checkpoint_pass_…` in `damage.rs`. The random runs now restore such a bucket without the option.
+`faults/scripts/damaged_upload_stops_a_restore_in_format_5.py` shows the gap before the raise, and is expected to fail.

@@ -16,3 +16,4 @@ The tester's script still failed then, since the ledger notes swaps only once it
 **Cost.** None.
 
 **Tests.** The last two of the simulation's `losses/kept.rs`.
+`faults/scripts/missing_seal_beside_a_merge_stops_erasure_in_format_5.py` shows the gap before the raise, and is expected to fail.
