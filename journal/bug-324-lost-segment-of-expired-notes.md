@@ -16,4 +16,4 @@
 
 **What is left.** Such a segment blocks its team for one retention from when its loss is found, though its notes may expire sooner. Nothing else has their times.
 
-**Tests.** `a_lost_segment_of_notes_is_not_missed_…` in the simulation's `retention/kinds.rs`, and the two `a_lost_segment_with_notes_of_format_5_…` in `ledger/tests.rs`, of which one is expected to fail. They replace a script, which failed before the second fix and passed with it.
+**Tests.** `a_lost_segment_of_notes_is_not_missed_…` in the simulation's `retention/kinds.rs`, and the two `a_lost_segment_with_notes_of_format_5_…` in `ledger/tests.rs`, of which one is expected to fail. `faults/scripts/lost_segment_of_format_5_blocks_its_team.py` failed before the second fix.

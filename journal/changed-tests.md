@@ -274,7 +274,7 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | Test | What it no longer shows | Justified? |
 |---|---|---|
 | `one_witness_whose_clock_runs_ahead_…` | It is reversed, and requires the refusal that it forbade. Its witness is 100 ms late in place of 200, so nothing shows one that is too late to be heard. The expected failure of bug 543 moves both other clocks, not one | Yes: what it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) |
-| The script `lost_segment_of_format_5_blocks_its_team`, deleted | Two unit tests of the ledger replace it. Nothing shows that real nodes find a segment of 0.3.0 lost and then answer again | No. It passed, though near its time limit, and could have stayed as `never` |
+| The script `lost_segment_of_format_5_blocks_its_team` | It was deleted for two unit tests, and came back after this review | Yes, as `never` |
 | `the_nodes_own_looks_do_not_keep_a_tiny_store_…` | It wanted fewer refused reads than served ones. It now wants a tenth of the store's room left, and bounds no refusals. The fix of bug 560 missed the old bound in 5 of 24 runs | Yes: 21 of 24 runs missed it without any outage, and the new bound fails without the fix |
 | `work_that_is_repeated_keeps_off_…` | A first step must stay on the event loop in one of 10,000 tries, in place of the only one. A repeated step must now keep off it 20 times | In part. It failed 3 of 200 runs by chance, but a few tries would do |
 | `test_giant_seals_that_wait_…` | It no longer needs two giant tails in use, and passes with the second fix of bug 85 taken out | Yes: it used to skip, that state is gone, and a unit test has the fix |

@@ -2,7 +2,7 @@
 
 Release 0.3.0 (LAST_RELEASE) seals some annotations. The cluster is upgraded, their segment is lost, and they all expire.
 
-Goes wrong: the list of annotations is still refused.
+Went wrong: the list of annotations is still refused.
 
 CONTROL=1 seals them after the upgrade.
 """
