@@ -6,9 +6,12 @@
 
 **Cause.** Such an update is acknowledged only once its extent has a receipt, which only that extent's writer can add. If the writer died after the commit, the gateway gave up.
 
-**Fix** (`write/gateway.rs`). The gateway writes the request again, to another writer, and that copy gets the receipt of the first commit. It is never committed itself.
-Whatever stops it is a 503, never a 401 or a 412, and no refusal is logged for the try that was committed.
+**It is open.** Two fixes were built, and each caused a worse bug.
 
-**First attempt.** The copy was committed too. That [showed its spans to followers twice](bug-656-follower-gets-a-rewritten-request.md), and left the 503 if another request had updated one of them.
+1. The gateway wrote and committed the request again at another writer. That [showed its spans to followers twice](bug-656-follower-gets-a-rewritten-request.md).
+2. It wrote a second copy only to carry the first commit's receipt. The scripts of both bugs passed, but `test_an_acknowledged_request_survives_though_only_fill_ins_had_its_receipt` failed in three runs of four.
+   That copy and its receipt went to fill-ins, and after their loss the acknowledged update was only listed. Probably the ledger does not move an extent in which nothing is committed.
 
-**Tests.** `an_update_whose_writer_dies_…` in the simulation, and `faults/scripts/saved_update_is_refused_as_a_node_dies.py`.
+So it gets the 503 again, as in 0.3.0. A sound fix needs a ledger command that lists the second copy without giving it a sequence number. That was not built.
+
+**Tests.** `an_update_whose_writer_dies_before_its_receipt_is_acknowledged` in the simulation, and `faults/scripts/saved_update_is_refused_as_a_node_dies.py`, are expected to fail.

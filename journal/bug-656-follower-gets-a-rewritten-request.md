@@ -6,9 +6,6 @@
 
 **Cause.** The gateway wrote and committed the request again, so each span got a second sequence number.
 
-**Fix** (`write/gateway.rs`). The second copy is only written, and gets the first commit's receipt. After a loss that takes the commit, it is proven like any batch with a receipt.
-If the commit is left and the first copy's holders are not, it is the last copy, so `found/sift.rs` lists it. No test shows that last case.
+**Fix** (`write/gateway.rs`). A committed request is never written again, which reopens bug 407. Its file has the attempt to mend both.
 
-**Cost.** After a loss, such a copy that has been replaced since is listed as `conflict`. It was `uncommitted` at first, which a tester noticed.
-
-**Tests.** `an_update_whose_writer_dies_…_and_committed_once` in the simulation, and `faults/scripts/follower_gets_a_span_twice_as_a_writer_pauses.py`, which fails without the fix.
+**Tests.** `an_update_whose_writer_dies_…_is_committed_once_…` in the simulation, and `faults/scripts/follower_gets_a_span_twice_as_a_writer_pauses.py`, which fails without the fix.

@@ -215,7 +215,7 @@ The limit of 600 now holds for the first such stretch that no failure is in or j
 | Test | Why it changed | Now |
 |---|---|---|
 | `one_witness_whose_clock_runs_ahead_gets_no_update_refused` | What it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) | It asks for the opposite, as `one_witness_that_has_counted_more_…`. The refusal is open again as bug 543 |
-| `an_update_whose_writer_dies_…` | It allowed a 503 beside a rival, and a second commit | It allows neither |
+| `an_update_whose_writer_dies_…` | It allowed a second commit ([bug 656](bug-656-follower-gets-a-rewritten-request.md)) | It forbids that. Its demand for a 200 is now a test of its own, expected to fail as bug 407, and so is that bug's script |
 
 ### Floods
 

@@ -204,18 +204,16 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             _ => None,
         };
         // The ledger may have the commit though it lists no such batch, as after a seal that made no segment.
-        // But a copy that was only written for its receipt may be the last, and its extent is listed without it.
-        let is_spare = logged.is_none() && evidence.view.extents.contains_key(&place.0);
-        let is_in_ledger = !is_spare && receipt.is_some_and(|saved| saved <= evidence.settled.min(settled));
+        let is_in_ledger = receipt.is_some_and(|saved| saved <= evidence.settled.min(settled));
         if is_in_ledger || logged.is_some_and(|at| at <= settled) || noted.spans.as_ref().is_some_and(Vec::is_empty) {
             continue;
         }
         let (rank, claim) = match (noted.note, receipt) {
             (Some(Note::Part { request, .. }), None) if evidence.revoked.contains(&request.key) => out(Reason::Revoked),
             (Some(Note::Part { request, .. }), None) if may_be_refused(request) => out(Reason::Refused),
-            (_, None) if state == State::ShutOut => out(Reason::Uncommitted),
+            _ if state == State::ShutOut => out(Reason::Uncommitted),
             // Unless a disk is old, the logs have this commit too, and may have later ones.
-            (_, Some(saved)) if saved <= settled || state == State::ShutOut => out(Reason::Conflict),
+            (_, Some(saved)) if saved <= settled => out(Reason::Conflict),
             (_, Some(saved)) => (Rank::Proven(saved), (loss, Claim::Proven)),
             _ if evidence.has_most_logs => out(Reason::Uncommitted),
             (Some(Note::Part { request, of, .. }), _) if logged.is_none() && parts[&request.id].len() < of as usize => {

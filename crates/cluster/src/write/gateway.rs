@@ -53,8 +53,6 @@ const OLDEST_RECEIVED: Duration = Duration::from_millis(2_500);
 const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 /// How long a 401 waits for its refusal to be logged.
 const REFUSAL_PATIENCE: Duration = Duration::from_millis(500);
-/// How often a request that is committed is written again, for a receipt that its writer has failed to log.
-const MOST_REWRITES: usize = 2;
 
 /// While the usual part waits this long at its writer, the cluster is full, and a second writer is no help.
 const CROWDED: Duration = Duration::from_millis(100);
@@ -114,9 +112,6 @@ struct Attempt {
     work: Work,
     gate: Arc<Gate>,
     request: found::Request,
-    /// What became of the try that was committed. Later ones only leave copies beside which its receipt can stand.
-    committed: Option<Applied>,
-    lacks_receipt: bool,
     /// See [`TeamCommand::Commit`].
     print: Option<[u8; 16]>,
     /// Whether the ledger may hold a stage for it.
@@ -245,7 +240,7 @@ impl Writing {
             let advice = self.ask_advice(caller.team).await?;
             *gate.advice.lock() = advice;
         }
-        let (mut again, mut tries, mut committed, mut rewrites) = (false, Vec::new(), None, 0);
+        let (mut again, mut tries) = (false, Vec::new());
         loop {
             // The retry of a write that keeps the team's copies counts on what an earlier try has saved.
             let is_guarded = caller.seen.is_some() && caller.keeps.is_none();
@@ -259,8 +254,6 @@ impl Writing {
                 work: work.clone(),
                 gate: gate.clone(),
                 request,
-                committed,
-                lacks_receipt: false,
                 print: print_of(content).filter(|_| caller.seen.is_some() && tidewrack_format::current() >= 6),
                 staged: false,
                 floor: 0,
@@ -272,11 +265,6 @@ impl Writing {
                 company: RwLock::default(),
             };
             match Box::pin(attempt.run(content, length)).await {
-                // A copy in another extent gets a receipt there. No refusal may name the tries so far.
-                Err(_) if attempt.lacks_receipt && rewrites < MOST_REWRITES => {
-                    (again, committed, rewrites) = (true, attempt.committed, rewrites + 1);
-                    tries.clear();
-                }
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
                 Err(Fault::Ledger(cause @ (Refusal::Gone | Refusal::Stale))) => {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
@@ -285,10 +273,6 @@ impl Writing {
                 // A writer is being drained, which this node had not heard.
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
                     self.members.compare_rules(self.ledger.group_of(caller.team), rule).await?
-                }
-                // It is saved, so its client must not hear that nothing was.
-                Err(fault) if attempt.committed.is_some() => {
-                    return Err(Fault::unavailable(format!("the request's outcome could not be logged: {fault}")));
                 }
                 Err(Fault::Ledger(Refusal::Backlog)) => {
                     *gate.closed_until.lock() = Some(Instant::now() + BACKLOG_PAUSE);
@@ -401,13 +385,9 @@ impl Attempt {
     }
 
     async fn commit(&mut self, parts: Vec<Arc<Part>>, staged: usize) -> Outcome<Applied> {
-        // A second commit would show its spans to followers again, and could undo what has replaced them.
-        let applied = match self.committed {
-            Some(applied) => applied,
-            None => self.propose(parts, staged).await?,
-        };
+        let applied = self.propose(parts, staged).await?;
         // If the ledger's end were lost, nothing else would show that this was not refused, or came after its rivals.
-        if self.committed.is_some() || self.caller.seen.is_some() || applied.has_rival || *self.has_rival.get_mut() {
+        if self.caller.seen.is_some() || applied.has_rival || *self.has_rival.get_mut() {
             let last = self.written_at.get_mut().last().cloned().ok_or_else(Fault::garbled)?;
             let terms = Box::pin(self.terms(applied, last.1)).await?;
             let receipt = (Note::Receipt { request: self.request.id, saved: applied.saved }, Some(&terms));
@@ -415,7 +395,9 @@ impl Attempt {
                 Some(_) => self.write_everywhere(receipt).await,
                 None => self.write_outcome(&last, receipt).await,
             };
-            logged.inspect_err(|_| (self.committed, self.lacks_receipt) = (Some(applied), true))?;
+            // It is saved, so its client must not hear that nothing was.
+            logged
+                .map_err(|fault| Fault::unavailable(format!("the request's outcome could not be logged: {fault}")))?;
         }
         Ok(applied)
     }
