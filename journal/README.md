@@ -703,4 +703,5 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [657](bug-657-frozen-witnesses.md) | Nodes that had both stood still vouched for each other |
 | [658](bug-658-fast-clock-clears-a-slow-write.md) | A voter's fast clock let a slow upload undo a later version |
 | [659](bug-659-restarted-voter-refuses.md) | After a rolling restart, slow updates without a rival were refused |
-| [419](bug-419-long-usage-text.md) | A long usage text held a thread |
+| [660](bug-660-start-waits-for-each-fresh-seal.md) | In an outage of the bucket, a start waited for a silent node once for each fresh seal |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |

@@ -288,7 +288,7 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 
 | Test | Verdict |
 |---|---|
-| `an_update_whose_writer_dies_…` | Stricter. Two cases that required no reply require a 200, and all four count the commits |
+| `an_update_whose_writer_dies_…` | It was stricter when it was read. Since then the fix of bug 407 was undone, so it is weaker: it counts the commits, and accepts a 503. No second model read that last change |
 | `a_restore_notices_a_lost_checkpoint_…` | Stricter. It wants the same spans without the option, and still the refusal if no record says what was relied on. `test_restore_damage.py` has the option |
 | `groups_with_damaged_uploads` | Stricter. Random runs must restore a group that has such a record without the option |
 | `idle_teams_leave_a_quiet_team_…` | Stricter: 8 of 8 teams in place of 4, and also in one group |

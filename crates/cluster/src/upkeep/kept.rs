@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +18,8 @@ use crate::{
 const ROUND: Duration = Duration::from_millis(500);
 /// How long a node that seems fit and takes no copy is waited for, once another that stays has one.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// A silent holder keeps each extent waiting until its call fails, so several wait together.
+const AT_ONCE: usize = 16;
 
 pub async fn follow_holders(upkeep: Arc<Upkeep>, group: u32) {
     let mut settled = Instant::now();
@@ -29,11 +31,13 @@ pub async fn follow_holders(upkeep: Arc<Upkeep>, group: u32) {
             continue;
         };
         upkeep.members.compare_rules(group, version).await.ok();
-        for ((team, id), extent) in kept {
+        let upkeep = &upkeep;
+        let copies = Vec::from_iter(kept.into_iter().map(|((team, id), extent)| async move {
             if let Err(fault) = upkeep.copy_kept((team, id), &extent, settled.elapsed() < PATIENCE).await {
                 tracing::warn!(team, extent = id, %fault, "the extent of a missing segment could not be copied so far");
             }
-        }
+        }));
+        stream::iter(copies).buffer_unordered(AT_ONCE).count().boxed().await;
     }
 }
 
