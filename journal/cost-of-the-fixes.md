@@ -157,3 +157,8 @@ By the code, a common door works out a team's wait from all teams' departures, s
 Refused clients then stay away for a second or more. The searchers' [lines](bug-413-refused-after-the-work.md) made under a tenth of the refusals, and none in the two bursts that had fewest.
 
 Setting no team apart beside a crowd would undo that. It would also let one team narrow the door for the others in an incident, which is bug 416 again. That was not built. `91f077c6` has no such doors, so its refusals are not explained; its three runs are within the range of 0.3.0's.
+
+## A failure that was not traced
+
+`test_a_burst_that_fills_the_link_to_the_store_is_answered` failed once on a build shortly before 0.4.0: 188 of 600 searches were still refused after 30 s. A compiler and other clusters ran beside it.
+On a quiet machine the same build then answered all in 12 s, in three runs, and a build from before the last fixes did so in 11 and 13 s. The test was not changed, and the cause is not known.
