@@ -1,11 +1,15 @@
 """A search that fits the limit of 60 s is answered on an idle cluster."""
 
-import functools
+import contextlib
 import random
+import threading
 import time
 
-from rig import background, expect, missed, now, takes
+import pytest
+
+from rig import background, expect, missed, now, sleep_until, takes, wait
 from rig.otlp import NOW, SECOND, prose, random_ids, random_words, span
+from rig.proxies import HOLD, StoreProxy
 
 SLOW = 'REGEX("[a-m][a-z ]{40}[n-z]{14}[a-z ]{40}[a-m]")'
 """It matches none of the text here, and is dear from either end: about a second for a megabyte."""
@@ -146,38 +150,54 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
     expect(disturbed < 1.19 * usual, f"it took {disturbed / usual:.2f} times the CPU, in {kept} tries")
 
 
-@takes(70, cores=3)
-def test_a_count_that_starts_again_has_every_change_or_none(rig):
-    """Its second pass, for the traces of each value, finds the log sealed. Of its segments only one is as it was.
-    That log stays for up to 8 s, so the text is scaled until each pass takes about 10 s."""
-    site = rig.single(latency="0", fail=0, flags=["--segment-max-spans", 100])
-    q, words = f"old NOT {SLOW}", 7500
-    for attempt in range(6):
-        key = site.team(f"acme{attempt}")
-        for first in (1000, 2000, 3000):
-            site.put(key, [span(n, n, {"text": b"old " + random_words(words, 5)}) for n in range(first, first + 100)])
-            site.flush()
-        site.put(key, [span(1, 1, {"text": "old"})])
-        count = background(
-            functools.partial(site.search, key, 90, q=q, count=True, group_by="trace", count_by=["name"])
-        )
-        time.sleep(1)
-        site.put(key, [span(n, n, {"text": "replaced"}, end=NOW + SECOND) for n in (2000, 2001)])
-        site.delete(key, 1000)
-        site.put(key, [span(n, n, {"text": "old"}) for n in range(100, 200)])
+@takes(25, cores=2)
+@pytest.mark.parametrize("form", ["{}", "TRACE({})"], ids=["after_counting", "before_counting"])
+def test_a_count_that_starts_again_has_every_change_or_none(rig, form):
+    """Its pattern needs a long chain of reads, which a proxy draws out until the log with its first hit is gone. The next step
+    finds that out: the one that reads the hit's fields, or the count itself. Of three small segments one is as it was."""
+    site = rig.site(seeds=1, latency="0", fail=0, disk_cache="0", flags=["--memory-cache", 0])
+    proxy = rig.enter_context(contextlib.closing(StoreProxy(site.spare_port, site.store_port())))
+    site.bucket = proxy.url("/live")
+    site.serve(0)
+    key, q = site.team("acme"), form.format('@text:REGEX("[k-p][k-p][c-e]")')
+    site.put(key, [span(9, n, {"text": f"{n:0200}{random_ids(100)}"}) for n in range(1, 100_001)])
+    site.flush()
+    site.compact()
+    site.stop(0)
+    site.serve(0, flags=["--segment-max-spans", 100])
+    for first in (1000, 2000, 3000):
+        site.put(key, [span(n, n, {"text": "old"}) for n in range(first, first + 100)])
         site.flush()
-        reply = count.result()
-        if not reply.ok and (reply.status == 400 or reply.seconds > 55):
-            words = words * 2 // 3
-            continue
-        expect(reply.ok, f"the count got {reply}")
-        seen = {reply.json["total"], *(reply.json["counts"]["name"]["values"][0][of] for of in ("count", "traces"))}
-        print(words, reply.seconds, seen, reply.json["stats"])
-        expect(seen in [{301}, {299}, {298}, {398}], f"it counted {seen}, which the team never had")
-        if seen == {398}:
-            return
-        words = int(words * max(1.2, 20 / reply.seconds))
-    raise AssertionError("no count started again")
+    site.put(key, [span(1, 1, {"text": "old"}, start=NOW + SECOND)])
+    wait(lambda: site.metric("tidewrack_journal_bytes"), 60)
+    # Only after its first second does a count keep what it finds.
+    old_enough, is_gone, are_changes_made = now() + 1.2, threading.Event(), threading.Event()
+
+    def draw_out(method, target):
+        if method == "GET" and "/data/" in target:
+            are_changes_made.wait(max(old_enough - now(), 0.2))
+        return HOLD if method == "PUT" and "/data/" in target and is_gone.is_set() else None
+
+    proxy.rule = draw_out
+    count = background(
+        lambda: site.search(key, 90, q=q, count=True, group_by="trace", count_by=["name"], fields=["text"])
+    )
+    sleep_until(old_enough)
+    site.flush()
+    wait(lambda: count.done() or not site.metric("tidewrack_journal_bytes"), 40)
+    # No seal ends from here on, so the segments' records don't show these changes.
+    is_gone.set()
+    site.put(key, [span(n, n, {"text": "replaced"}, end=NOW + SECOND) for n in (2000, 2001)])
+    site.delete(key, 1000)
+    site.put(key, [span(n, n, {"text": "old"}) for n in range(100, 200)])
+    are_changes_made.set()
+    reply = count.result()
+    expect(reply.ok, f"the count got {reply}")
+    seen = {reply.json["total"], *(reply.json["counts"]["name"]["values"][0][of] for of in ("count", "traces"))}
+    print(reply.json["stats"])
+    expect(seen in [{301}, {299}, {298}, {398}], f"it counted {seen}; the team had 301, 299, 298 and then 398")
+    if seen != {398} or not site.metric("tidewrack_search_replans_total"):
+        missed("the count did not start again")
 
 
 @takes(30, cores=2)

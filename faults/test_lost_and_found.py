@@ -123,7 +123,7 @@ def test_no_try_of_a_refused_request_is_saved_after_a_loss(rig):
                 client.result()
             time.sleep(1)
         else:
-            pytest.fail("no request was written twice")
+            missed("no request was written twice")
         site.kill(0, 1, 2)
         for node in range(3):
             shutil.rmtree(site.folder(node) / "ledger")

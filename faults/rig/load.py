@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import multiprocessing
 import os
@@ -13,6 +14,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from .client import Reply
 from .lane import Lane
 from .otlp import WORDS, prose, span
 from .site import Rig, Site
@@ -69,11 +71,44 @@ class Quiet:
         return statistics.median(self._searches) * 1000
 
 
-async def _exchange(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: bytes) -> int:
+async def _exchange(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, request: bytes) -> tuple[int, bytes]:
     writer.write(request)
     head = (await reader.readuntil(b"\r\n\r\n")).lower()
-    await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
-    return int(head[9:12])
+    return int(head[9:12]), await reader.readexactly(int(head.split(b"content-length: ")[1].split(b"\r")[0]))
+
+
+def burst(ports: Sequence[int], requests: Sequence[bytes], within: float, patience: float) -> list[Reply | None]:
+    """The requests begin `within` so many seconds. Each tries the ports in turn and obeys its hints, until it is answered
+    or has tried for `patience`. They share a thread: hundreds that contend for Python's lock starve the store on their core.
+    """
+    turns = itertools.cycle(ports)
+
+    async def client(request: bytes, delay: float) -> Reply | None:
+        await asyncio.sleep(delay)
+        end, kept = now() + patience, {}
+        try:
+            while (began := now()) < end:
+                port = next(turns)
+                try:
+                    if port not in kept:
+                        kept[port] = await asyncio.open_connection("127.0.0.1", port)
+                    reply = Reply(*await asyncio.wait_for(_exchange(*kept[port], request), 60), now() - began)
+                except (OSError, EOFError):
+                    reply = Reply(0, b"", now() - began)
+                    if port in kept:
+                        kept.pop(port)[1].close()
+                if reply.ok:
+                    return reply
+                await asyncio.sleep(reply.retry_after)
+            return None
+        finally:
+            for _, writer in kept.values():
+                writer.close()
+
+    async def clients() -> list[Reply | None]:
+        return await asyncio.gather(*(client(each, within * n / len(requests)) for n, each in enumerate(requests)))
+
+    return asyncio.run(clients())
 
 
 def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> list[int]:
@@ -83,7 +118,7 @@ def steady(port: int, make: Callable[[int], bytes], rate: int, seconds: int) -> 
     async def send(n: int) -> int:
         try:
             connection = idle.pop() if idle else await asyncio.open_connection("127.0.0.1", port)
-            status = await _exchange(*connection, make(n))
+            status, _ = await _exchange(*connection, make(n))
         except (OSError, EOFError, IndexError):
             return 0
         idle.append(connection)
@@ -132,7 +167,8 @@ def flood(
                 reader, writer = await asyncio.open_connection("127.0.0.1", site.ports[i % len(site.ports)])
                 while now() < end:
                     n += 1
-                    seen[await _exchange(reader, writer, make(n))] += 1
+                    status, _ = await _exchange(reader, writer, make(n))
+                    seen[status] += 1
             except (OSError, EOFError, IndexError):
                 seen[0] += 1
                 await asyncio.sleep(0.1)
