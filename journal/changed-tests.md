@@ -242,7 +242,7 @@ A model that wrote none of these tests took fixes out, one at a time, and ran th
 
 ### Triggers that did not fire
 
-None of these can skip any more.
+These were changed so that they fire. Three of them [changed again](#tests-that-failed-by-chance).
 
 | Test | Now |
 |---|---|
@@ -300,3 +300,11 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | The fault tests of bugs 443 and 491, and the scripts of 465, 579 and 618 | Stricter: they must pass |
 | `one_long_tick_…`, `test_removed_spans_leave_…`, and two of `cli/files.rs` | They keep their cases, and have more |
 | The scripts' rigs, the scripts of bugs 470 and 543, and tests whose bodies became shared functions | The same faults, limits and assertions |
+
+## Tests that failed by chance
+
+| Test | Why | Now |
+|---|---|---|
+| `test_a_count_that_starts_again_…` | It failed CI with "no count started again". It counted on a second pass that would find the log gone, but a count is one scan, which reads the log first. More text did not make up for that | A proxy draws out a chain of about 200 reads until the log is gone, and a later step needs that log. It accepts the same four counts. In a copy of the binary whose `Recalling::doubt` finds nothing, one case counts 399. With `has_all_from` always true, the other counts 300 |
+| `test_a_burst_that_fills_the_link_…` | Its 600 threads [could starve the store](cost-of-the-fixes.md#a-burst-that-failed-now-and-then) | One thread sends the same searches, with the same hints and limits. As in the other tests of fairness, a failure says nothing if other programs took a tenth of its cores |
+| `test_no_try_of_a_refused_request_…`, `test_giant_seals_that_wait_…` | A trigger that did not fire failed the run | That is `missed`, which `--must-fire` judges. They try as long as before |

@@ -158,7 +158,16 @@ Refused clients then stay away for a second or more. The searchers' [lines](bug-
 
 Setting no team apart beside a crowd would undo that. It would also let one team narrow the door for the others in an incident, which is bug 416 again. That was not built. `91f077c6` has no such doors, so its refusals are not explained; its three runs are within the range of 0.3.0's.
 
-## A failure that was not traced
+## A burst that failed now and then
 
 `test_a_burst_that_fills_the_link_to_the_store_is_answered` failed once on a build shortly before 0.4.0: 188 of 600 searches were still refused after 30 s. A compiler and other clusters ran beside it.
-On a quiet machine the same build then answered all in 12 s, in three runs, and a build from before the last fixes did so in 11 and 13 s. The test was not changed, and the cause is not known.
+That run left no figures. Later ones showed two ways to fail, both in 0.3.0 too.
+
+| Load on the test's cores | Client | This build | 0.3.0 |
+|---|---|---|---|
+| Other programs take nearly 80% | 600 threads | 46 fail | 203 fail |
+| They take up to 60% | 600 threads | Of 18 bursts, 15 take 11 to 17 s. Three take 25 to 32 s, and one search fails | Two take 15 and 29 s |
+| They take up to 26% | One thread | Five take 11 or 12 s | Five take 11 to 14 s |
+
+In each slow burst of the second row the test's own process used 6 to 10 s of CPU in place of 3 or 4, and for seconds it sent hardly any request. The likely reason is that its threads contended for Python's lock.
+It shares its core with the store, whose reads then timed out. [The test](changed-tests.md#tests-that-failed-by-chance) now has one thread.
