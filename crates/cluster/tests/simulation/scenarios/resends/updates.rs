@@ -143,9 +143,9 @@ fn a_slow_update_is_refused_for_a_later_version_or_resend_of_its_own_span_alone(
     }
 }
 
+/// Returns whether an update is refused, though the only witness that has counted more answers so many milliseconds late.
 /// To the gateway this is also what two freezes in turn look like, of itself and of the witness that answers first.
-#[test]
-fn one_witness_that_has_counted_more_is_believed_though_it_answers_last() {
+fn believes_a_late_witness(delay: u64) -> [bool; 6] {
     play_every_cast(calm(), async |world, [gateway, fast, _]| {
         assert!(world.update(&gateway, &[span(1)]).await);
         wait(10_000).await;
@@ -156,13 +156,25 @@ fn one_witness_that_has_counted_more_is_believed_though_it_answers_last() {
             move |message| {
                 let now = tidewrack_mesh::sim::turn().0;
                 let is_asked = message.to == fast && is(message, Service::Uptime);
-                only_if(is_asked && now < *first.get_or_insert(now) + Duration::from_millis(100), Verdict::Hold)
+                only_if(is_asked && now < *first.get_or_insert(now) + Duration::from_millis(delay), Verdict::Hold)
             }
         });
-        assert!(!world.update(&gateway, &[named(1, 1)]).await);
+        let is_refused = !world.update(&gateway, &[named(1, 1)]).await;
         wait(2_000).await;
         assert!(world.update(&gateway, &[named(1, 1)]).await);
-    });
+        is_refused
+    })
+}
+
+#[test]
+fn one_witness_that_has_counted_more_is_believed_though_it_answers_last() {
+    assert_eq!(believes_a_late_witness(100), [true; 6]);
+}
+
+#[test]
+#[should_panic(expected = "bug 657")]
+fn one_witness_that_has_counted_more_is_believed_though_it_is_slow() {
+    assert_eq!(believes_a_late_witness(400), [true; 6], "bug 657: the pause is missed");
 }
 
 #[test]
@@ -221,20 +233,20 @@ fn two_nodes_that_freeze_together_do_not_vouch_for_each_other() {
     }
 }
 
-/// Clocks gain in steps that are too small for a standstill.
+/// These clocks gain for so many seconds, in steps that are too small for a standstill.
+async fn slew(world: &World, fast: &[Rc<Machine>], seconds: u64) {
+    for _ in 0..seconds {
+        wait(1_000).await;
+        fast.iter().for_each(|it| world.sim.jump_clock(&it.addr, Duration::from_millis(80)));
+    }
+}
+
 #[test]
 fn slewed_clocks_let_no_slow_update_undo_a_later_version() {
     for (fast, is_later) in [(1..2, true), (1..3, true), (1..2, false), (1..3, false)] {
         play(3, calm(), async |world| {
             let machines = world.machines();
-            let slew = async |seconds| {
-                for _ in 0..seconds {
-                    wait(1_000).await;
-                    machines[fast.clone()]
-                        .iter()
-                        .for_each(|it| world.sim.jump_clock(&it.addr, Duration::from_millis(80)));
-                }
-            };
+            let slew = async |seconds| slew(world, &machines[fast.clone()], seconds).await;
             assert!(world.update(&machines[1], &[span(1)]).await);
             slew(40).await;
             let began = Instant::now();
@@ -245,6 +257,25 @@ fn slewed_clocks_let_no_slow_update_undo_a_later_version() {
             assert_eq!(world.name_of(1).await, if is_later { 2 } else { 1 }, "{fast:?} are fast");
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 658")]
+fn a_node_whose_clock_is_slowed_takes_a_slow_update_of_a_span_that_was_just_saved() {
+    let [beside_one, beside_all] = [1..2, 1..3].map(|fast| {
+        play(3, calm(), async |world| {
+            let machines = world.machines();
+            slew(world, &machines[fast.clone()], 40).await;
+            assert!(world.update(&machines[1], &[span(1)]).await);
+            let began = Instant::now();
+            slew(world, &machines[fast], 24).await;
+            let slow = world.send_as(&machines[0], &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await;
+            assert!(world.update(&machines[0], &[named(1, 1)]).await, "a retry is refused");
+            slow
+        })
+    });
+    assert_eq!(beside_one, Some(Ok(0)));
+    assert_eq!(beside_all, Some(Ok(0)), "bug 658: it is refused");
 }
 
 /// Returns the update's outcome, having checked that it was committed once.
