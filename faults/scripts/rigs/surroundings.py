@@ -111,6 +111,10 @@ class Dated(Place):
             "FAKETIME_CACHE_DURATION": "1",
             "FAKETIME_DONT_FAKE_MONOTONIC": "0" if s.fakes_steady_clocks else "1",
         }
+        if s.fakes_steady_clocks:
+            # libfaketime holds its lock as it closes that file. To time the purge of the file's buffer, the node's
+            # allocator would ask for the steady clock, and wait for the same lock for good. So it purges nothing.
+            s.env["MIMALLOC_ARENA_PURGE_MULT"] = "-1"
         try:
             return super().spawn(name, *args)
         finally:
