@@ -79,9 +79,11 @@ class Running:
         self.job, self.lane, self.began = job, lane, now()
         self.scratch = tempfile.TemporaryDirectory(prefix="faults-")
         self.report, self.output = Path(self.scratch.name, "report.xml"), Path(self.scratch.name, "output")
+        # The start of pytest takes a second of CPU time, and the idlest cores would be those of a timed test.
+        pinned = ["taskset", "-c", ",".join(map(str, lane.node_cores + lane.load_cores))]
         with self.output.open("w") as output:
             self.process = subprocess.Popen(
-                [sys.executable, "-m", "pytest", "-qs", "--tb=short", f"--junitxml={self.report}", job.test],
+                [*pinned, sys.executable, "-m", "pytest", "-qs", "--tb=short", f"--junitxml={self.report}", job.test],
                 cwd=FOLDER,
                 env={**os.environ, **lane.environment(), "TMPDIR": self.scratch.name},
                 stdin=subprocess.DEVNULL,
