@@ -308,3 +308,8 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | `test_a_count_that_starts_again_…` | It failed CI with "no count started again". It counted on a second pass that would find the log gone, but a count is one scan, which reads the log first. More text did not make up for that | A proxy draws out a chain of about 200 reads until the log is gone, and a later step needs that log. It accepts the same four counts. In a copy of the binary whose `Recalling::doubt` finds nothing, one case counts 399. With `has_all_from` always true, the other counts 300 |
 | `test_a_burst_that_fills_the_link_…` | Its 600 threads [could starve the store](cost-of-the-fixes.md#a-burst-that-failed-now-and-then) | One thread sends the same searches, with the same hints and limits. As in the other tests of fairness, a failure says nothing if other programs took a tenth of its cores |
 | `test_no_try_of_a_refused_request_…`, `test_giant_seals_that_wait_…` | A trigger that did not fire failed the run | That is `missed`, which `--must-fire` judges. They try as long as before |
+| The script of bug 470 | A node with faked steady clocks could hang for good, as `gdb` showed. libfaketime closes its file under its lock, and mimalloc asks for the steady clock to time the purge of that file's buffer | Such a node's allocator purges nothing. Under load a test of the rig hung in 2 of 3 runs before, and in none of 8 after. The script still fails without its fix |
+| `overload_tls_handshakes_slow_others` | It compares latencies, and shared its cores with the other scripts. It failed one of two runs on busy ones, at 4.6x | It has four cores of its own, and is unchanged. There it gives 1.0 to 1.1x, and 5.0x with 0.3.0 |
+| All fault tests | Each one's pytest could start on any core, also on those of a timed test | It starts on the test's cores |
+
+libfaketime leaves two files in `/dev/shm` for each process. Such a pair does no harm to a later process with that id. Remove both or neither: `faketime_shm_PID` alone stops it from starting.
