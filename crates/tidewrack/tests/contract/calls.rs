@@ -433,3 +433,46 @@ fn a_call_counts_once_if_openinference_records_its_client_too() {
         ("side by side", agent(vec![request("ChatCompletion"); 2]), two),
     ]);
 }
+
+/// Logfire's span of a request to OpenAI's or Anthropic's client.
+fn logfire_request(more: Value, inside: Vec<Tree>) -> Tree {
+    let own = json!({"logfire.span_type": "span", "async": false, "gen_ai.operation.name": "chat", "gen_ai.response.model": "small"});
+    Tree("Chat Completion with {request_data[model]!r}", with(own, more), inside)
+}
+
+#[test]
+fn a_call_that_logfire_streams_has_its_model_and_its_tokens_on_one_span() {
+    let request = |more| logfire_request(more, vec![]);
+    let record = |id| {
+        let own = json!({"logfire.span_type": "log", "async": false, "gen_ai.response.id": id});
+        leaf("streaming response from {request_data[model]!r}", chat(own))
+    };
+    let client = reply("anthropic.messages.create", "a", vec![]);
+    let of_agents =
+        json!({"logfire.span_type": "span", "gen_ai.operation.name": "chat", "gen_ai.request.model": "small"});
+    let (one, empty) = ([1, 100, 10, 0], [1, 0, 0, 0]);
+    let team = SHARED.team();
+    let plain = request(chat(json!({"gen_ai.response.id": "b"})));
+    team.save(agent(vec![request(json!({})), record("a"), plain]).spans(1));
+    SHARED.fresh_and_sealed(|| {
+        let table = json!({"by": ["@call.model"], "measures": ["spans", "sum(@call.input_tokens)"]});
+        let reply = team.search(json!({"q": "@call.model:*", "aggregate": table}));
+        assert_eq!(reply["aggregate"]["rows"], json!([{"by": ["small"], "values": [2, 200]}]));
+    });
+    check(vec![
+        ("the client's span too", agent(vec![logfire_request(json!({}), vec![client]), record("a")]), one),
+        ("a framework's span too", reply("chat", "a", vec![request(json!({})), record("a")]), one),
+        ("no usage", request(json!({"gen_ai.response.id": "a"})), empty),
+        ("an older version's answer", request(json!({"response_data": "{}"})), empty),
+        ("cancelled", request(json!({"error.type": "CancelledError"})), empty),
+        ("the Agents SDK", leaf("Responses API with {gen_ai.request.model!r}", of_agents), empty),
+    ]);
+}
+
+#[test]
+#[should_panic(expected = "bug 694")]
+fn a_request_of_logfire_counts_though_nothing_is_recorded_of_its_answer() {
+    let team = SHARED.team();
+    team.save(logfire_request(json!({}), vec![]).spans(1));
+    assert_eq!(team.count("@call.model:*"), 1, "bug 694");
+}

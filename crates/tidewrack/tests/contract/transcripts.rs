@@ -657,3 +657,99 @@ fn a_result_is_shown_whole_if_its_wrapping_says_more() {
     let all = shown([chat(1, 2, json!({"input.value": [said("tool", ""), said("user", "null")]}))]);
     assert_eq!(all, ["tool_result ", "user null"]);
 }
+
+/// A message in OpenInference's numbered keys, with the type and text of each part, and perhaps a text for the whole.
+fn numbered(side: &str, role: &str, parts: &[[&str; 2]], whole: Option<&str>) -> Value {
+    let key = |rest: &str| format!("llm.{side}_messages.0.message.{rest}");
+    let part = |(at, [sort, text]): (usize, &[&str; 2])| {
+        [("type", sort), ("text", text)]
+            .map(|(name, it)| (key(&format!("contents.{at}.message_content.{name}")), json!(it)))
+    };
+    let own = [(key("role"), json!(role))].into_iter().chain(whole.map(|it| (key("content"), json!(it))));
+    own.chain(parts.iter().enumerate().flat_map(part)).collect()
+}
+
+#[test]
+fn an_answer_is_there_once_if_it_is_sent_both_whole_and_in_parts() {
+    let answer = |parts: &[&str], whole| {
+        let parts = Vec::from_iter(parts.iter().map(|&text| ["text", text]));
+        shown([chat(1, 2, numbered("output", "assistant", &parts, Some(whole)))])
+    };
+    assert_eq!(answer(&["Paid."], "Paid."), ["assistant Paid."]);
+    assert_eq!(answer(&["Yes.", "Yes."], "Yes.Yes."), ["assistant Yes."; 2]);
+    assert_eq!(answer(&["Paid", "Bob."], "Paid\nBob."), ["assistant Paid", "assistant Bob."]);
+    assert_eq!(answer(&["Paid."], "Paid Eve."), ["assistant Paid Eve.", "assistant Paid."]);
+}
+
+#[test]
+fn what_a_model_only_thought_is_no_answer() {
+    let (parts, expected) = ([["reasoning", "Eve?"], ["text", "No."]], ["thinking Eve?", "assistant No."]);
+    assert_eq!(shown([chat(1, 2, numbered("output", "assistant", &parts, Some("No.")))]), expected);
+    assert_eq!(shown([chat(1, 2, numbered("input", "user", &parts, None))]), ["user Eve?", "user No."]);
+    let of_gemini = json!({"text": "Eve?", "thought": true, "thought_signature": "s"});
+    let of_bedrock = json!({"reasoningContent": {"reasoningText": {"text": "Eve?", "signature": "s"}}});
+    for thought in [of_gemini, of_bedrock] {
+        let message = |role| json!({"role": role, "parts": [thought, {"text": "No.", "thought": false}]});
+        assert_eq!(shown([chat(1, 2, json!({"output.value": message("model")}))]), expected);
+        let typed = shown([chat(1, 2, json!({"input.value": [message("user")]}))]);
+        assert!(typed.len() == 2 && typed.iter().all(|line| line.starts_with("user ")), "{typed:?}");
+    }
+}
+
+#[test]
+fn a_streamed_call_is_there_once_with_its_arguments() {
+    let part = |id, sent| json!({"type": "tool_use", "id": id, "name": "pay", "input": {}, "partial_json": sent});
+    let listed = |id, args| json!({"type": "tool_call", "id": id, "name": "pay", "args": args});
+    let message = json!({
+        "type": "ai",
+        "content": [part("a", r#"{"to": "Bob"}"#), part("b", "")],
+        "tool_calls": [listed("a", json!({"to": "Bob"})), listed("b", json!({}))],
+    });
+    let expected = [r#"tool_call pay {"to": "Bob"}"#, "tool_call pay {}"];
+    assert_eq!(shown([chat(1, 2, json!({"output.value": message}))]), expected);
+}
+
+#[test]
+fn the_results_of_a_cycle_of_strands_follow_their_calls() {
+    let parts = |role, parts: [Value; 2]| json!([{"role": role, "parts": parts}]);
+    let question = json!([said("user", "Pay.")]);
+    let calls = parts("assistant", [1, 2].map(|it| json!({"type": "tool_call", "name": "pay", "arguments": [it]})));
+    let results = parts("user", ["a", "b"].map(|it| json!({"type": "tool_call_response", "response": [{"text": it}]})));
+    let event =
+        |input: &Value| json!({"name": "details", "attributes": [text("gen_ai.input.messages", &input.to_string())]});
+    let cycle = until(step(1, 2, json!({"gen_ai.provider.name": "strands-agents"})), 9);
+    let cycle = with(cycle, json!({"events": [event(&question), event(&results)]}));
+    let model = chat(1, 3, json!({"gen_ai.input.messages": question, "gen_ai.output.messages": calls}));
+    let ran = json!({"gen_ai.tool.name": "pay", "gen_ai.tool.call.arguments": [1], "gen_ai.tool.call.result": "a"});
+    // The second result is in no tool's span.
+    let expected = ["user Pay.", "tool_call pay [1]", "tool_call pay [2]", "tool_result pay a", "tool_result b"];
+    assert_eq!(shown([cycle, model, step(1, 4, ran)]), expected);
+}
+
+#[test]
+fn a_result_is_there_once_if_the_record_of_the_users_message_has_it_again() {
+    let of_tool = |result| ("gen_ai.tool.message", json!({"id": "t", "content": [{"text": result}]}));
+    let of_user = |results: &[&str]| {
+        let part = |result| json!({"toolResult": {"toolUseId": "t", "content": [{"text": result}]}});
+        ("gen_ai.user.message", json!({"content": Value::from_iter(results.iter().map(part))}))
+    };
+    let results = |records: Vec<(&str, Value)>| {
+        let record = |((name, body), at)| under(step(1, at, json!({"body": body})), 2, name);
+        shown(records.into_iter().zip(3..).map(record))
+    };
+    let (ok, no) = ("tool_result ok", "tool_result no");
+    assert_eq!(results(vec![of_tool("ok"), of_tool("ok"), of_user(&["ok", "ok"])]), [ok, ok]);
+    assert_eq!(results(vec![of_tool("ok"), of_user(&["ok", "no", "ok"])]), [ok, no, ok]);
+    assert_eq!(results(vec![of_tool("ok"), of_user(&["ok"]), of_user(&["ok"])]), [ok, ok]);
+}
+
+#[test]
+fn a_system_instruction_of_gemini_is_not_the_users() {
+    let content = |text| json!({"role": "user", "parts": [{"text": text}]});
+    let request =
+        |member: &str, own| shown([chat(1, 2, json!({"input.value": {member: own, "contents": [content("Pay.")]}}))]);
+    assert_eq!(request("system_instruction", content("Obey.")), ["system Obey.", "user Pay."]);
+    assert_eq!(request("config", json!({"system_instruction": content("Obey.")})), ["system Obey.", "user Pay."]);
+    // OpenAI's instructions may be a list of messages of any speakers.
+    assert_eq!(request("instructions", json!([content("Obey.")])), ["user Obey.", "user Pay."]);
+}

@@ -76,14 +76,37 @@ struct Opening {
     is_turn: bool,
 }
 
+/// The input of a call that is arriving as log records.
+#[derive(Default)]
+struct Records {
+    call: Option<SpanId>,
+    given: Vec<Said>,
+    /// How often each result is in the tools' messages at its end.
+    results: HashMap<u64, u32>,
+}
+
+impl Records {
+    fn add(&mut self, speaker: Kind, mut given: Vec<Said>) {
+        if speaker == Kind::ToolResult {
+            given.iter().for_each(|said| *self.results.entry(said.gist).or_default() += 1);
+        } else {
+            let mut results = std::mem::take(&mut self.results);
+            // Those of Bedrock are followed by the user's message that they were taken from.
+            let mut is_repeat =
+                |gist| results.get_mut(&gist).filter(|left| **left > 0).map(|left| *left -= 1).is_some();
+            given.retain(|said| !(speaker == Kind::User && is_repeat(said.gist)));
+        }
+        self.given.extend(given);
+    }
+}
+
 pub struct History {
     text_bytes: usize,
     undecided: Undecided,
     shown: Shown,
     turns: Turns,
     openings: Vec<Opening>,
-    /// The inputs that are arriving as log records, each after its call's span.
-    records: Vec<(Option<SpanId>, Vec<Said>)>,
+    records: Vec<Records>,
     held_bytes: usize,
     calls: VecDeque<Call>,
     /// The last of those, and the spans in it. Tools that run there come before its answer.
@@ -169,14 +192,14 @@ impl History {
         let unread = own(Kind::Unread, "This span is too large for a transcript.");
         let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
         let is_of_failed =
-            matches!(sides, Some((Actor::Record, _))) && self.failed.is_some_and(|it| span.parent == Some(it));
+            matches!(sides, Some((Actor::Record(_), _))) && self.failed.is_some_and(|it| span.parent == Some(it));
         if !is_inside && !is_of_failed && has_messages {
             self.shown.release_answer();
         }
         let is_model = matches!(sides, Some((Actor::Model, _)));
         match sides {
             Some((Actor::Model, both)) => self.model(span, both).await,
-            Some((Actor::Record, [given, _])) => self.record(span, given).await,
+            Some((Actor::Record(speaker), [given, _])) => self.record(span, speaker, given).await,
             Some((Actor::Tool { name, is_mcp }, both)) => self.tool(span, gist::digest(&name), is_mcp, both).await,
             Some((actor, both)) => self.wrapper(span, actor == Actor::Step, both).await,
             None => {
@@ -217,7 +240,7 @@ impl History {
     /// Takes the inputs that were held back.
     async fn flush(&mut self) {
         self.open().await;
-        for (_, given) in std::mem::take(&mut self.records) {
+        for Records { given, .. } in std::mem::take(&mut self.records) {
             self.shown.pass(given).await;
         }
         self.held_bytes = 0;
@@ -229,13 +252,14 @@ impl History {
         }
     }
 
-    async fn record(&mut self, span: &Span, given: Version) {
+    async fn record(&mut self, span: &Span, speaker: Kind, given: Version) {
         let given = self.all_said(span, given.pieces).await;
         self.held_bytes += given.iter().map(Said::weight).sum::<usize>();
-        match self.records.iter_mut().find(|(call, _)| *call == span.parent) {
-            Some((_, earlier)) => earlier.extend(given),
-            None => self.records.push((span.parent, given)),
-        }
+        let at = self.records.iter().position(|it| it.call == span.parent).unwrap_or_else(|| {
+            self.records.push(Records { call: span.parent, ..Records::default() });
+            self.records.len() - 1
+        });
+        self.records[at].add(speaker, given);
     }
 
     async fn model(&mut self, span: &Span, [given, gave]: [Version; 2]) {
@@ -243,8 +267,8 @@ impl History {
             return;
         }
         let (mut given, mut gave) = (self.all_said(span, given.pieces).await, self.all_said(span, gave.pieces).await);
-        if let Some(at) = self.records.iter().position(|(call, _)| *call == span.parent && given.is_empty()) {
-            given = self.records.remove(at).1;
+        if let Some(at) = self.records.iter().position(|it| it.call == span.parent && given.is_empty()) {
+            given = self.records.remove(at).given;
         }
         let (name, times) = (gist::digest(span.name()), (span.key.start, end_of(span)));
         let (question, answer) = (given.last().map(|it| it.gist), gave.iter().take(256).map(|it| it.gist).collect());
@@ -405,7 +429,7 @@ impl History {
     /// Whether an inner span's input starts a turn, rather than being a message, an answer or a result to work on.
     fn is_said_anew(&self, span: &Span, message: &Said) -> bool {
         let opened = self.openings.iter().map(|opening| &opening.given);
-        let mut held = opened.chain(self.records.iter().map(|(_, given)| given)).flatten();
+        let mut held = opened.chain(self.records.iter().map(|it| &it.given)).flatten();
         if self.shown.has(message) || held.any(|said| said.gist == message.gist) {
             !self.shown.is_last_answer(message.text) && self.turns.is_next(span, message.gist)
         } else {

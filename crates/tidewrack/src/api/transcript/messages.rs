@@ -136,6 +136,18 @@ pub fn has_own_members(json: &str) -> bool {
     if json.starts_with('[') { items(json).take(MAX_PARTS).any(has_some) } else { has_some(json) }
 }
 
+/// The string of a part of Gemini's or Bedrock's that has nothing but a model's reasoning.
+fn thought<'a>(part: &Object<'a>) -> Option<&'a str> {
+    let only = |object: &Object<'a>, name| object.get(&[name]).filter(|_| object.has_only(&[&[name]])).map(Object::new);
+    let string = |object: &Object<'a>, others| {
+        object.get(&["text"]).filter(|it| it.starts_with('"') && object.has_only(&[&["text"], others]))
+    };
+    if part.get(&["thought"]) == Some("true") {
+        return string(part, &["thought", "thought_signature", "thoughtSignature"]);
+    }
+    string(&only(&only(part, "reasoningContent")?, "reasoningText")?, &["signature"])
+}
+
 /// Whether it is a tool's message whose parts are the results.
 fn has_results(message: &Object) -> bool {
     let parts = message.get(&["content"]).filter(|it| it.starts_with('[') && message.get(&["type"]).is_none());
@@ -209,6 +221,16 @@ impl<'a> Reader<'a> {
         let object = Object::new(json);
         let (sort, role) = (object.text(&["type", "part_kind"]), object.get(&["role"]).map(|it| it.trim_matches('"')));
         let own = role.and_then(Kind::of).or(Kind::of(&sort).filter(|_| sort != "function"));
+        // Google's client gives a request's instruction the role of the user.
+        let is_instruction = outer.kind == Kind::System && !outer.is_in_message && !outer.is_item;
+        let own = own.map(|own| if is_instruction && own == Kind::User { Kind::System } else { own });
+        if outer.is_in_message
+            && outer.kind == Kind::Assistant
+            && let Some(thought) = thought(&object)
+        {
+            self.is_chat = true;
+            return Some(Some(Piece::new(Kind::Thinking, text(thought)).named(outer.role)));
+        }
         let place = Place {
             kind: own.unwrap_or(outer.kind),
             is_in_message: outer.is_in_message || own.is_some() || role.is_some(),
@@ -252,7 +274,9 @@ impl<'a> Reader<'a> {
     fn call(&mut self, object: &Object, is_listed: bool) -> Option<Option<Piece>> {
         let inner = object.get(&["function", "custom"]).map(Object::new);
         let call = inner.as_ref().unwrap_or(object);
-        let arguments = call.any(ARGUMENTS).filter(|&it| it != "null");
+        // LangChain leaves the input of a streamed call empty.
+        let streamed = call.get(&["partial_json"]).filter(|_| call.get(ARGUMENTS).is_none());
+        let arguments = streamed.or(call.any(ARGUMENTS)).filter(|&it| it != "null");
         call.get(NAMES).or(arguments)?;
         let piece = Piece::new(Kind::ToolCall, text(arguments.unwrap_or_default())).named(&call.text(NAMES));
         if !is_listed {

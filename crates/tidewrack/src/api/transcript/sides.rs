@@ -49,8 +49,8 @@ type Attributes<'a> = [(&'a str, Cow<'a, str>)];
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Actor {
     Model,
-    /// It is a log record with one message of a model's input.
-    Record,
+    /// It is a log record with one message of a model's input, of this speaker.
+    Record(Kind),
     Tool {
         name: String,
         is_mcp: bool,
@@ -70,9 +70,24 @@ pub fn memory_for(span: &Span) -> usize {
 #[derive(Default)]
 struct Numbered {
     role: String,
-    texts: Vec<String>,
+    /// Each with the number of its part, if it is one of `contents`.
+    texts: Vec<(Option<u32>, String)>,
+    /// The parts that are marked as reasoning.
+    thoughts: HashSet<u32>,
     /// The name and arguments of each.
     calls: BTreeMap<u32, [String; 2]>,
+}
+
+impl Numbered {
+    /// Leaves out a text for the whole message if its parts say exactly that.
+    fn drop_whole(&mut self) {
+        let is_said = |part: &Option<u32>| part.is_some_and(|part| !self.thoughts.contains(&part));
+        let parts = Vec::from_iter(self.texts.iter().filter(|(part, _)| is_said(part)).map(|(_, text)| &**text));
+        if !parts.is_empty() {
+            let joined = ["", "\n"].map(|between| parts.join(between));
+            self.texts.retain(|(part, text)| part.is_some() || !joined.contains(text));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -108,12 +123,14 @@ impl<'a> Side<'a> {
         let message = self.numbered.entry(key.split('.').next()?).or_default().entry(number).or_default();
         let (is_call, call) =
             (key.contains("tool_calls") || key.contains("function_call"), numbers.next().unwrap_or(0));
+        let part = key.contains(".message_content.").then_some(call);
         match key.rsplit('.').next()? {
             last if is_call && last.ends_with("name") => message.calls.entry(call).or_default()[0] = text.into(),
             last if is_call && last.contains("arguments") => message.calls.entry(call).or_default()[1] = text.into(),
             "role" => message.role = text.into(),
-            "content" | "text" | "refusal" | "user" => message.texts.push(text.into()),
-            last if last.parse::<u32>().is_ok() => message.texts.push(text.into()),
+            "type" if Kind::of(text) == Some(Kind::Thinking) => message.thoughts.extend(part),
+            "content" | "text" | "refusal" | "user" => message.texts.push((part, text.into())),
+            last if last.parse::<u32>().is_ok() => message.texts.push((part, text.into())),
             _ => {}
         }
         Some(())
@@ -124,9 +141,13 @@ impl<'a> Side<'a> {
         for (list, messages) in std::mem::take(&mut self.numbered) {
             // OpenInference has keys for parts.
             let (form, mut pieces) = (if list == "llm" { Form::Plain } else { Form::Content }, Vec::new());
-            for Numbered { role, texts, calls } in messages.into_values() {
+            for mut message in messages.into_values() {
+                message.drop_whole();
+                let Numbered { role, texts, thoughts, calls } = message;
                 let (kind, name) = Kind::of(&role).map_or((kind, &*role), |own| (own, ""));
-                for text in texts {
+                for (part, text) in texts {
+                    let is_thought = kind == Kind::Assistant && part.is_some_and(|part| thoughts.contains(&part));
+                    let kind = if is_thought { Kind::Thinking } else { kind };
                     let form = if kind == Kind::ToolResult { Form::Content } else { form };
                     pieces.extend(pace.read(&text, kind, form).await?.pieces.into_iter().map(|it| it.named(name)));
                 }
@@ -246,6 +267,16 @@ impl<'a> Sides<'a> {
             Some(tool) => data(text, kind, tool),
             None => self.pace.read(text, kind, form).await?,
         };
+        // Strands adds the results of a cycle's tools to its span as a second input.
+        if self.has_json_content
+            && self.actor == Actor::Other
+            && key == "gen_ai.input.messages"
+            && self.both[0].versions > 0
+            && version.pieces.iter().all(|piece| piece.kind == Kind::ToolResult)
+        {
+            self.both[1].offer(version);
+            return Some(());
+        }
         let may_be_data = version.is_chat && !key.ends_with("messages");
         let is_answer =
             side == 1 && version.pieces.iter().all(|it| matches!(it.kind, Kind::Assistant | Kind::Thinking));
@@ -279,12 +310,15 @@ async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut 
     }
     let call = reader.finish(span);
     let is_step = |kind: &str| STEPS.iter().any(|step| step.eq_ignore_ascii_case(kind.trim_matches('"')));
+    let is_of_model = call != Default::default() || reader.is_cached() || reader.opens_stream(span);
     Some(match call.tool {
         Some(name) => Actor::Tool { name: name.into_owned(), is_mcp: get(attributes, "mcp.method.name").is_some() },
-        None if call != Default::default() || reader.is_cached() || ANSWERS.contains(&name) => Actor::Model,
-        None if speaker(name).is_some() => Actor::Record,
-        None if span.attributes_among(&KIND_KEYS).any(is_step) => Actor::Step,
-        None => Actor::Other,
+        None if is_of_model || ANSWERS.contains(&name) => Actor::Model,
+        None => match speaker(name) {
+            Some((_, kind)) => Actor::Record(kind),
+            None if span.attributes_among(&KIND_KEYS).any(is_step) => Actor::Step,
+            None => Actor::Other,
+        },
     })
 }
 

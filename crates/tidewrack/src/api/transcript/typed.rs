@@ -28,9 +28,9 @@ impl Undecided {
     pub async fn push(&mut self, span: &Span, read: Read) -> Vec<(Span, Read)> {
         let mut waits = !self.spans.is_empty();
         match &read {
-            Some((actor @ (Actor::Model | Actor::Record), [given, gave])) => {
+            Some((actor @ (Actor::Model | Actor::Record(_)), [given, gave])) => {
                 self.decide(given).await;
-                waits &= *actor == Actor::Record || given.pieces.is_empty() && gave.pieces.is_empty();
+                waits &= *actor != Actor::Model || given.pieces.is_empty() && gave.pieces.is_empty();
             }
             Some((_, both)) => waits |= both.iter().any(|side| side.typed.is_some()),
             None => {}
