@@ -124,6 +124,19 @@ def restored_samples(rig, nodes):
     return site
 
 
+@bug(325, strict=True)
+@takes(10)
+def test_format_5_shows_spans_that_were_sealed_as_annotations(network, rig):
+    site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])
+    site.kill("store0")
+    shutil.unpack_archive(SAMPLE.with_name("odd-times-v5.tar.xz"), site.dir / "store0")
+    site.start_store()
+    site.must("restore", "--store-url", site.bucket, "--yes")
+    site.serve(0)
+    found = site.count(site.admin("POST", "/teams/b/keys", {"scope": "read"})["api_key"], "hello")
+    expect(found == 2, f"a search finds {found} of 2 spans")
+
+
 @bug(381, strict=True)
 @takes(20)
 def test_two_clusters_in_format_5_make_different_keys_for_one_request(network, rig):

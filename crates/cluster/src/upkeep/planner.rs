@@ -229,11 +229,12 @@ impl Upkeep {
     async fn start_merges(
         &self,
         group: u32,
-        settled: &mut BTreeMap<TeamId, [u64; 10]>,
+        settled: &mut BTreeMap<TeamId, [u64; 11]>,
         failures: &mut BTreeMap<TeamId, Failures>,
     ) {
         let (caps, placement) = (self.merge_caps(), self.members.placement());
         let is_gone = |node: &Addr| !placement.roster.members.get(node).is_some_and(|member| member.takes_work());
+        let format = tidewrack_format::current();
         let state = |view: &View| {
             let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
             [
@@ -247,6 +248,7 @@ impl Upkeep {
                 settings.holds.oldest(),
                 settings.probation.len() as u64,
                 settings.probation.corrections,
+                format.into(),
             ]
         };
         let mut views = self.ledger.led_views(group);

@@ -376,7 +376,9 @@ impl RunningJob {
         }
         let is_listed = |id| view.directories.values().any(|listing| listing.segments.contains(id));
         let (mut outcome, further) = match inputs[..] {
-            [old] if old.segment.is_outdated() => return self.write_again(job, view, &inputs, Way::Anew).await,
+            [old] if old.segment.is_outdated() || old.segment.hides_spans() => {
+                return self.write_again(job, view, &inputs, Way::Anew).await;
+            }
             // Only a rewrite clears `damaged`, once its object is back.
             [only] if !only.damaged && !is_listed(&ids[0]) => {
                 (self.remake_filter(job, &only.segment).await, &[Way::LeanMerge, Way::Anew])

@@ -109,7 +109,7 @@ pub struct Segment {
     /// If it holds [notes](tidewrack_spans::note), and so no spans, the earliest time that one was saved.
     #[serde(with = "crate::stored::since_5")]
     pub first_noted: Option<u64>,
-    /// And the latest, unless it was written in format 5.
+    /// And the latest, unless it was written in format 5. It is `u64::MAX` if the segment [hides spans](Self::hides_spans).
     #[serde(with = "crate::stored::since_6")]
     pub last_noted: Option<u64>,
 }
@@ -141,6 +141,12 @@ impl Segment {
     /// Whether it holds notes, and not spans.
     pub fn has_notes(&self) -> bool {
         self.first_noted.is_some()
+    }
+
+    /// Whether it is known to hold spans among its notes, as release 0.3.0 took some for those. A [rewrite](crate::Source::rewrite)
+    /// parts them.
+    pub fn hides_spans(&self) -> bool {
+        self.last_noted == Some(u64::MAX)
     }
 
     /// The earliest of its times that retention goes by.

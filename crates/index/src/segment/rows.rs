@@ -132,9 +132,13 @@ impl RowWriter {
         (segment.first_saved, segment.last_saved) =
             (segment.first_saved.min(row.saved), segment.last_saved.max(row.saved));
         segment.last_replaced = segment.last_replaced.max(row.replaced);
-        if row.is_note() {
+        let is_note = row.is_note();
+        if is_note != segment.has_notes() && segment.spans > 1 {
+            segment.last_noted = Some(u64::MAX);
+        }
+        if is_note {
             segment.first_noted = Some(segment.first_noted.unwrap_or(u64::MAX).min(row.time()));
-            segment.last_noted = segment.last_noted.max(Some(row.time()));
+            segment.last_noted = segment.last_noted.max(Some(row.time().min(u64::MAX - 1)));
         }
         if self.grid.len() >= BLOCK_ROWS.get() || self.label_bytes >= BLOCK_LABEL_BYTES {
             self.end_block(&mut writer.tables);

@@ -44,9 +44,14 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
     stale.iter().map(|sealed| sealed.id()).chain(upgrades(view, others.into_iter())).collect()
 }
 
-/// The segments of format 2 whose turn it is, newest first. They are searched exactly, but counted far more slowly.
+/// The segments of earlier formats whose turn it is, newest first. Those of format 2 are searched exactly, but counted far more
+/// slowly. One with notes of format 5 may hide spans, which a merge finds out, and only format 6 can record.
 fn upgrades<'a>(view: &View, free: impl Iterator<Item = &'a Sealed>) -> Vec<u128> {
-    let gains = |sealed: &&Sealed| sealed.segment.format == 2 && sealed.segment.spans >= UPGRADED_SPANS;
+    let is_raised = tidewrack_format::current() >= 6;
+    let gains = |Sealed { segment, .. }: &&Sealed| {
+        (segment.format == 2 && segment.spans >= UPGRADED_SPANS)
+            || (is_raised && segment.has_notes() && (segment.last_noted.is_none() || segment.hides_spans()))
+    };
     let running =
         view.busy().iter().filter_map(|id| view.segments.get(id)).map(|sealed| &**sealed).filter(gains).count();
     let mut due = Vec::from_iter(free.filter(gains));
