@@ -8,11 +8,19 @@
 
 **Fix** (`ledger/probation.rs`). When the clocks go back from a time that was not on probation, the team carries that time on for a day, and dates no note before it.
 
-**Cost.** Format 6. If the clocks had been ahead for longer than a probation, the notes of that day are dated ahead too, and expire late. A team without a retention keeps no such time.
+**Cost.** Format 6. If the clocks had been ahead for longer than a probation, the notes of that day are dated ahead too, and expire late.
 
-**Why not for every team.** Clocks that go back 40 days are wrong now, or were until now, and the cluster sees the same in both cases. An annotation has one time, which is shown and which it expires by. So the earlier date is wrong in one case, and the later in the other.
-The later would give every team wrong times for a day after any correction, to guard those that get a first retention afterwards. That is a choice between two faults, and the other was not built.
+**Second fix** (`ledger/calendar.rs`, `spans/src/note.rs`), for a team that gets its first retention later. Clocks that go back 40 days are wrong now, or were until now, and the cluster sees the same in both cases.
+Dating every team's notes by the later time would have shown wrong times for a day after any correction. So a note can have two: the one that is shown, and a later one that retention goes by.
+The group's calendar carries on the time that it was sure of, for a day after the date goes back. Each request for annotations asks for it, beside the team's view. A preview of a retention counts by the second time.
 
-**Test.** `a_note_that_is_saved_under_an_old_date_…` in the simulation's `retention/probation.rs`.
+**Attempt.** The first version took any date that the group had been sure of. A group's first date is sure, so a founder with a fast clock could have made a day's notes outlive their retention. It now counts only as far as the bucket's clock has been.
 
-**What is left** shows in the test that is expected to fail in the simulation's `retention/open.rs`.
+**Turned down.** A cutoff of its own for notes would have touched every reader of cutoffs. A time in each team's settings would have changed every team with each tick.
+
+**Its cost.** Format 6, one more ledger query for each request that saves annotations, and [bug 669](bug-669-note-kept-by-a-wrong-date.md).
+
+**Tests.** The three `a_note_that_is_saved_under_an_old_date_…` in the simulation's `retention/probation.rs`, and those in `ledger/calendar.rs`. The second fix's case was also run on real processes, and failed before it.
+
+**What is left.** Notes are not guarded before the raise, once the date has been behind for over a day, or while the group knows no sure date, as in the day after a restore.
+Without the limit of a day, one wrong date in the future would keep all later notes. A test in `ledger/calendar.rs` is expected to fail for that limit.

@@ -7,10 +7,10 @@
 //! | start | A set bit, 23 bits of the name's hash, and the trace's [`position`]. Indexes are in order of start, so a name's notes lie together |
 //! | end | [`END`], which with the start tells it from a span. Of copies with the same end, the one saved last stands |
 //! | span id | That of the annotated span, or zero, mixed with 64 more bits of the name's hash |
-//! | parent id | When it was saved |
+//! | parent id | When it was saved, or [a later time](Annotation::to_note_kept_from) for retention to go by |
 //! | service, name | The annotation's name, and its value as JSON. An index has both in its rows, so a join reads no text |
 //! | status | [`OF_SPAN`], unless it is for a whole trace |
-//! | attributes | [`VALUE`], by which an index finds it, the comment and the key's id |
+//! | attributes | [`VALUE`], by which an index finds it, the comment, the key's id, and when it was saved if the parent id is later |
 //!
 //! All of that is part of the stored format. See `journal/annotations.md`.
 
@@ -40,6 +40,7 @@ pub const OF_SPAN: Status = Status::Ok;
 pub const VALUE: &str = "value";
 const COMMENT: &str = "comment";
 const KEY_ID: &str = "key_id";
+const SAVED: &str = "saved";
 
 /// The longest name, in bytes,
 pub const MAX_NAME: usize = 128;
@@ -93,7 +94,7 @@ pub(crate) fn is_refused(key: &SpanKey, end: u64) -> bool {
     is_reserved(key) || (end == END && STARTS.contains(&key.start))
 }
 
-/// The time that retention goes by: a span's start, or when a note was saved.
+/// The time that retention goes by: a span's start, or a note's parent id.
 #[inline]
 pub fn time(key: &SpanKey, end: u64, parent: Option<SpanId>) -> u64 {
     if is_note(key, end) { u64::from_be_bytes(parent.unwrap_or_default().0) } else { key.start }
@@ -148,14 +149,27 @@ impl Annotation {
 
     /// Its note. Those of one name share their entry of `origins`.
     pub fn to_note(&self, origins: &mut HashMap<String, Arc<Origin>>) -> Result<Span, Invalid> {
+        self.to_note_kept_from(0, origins)
+    }
+
+    /// The same, but retention counts from no earlier than `earliest`. Before format 6, nodes would show that as its time.
+    pub fn to_note_kept_from(
+        &self,
+        earliest: u64,
+        origins: &mut HashMap<String, Arc<Origin>>,
+    ) -> Result<Span, Invalid> {
         let Annotation { span, name, value, comment, key_id, time, .. } = self;
-        let text = |text| Value::Text { text, at: 0 };
-        let attributes =
-            [(VALUE, value_of(value)), (COMMENT, comment.as_deref().map(text)), (KEY_ID, Some(text(key_id)))];
+        let (saved, text) = ((earliest > *time).then(|| time.to_string()), |text| Value::Text { text, at: 0 });
+        let attributes = [
+            (VALUE, value_of(value)),
+            (COMMENT, comment.as_deref().map(text)),
+            (KEY_ID, Some(text(key_id))),
+            (SAVED, saved.as_deref().map(text)),
+        ];
         let draft = Draft {
             key: self.key(),
             end: END,
-            parent: SpanId(time.to_be_bytes()),
+            parent: SpanId(earliest.max(*time).to_be_bytes()),
             name: &value.to_string(),
             status: span.map_or(Status::Unset, |_| OF_SPAN),
             attributes: attributes.into_iter().filter_map(|(key, value)| Some((key, value?))).collect(),
@@ -173,7 +187,7 @@ impl Annotation {
             value: note.name().parse().unwrap_or_default(),
             comment: text(&[COMMENT]),
             key_id: text(&[KEY_ID]).unwrap_or_default(),
-            time: note.time(),
+            time: text(&[SAVED]).and_then(|saved| saved.parse().ok()).unwrap_or(note.time()),
         }
     }
 }

@@ -1,4 +1,6 @@
 //! Keeps the date in a group, so that a leap in it is [doubted](super::probation) for teams that had no retention at the time too.
+//!
+//! If the date goes back, nothing tells which of the two is right. So for a day, notes are kept as if the later one were.
 
 use std::time::Duration;
 
@@ -15,12 +17,36 @@ pub struct Calendar {
     sure: Option<(u64, u64)>,
     /// By how much the dates have been ahead of that, and since which reading of the group's clock.
     leap: Option<(u64, u64)>,
+    /// What `sure` was when the date last went back from it.
+    left_behind: Option<(u64, u64)>,
+    /// The furthest that the bucket's clock has been, likewise.
+    confirmed: Option<(u64, u64)>,
+}
+
+fn carried_on((time, then): (u64, u64), clock: u64) -> u64 {
+    time.saturating_add(1_000_000 * clock.saturating_sub(then))
 }
 
 impl Calendar {
     /// A time that has been reached whether or not the dates since a leap are right.
     pub fn sure_at(&self, clock: u64) -> u64 {
-        self.sure.map_or(u64::MAX, |(time, then)| time.saturating_add(1_000_000 * clock.saturating_sub(then)))
+        self.sure.map_or(u64::MAX, |sure| carried_on(sure, clock))
+    }
+
+    /// The same, or a later time that was as sure until the date went back from it, as far as the bucket's clock has confirmed it.
+    pub fn latest_at(&self, clock: u64) -> u64 {
+        let is_recent =
+            |&(_, then): &(u64, u64)| Duration::from_millis(clock.saturating_sub(then)) < slack(Duration::MAX);
+        let times = self.sure.into_iter().chain(self.left_behind.filter(is_recent));
+        times.map(|time| carried_on(time, clock)).max().unwrap_or(0).min(self.confirmed_at(clock))
+    }
+
+    pub fn confirmed_at(&self, clock: u64) -> u64 {
+        self.confirmed.map_or(0, |confirmed| carried_on(confirmed, clock))
+    }
+
+    pub fn confirm(&mut self, time: u64, clock: u64) {
+        self.confirmed = Some((time.max(self.confirmed_at(clock)), clock));
     }
 
     /// Whether a time agrees with the last that was noted.
@@ -38,6 +64,9 @@ impl Calendar {
     }
 
     pub fn note(&mut self, time: u64, clock: u64) {
+        if self.is_kept() && time.saturating_add(SKEW) < self.sure_at(clock) {
+            self.left_behind = Some((self.latest_at(clock), clock));
+        }
         let ahead = time.saturating_sub(self.sure_at(clock));
         let since =
             self.leap.filter(|&(before, _)| ahead <= before.saturating_add(SKEW)).map_or(clock, |(_, since)| since);
@@ -63,9 +92,41 @@ impl Ledger {
 mod tests {
     use super::*;
 
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// The latest time in hours, after each of some dates at their clocks.
+    fn latest<const N: usize>(dates: [(u64, u64); N]) -> [u64; N] {
+        let (mut calendar, hour) = (Calendar::default(), HOUR_MS * 1_000_000);
+        dates.map(|(clock, date)| {
+            calendar.note(date * hour, clock * HOUR_MS);
+            calendar.confirm(date * hour, clock * HOUR_MS);
+            calendar.latest_at(clock * HOUR_MS) / hour
+        })
+    }
+
+    #[test]
+    fn a_date_that_was_sure_is_carried_on_after_a_setback_and_a_leap_is_not() {
+        assert_eq!(latest([(0, 900), (1, 501), (2, 102), (23, 123)]), [900, 901, 902, 923]);
+        assert_eq!(latest([(0, 100), (1, 901), (2, 102)]), [100, 101, 102]);
+    }
+
+    #[test]
+    fn a_date_that_the_bucket_never_had_is_not_carried_on() {
+        let (mut calendar, hour) = (Calendar::default(), HOUR_MS * 1_000_000);
+        calendar.note(900 * hour, 0);
+        calendar.confirm(100 * hour, 0);
+        calendar.note(101 * hour, HOUR_MS);
+        assert_eq!(calendar.latest_at(HOUR_MS), 101 * hour);
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 511")]
+    fn a_date_that_stays_behind_for_over_a_day_still_has_its_notes_kept_by_the_later_one() {
+        assert_eq!(latest([(0, 900), (1, 101), (26, 126)]), [900, 901, 926], "bug 511");
+    }
+
     #[test]
     fn a_leap_is_doubted_for_a_day_from_its_last_growth() {
-        const HOUR_MS: u64 = 3_600_000;
         let (mut calendar, hour) = (Calendar::default(), HOUR_MS * 1_000_000);
         for (clock, date, sure) in [(0, 100, 100), (1, 201, 101), (20, 320, 120), (43, 343, 143), (44, 344, 344)] {
             calendar.note(date * hour, clock * HOUR_MS);

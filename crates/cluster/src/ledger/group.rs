@@ -465,6 +465,7 @@ impl Machine for Ledger {
                 let clock = self.clock;
                 self.open_calendar().note(time, clock);
             }
+            Command::BucketDate(time) => self.calendar.confirm(time, self.clock),
             Command::Kept { team, extent, holders, roster } => self.move_kept((team, extent), holders, roster),
             Command::Forgo(epoch) => (self.forgone, self.abandoned) = (self.forgone.max(epoch), self.abandoned + 1),
             Command::Count => self.durable += 1,
@@ -523,6 +524,7 @@ impl Machine for Ledger {
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),
             Query::EndsElsewhere { team, part } => Answer::EndsElsewhere(self.living(*team)?.ends_elsewhere(part)?),
+            Query::Date => Answer::Date(self.calendar.latest_at(self.clock)),
             Query::Load => Answer::Load(self.load()),
             Query::Durable => Answer::Durable(self.durable),
         })

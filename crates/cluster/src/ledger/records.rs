@@ -83,6 +83,8 @@ pub enum Command {
         holders: Vec<Addr>,
         roster: u64,
     },
+    /// Says what time the bucket's clock has reached. Format 6.
+    BucketDate(u64),
 }
 
 /// A command about one team.
@@ -487,6 +489,8 @@ pub enum Query {
         team: TeamId,
         part: Arc<Part>,
     },
+    /// The latest time that the group has been sure of. From format 6 on.
+    Date,
 }
 
 /// The answer to the query of the same name.
@@ -530,6 +534,7 @@ pub enum Answer {
     Deleted(Vec<TraceId>, Arc<Vec<super::archive::Leaf>>),
     Load(super::allowance::Load),
     EndsElsewhere(Vec<Option<u64>>),
+    Date(u64),
 }
 
 /// An extent, in brief.

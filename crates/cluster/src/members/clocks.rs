@@ -202,6 +202,11 @@ impl Clocks {
         }
     }
 
+    /// What the last reading of it has come to, however old that is. It asks nothing.
+    pub fn last_of_bucket(&self) -> Option<u64> {
+        self.by_bucket.last.lock().map(|told| told.others.now())
+    }
+
     fn known_of_bucket(&self) -> Option<Reading> {
         let (last, own) = (*self.by_bucket.last.lock(), Reading::own(&self.cx));
         last.filter(|told| told.holds_at(own)).map(|told| told.others)

@@ -216,16 +216,12 @@ impl Node {
         Ok((end, self.search(&caller, &work, count).await?.total.ok_or_else(Fault::garbled)?))
     }
 
-    /// How many of a team's annotations were saved before a time.
+    /// How many of a team's annotations a cutoff at this time would expire.
     #[crate::boxed]
     pub async fn annotations_before(&self, team: &str, end: u64) -> Result<u64> {
         let caller = Caller::operator(self.0.find_team(team).await?);
         let work = self.admit_read(&caller, true).await?;
-        let (mut reader, mut count) = (self.read_annotations(&caller, &work, Default::default()).await?, 0);
-        while let Some((page, _memory)) = reader.next().await? {
-            count += page.iter().filter(|annotation| annotation.time < end).count() as u64;
-        }
-        Ok(count)
+        self.read_annotations(&caller, &work, Default::default()).await?.count_before(end).await
     }
 
     /// A team's keys.

@@ -18,7 +18,7 @@ use crate::{
     TraceReader,
     base::fault::Fault,
     duplicates,
-    ledger::{Refusal, TeamCommand},
+    ledger::{Answer, Query, Refusal, TeamCommand, retention::SKEW},
     write::Writing,
 };
 
@@ -197,14 +197,25 @@ impl Node {
     pub async fn annotate(&self, caller: &Caller, work: &Work, annotations: Vec<Annotation>) -> Result<u64, Error> {
         Writing::received(work);
         let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
-        let (current, time) = work.within(futures::future::try_join(view, time)).await??;
+        let sure = async {
+            if tidewrack_format::current() < 6 {
+                return Ok(0);
+            }
+            match self.0.ledger.query(self.0.ledger.group_of(caller.team), Query::Date).await? {
+                Answer::Date(time) => Ok(time),
+                _ => Err(Fault::garbled()),
+            }
+        };
+        let (current, time, sure) = work.within(futures::future::try_join3(view, time, sure)).await??;
         let reached = current.view.settings.earliest_date();
         drop(current);
         let (key_id, time) = (caller.key_id(), time.now().max(reached));
+        let kept_from = if sure > time.saturating_add(SKEW) { sure } else { time };
         let notes = work.run(async move {
             let (mut notes, mut origins) = (Vec::with_capacity(annotations.len()), HashMap::new());
             for annotation in annotations {
-                let note = Annotation { key_id: key_id.clone(), time, ..annotation }.to_note(&mut origins);
+                let annotation = Annotation { key_id: key_id.clone(), time, ..annotation };
+                let note = annotation.to_note_kept_from(kept_from, &mut origins);
                 notes.push(note.map_err(|cause| Error::Invalid(cause.to_string()))?);
                 if notes.len().is_multiple_of(256) {
                     pause().await;

@@ -12,7 +12,10 @@ use tokio::time::{Instant, sleep};
 use super::Upkeep;
 use crate::{
     base::fault::Outcome,
-    ledger::{Command, TeamId, View, retention::Now},
+    ledger::{
+        Command, TeamId, View,
+        retention::{Now, SKEW},
+    },
     views::LAG,
 };
 
@@ -51,9 +54,9 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
     }
 }
 
-/// Tells a group the date whenever its own count of the time has strayed from it.
+/// Tells a group the date, and the bucket's, whenever its own count of the time has strayed from them.
 pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
-    let tell = async || {
+    let tell = || async {
         (tidewrack_format::current() >= 6).then_some(())?;
         let time = upkeep.members.steady_now().await?.earliest;
         let (calendar, clock) = upkeep.ledger.groups.leading(group).map(|ledger| (ledger.calendar, ledger.clock))?;
@@ -62,7 +65,20 @@ pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
         }
         Some(())
     };
-    // A group remembers what replaces its objects only once it has a date, so a new one must not wait a round for that.
+    let confirm = || async {
+        (tidewrack_format::current() >= 6).then_some(())?;
+        let time = upkeep.views.expiry.clocks.last_of_bucket()?;
+        let known = upkeep.ledger.groups.leading(group).map(|ledger| ledger.calendar.confirmed_at(ledger.clock))?;
+        if time > known.saturating_add(SKEW / 4) {
+            upkeep.ledger.groups.propose(group, Command::BucketDate(time)).await.ok()?.ok()?;
+        }
+        Some(())
+    };
+    futures::join!(repeat(tell), repeat(confirm));
+}
+
+/// A group remembers what replaces its objects only once it has a date, so a new one must not wait a round for that.
+async fn repeat<F: Future<Output = Option<()>>>(tell: impl Fn() -> F) {
     let mut pause = ROUND / 32;
     loop {
         pause = ROUND.min(pause * 2);

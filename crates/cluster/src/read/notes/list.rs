@@ -47,6 +47,17 @@ impl NoteReader {
         Ok(Some((annotations.filter(|it| self.with_removals || !it.value.is_null()).collect(), chunk.permit)))
     }
 
+    /// How many of the rest a cutoff at this time would expire, without removals.
+    #[crate::boxed]
+    pub async fn count_before(&mut self, end: u64) -> Result<u64> {
+        let mut count = 0;
+        while let Some(chunk) = self.notes.next().await? {
+            let expiring = chunk.spans.iter().filter(|note| note.time() < end);
+            count += expiring.filter(|note| !Annotation::of_note(note).value.is_null()).count() as u64;
+        }
+        Ok(count)
+    }
+
     /// See [`TraceReader::snapshot`].
     pub fn snapshot(&self) -> String {
         self.notes.snapshot()

@@ -353,6 +353,50 @@ fn a_note_that_is_saved_under_an_old_date_does_not_expire_with_it() {
 }
 
 #[test]
+fn a_note_that_is_saved_under_an_old_date_shows_that_and_outlasts_a_later_first_retention() {
+    let day = |number: u32| EPOCH + (DAY * number).as_nanos() as u64 - (DAY * 40).as_nanos() as u64;
+    for (nodes, restarts, pause, is_set_early) in
+        [(1, true, 0, false), (3, true, 90_000, false), (3, false, 0, false), (3, false, 90_000, true)]
+    {
+        play(nodes, calm(), async |world| {
+            world.offer(&[span(1)]).await;
+            wait(5_000).await;
+            world.machines().iter().for_each(|machine| set_clock(machine, -40));
+            world.bucket.turn_clock_back(DAY * 40);
+            if restarts {
+                world.stop_for(seconds(1)).await;
+            }
+            wait(pause).await;
+            if is_set_early {
+                world.retain_days(&world.any(), Some(30)).await;
+            }
+            world.annotate(1, 7).await;
+            world.seal_and_merge().await;
+            world.bucket.advance_clock(DAY * 40);
+            world.restart_on_day(0, 0).await;
+
+            let team = world.team_statuses().await.remove(TEAM).name;
+            let preview = world.any().ask(async move |node| node.annotations_before(&team, day(10)).await).await;
+            assert_eq!(preview.unwrap().unwrap(), 0);
+            world.retain_days(&world.any(), Some(30)).await;
+            assert_eq!(world.noted(7).await, 1);
+            let list = async |node: Node, caller, work| {
+                let page = node.read_annotations(&caller, &work, Default::default()).await?.next().await?;
+                Ok(page.unwrap().0[0].time)
+            };
+            let shown = world.request((TEAM, &world.any()), Class::Search, list).await.unwrap().unwrap();
+            assert!((day(0)..day(1)).contains(&shown), "{shown}");
+
+            world.restart_on_day(0, 31).await;
+            let list = async |node: Node, caller, work| {
+                node.read_annotations(&caller, &work, Default::default()).await?.count_before(u64::MAX).await
+            };
+            assert_eq!(world.request((TEAM, &world.any()), Class::Search, list).await.unwrap().unwrap(), 0);
+        });
+    }
+}
+
+#[test]
 fn the_same_retention_again_follows_no_jump_of_clocks_that_were_right() {
     play(3, calm(), async |world| {
         world.retain_days(&world.any(), Some(30)).await;
