@@ -95,15 +95,20 @@ impl Writing {
         self.ledger.propose(team, TeamCommand::Found { object, command }).await.map(drop)
     }
 
-    /// Makes unchecked entries due, so that their object stays until their replay is sealed. Only a job can change it so.
+    /// Makes unchecked entries due, so that their object stays until their replay is sealed.
     async fn make_due(&self, team: TeamId, object: u128, entries: &[u32]) -> Outcome<()> {
         let view = self.views.latest(team).await?.view;
         let awaits_all = |it: &&Arc<FoundObject>| entries.iter().all(|&at| it.awaits(it.entries[at as usize]));
         let found = view.found.get(&object).filter(awaits_all).filter(|it| may_become_due(it)).ok_or(Refusal::Gone)?;
         let mut due = FoundObject { stage: Stage::Due, ..FoundObject::clone(found) };
         entries.iter().for_each(|&at| due.entries[at as usize] = Entry::Due);
-        let read = vec![(object, found.left() as u64)];
-        let outputs = Outputs::Found { read, found: vec![Arc::new(due)], has_strays: false };
+        self.revise_found(team, vec![due]).await
+    }
+
+    /// Changes what the ledger says of objects, unless entries have been cleared meanwhile. Only a job can do that.
+    pub async fn revise_found(&self, team: TeamId, revised: Vec<FoundObject>) -> Outcome<()> {
+        let read = revised.iter().map(|found| (found.object.id, found.left() as u64)).collect();
+        let outputs = Outputs::Found { read, found: revised.into_iter().map(Arc::new).collect(), has_strays: false };
         let job = Job { inputs: Inputs::Found, worker: self.cx.me.clone(), ticket: self.cx.random.number() };
         let job = self.ledger.propose_new(team, TeamCommand::Begin(job)).await?;
         self.ledger.propose(team, TeamCommand::Finish { job, outputs, leftovers: Leftovers::default() }).await.map(drop)

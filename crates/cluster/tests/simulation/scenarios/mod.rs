@@ -9,6 +9,7 @@ mod caches;
 mod damage;
 mod deadlines;
 mod deletions;
+mod format_5;
 mod hedges;
 mod jobs;
 mod large;
@@ -39,6 +40,7 @@ use std::{rc::Rc, time::Duration};
 use tidewrack_cluster::{Config, Service};
 use tidewrack_mesh::sim::{Message, Sim, Verdict};
 
+use self::format_5::in_format_5;
 use crate::{
     spans::{Question, Version},
     world::{Machine, World, busy_config, seconds},

@@ -102,7 +102,9 @@ fn play_with_a_merge(lacks_merge: bool, scenario: impl AsyncFnOnce(&World)) {
         world.add_team().await;
         world.save(1, &[span(1)]).await;
         world.seal_each(1..=3).await;
-        world.checkpoint_no_more().await;
+        wait(7_000).await;
+        // A write that is held would land in the end, with the merge and without the seal. So they stop at the listing before it.
+        world.bucket.hold(|verb, path| verb == Verb::List && path.contains("checkpoints"));
         for id in [4, 5] {
             let before = world.bucket.data().await;
             world.save(TEAM, &[span(id)]).await;
@@ -113,7 +115,9 @@ fn play_with_a_merge(lacks_merge: bool, scenario: impl AsyncFnOnce(&World)) {
                 world.bucket.objects().delete(&object.location).await.unwrap();
             }
         }
+        world.cut_the_power();
         world.bucket.release();
+        world.start_all().await;
         wait(30_000).await;
         scenario(world).await;
     });

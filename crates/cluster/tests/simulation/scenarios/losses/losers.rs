@@ -90,8 +90,50 @@ fn a_seal_keeps_no_resend_and_no_loser_whose_winner_is_beside_it_or_deleted() {
     });
 }
 
+/// Before format 6 a seal goes by the holders' word alone. The `doubt` is given where the winner's record ends on each.
+fn keeps_a_loser_in_format_5(doubt: impl AsyncFnOnce(&World, &[Rc<Machine>], Vec<(String, usize)>)) {
+    in_format_5(|| {
+        play_with_ledger_nodes_in(Config { seal_after: seconds(100), ..calm() }, async |world, machines| {
+            world.save(TEAM, &[span(2)]).await;
+            wait(45_000).await;
+            world.save_apart(&machines[3], finished(span(1))).await;
+            wait(1_000).await;
+            let ends = world.journal_ends(&machines[3..]);
+            world.save(TEAM, &[span(1)]).await;
+            doubt(world, &machines[3..], ends).await;
+            world.until_segments(1).await;
+            world.replace_the_holders(&machines).await;
+            assert_eq!(world.spans().await, [span(1), span(2)]);
+        });
+    });
+}
+
+/// Its record may have rotted without any read having found that.
 #[test]
-fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace() {
+fn a_seal_keeps_a_loser_if_only_one_holder_vouches_for_the_winner() {
+    keeps_a_loser_in_format_5(async |world, _, _| {
+        world.sim.intercept(|message| only_if(is(message, Service::Holds), Verdict::Lose));
+    });
+}
+
+#[test]
+fn a_seal_keeps_a_loser_if_it_has_found_its_own_record_of_the_winner_rotten() {
+    keeps_a_loser_in_format_5(async |world, holders, ends| {
+        world.rot(holders, ends);
+        // This reads all journals, and changes nothing.
+        world.accept_loss_via(&holders[0], false).await.unwrap();
+        // Whichever holder seals, one other vouches.
+        let addrs = Vec::from_iter(holders.iter().map(|holder| holder.addr.clone()));
+        world.sim.intercept(move |message| {
+            let is_next = (0..3).any(|at| message.from == addrs[at] && message.to == addrs[(at + 1) % 3]);
+            only_if(is_next && is(message, Service::Holds), Verdict::Lose)
+        });
+    });
+}
+
+/// Returns whether a span that came for a deleted trace was ever in the bucket.
+fn seal_without_the_archived_ids() -> bool {
+    let mut has_leaked = false;
     play_with_ledger_nodes_in(Config { leaf_ids: Some(2), ..sealing() }, async |world, machines| {
         let late = Version::new(3, 1, 1_000);
         world.delete_and_archive(&[3]).await;
@@ -104,14 +146,28 @@ fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace() 
         world.save_apart(&machines[3], finished(span(1))).await;
         world.save(TEAM, &[span(1)]).await;
         // The seal of the large span comes last, and none of its holders tells of it.
-        world.sim.intercept(|message| only_if(is(message, Service::HoldsSound), Verdict::Lose));
+        world.sim.intercept(|message| {
+            only_if(is(message, Service::HoldsSound) || is(message, Service::Holds), Verdict::Lose)
+        });
         drop(world.take_away(&leaf).await);
         let mut has_kept = false;
         for _ in 0..30 {
             has_kept |= world.bucket_has(span(1)).await;
-            assert!(!world.bucket_has(late).await);
+            has_leaked |= world.bucket_has(late).await;
             wait(1_000).await;
         }
         assert!(has_kept);
     });
+    has_leaked
+}
+
+#[test]
+fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace() {
+    assert!(!seal_without_the_archived_ids());
+}
+
+#[test]
+#[should_panic(expected = "bug 596")]
+fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace_in_format_5() {
+    in_format_5(|| assert!(!seal_without_the_archived_ids(), "bug 596: it is in the lost and found"));
 }

@@ -1,5 +1,10 @@
 //! A log record that rots costs only its own spans, and the text that later ones shared with it.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
 use super::*;
 use crate::spans::trace;
 
@@ -80,21 +85,113 @@ fn the_spans_behind_a_rotten_record_are_saved_or_listed_one_by_one() {
     }
 }
 
-#[test]
-fn an_update_behind_a_rotten_record_stands_if_the_ledger_keeps_its_majority() {
+/// Spans 3 and 4 have updates behind a rotten record, and the ledger keeps its majority. A client saves some spans while
+/// `accept-loss` copies those. Returns the spans that stand in the end, and the listed ones.
+fn lose_a_record_before_updates(meanwhile: &[Version]) -> (Vec<Version>, Vec<(Version, Reason)>) {
+    let mut outcome = Default::default();
     play_with_ledger_nodes(async |world, machines| {
-        let (holders, update) = (&machines[3..], renamed(own(3), 70));
-        let ends = world.save_each(holders, &[&[own(1), own(3)], &[own(2)], &[update]]).await.remove(1);
+        let (holders, first) = (&machines[3..], [1, 3, 4].map(own));
+        let ends = world.save_each(holders, &[&first, &[own(2)], &updates()]).await.remove(1);
         world.cut_the_power();
         holders[1..].iter().for_each(|holder| world.switch_off(holder));
         world.rot(&holders[..1], ends);
         machines[..4].iter().for_each(|machine| world.boot(machine));
+        for _ in 0..if meanwhile.is_empty() { 0 } else { 3 } {
+            let other = world.add_machine();
+            other.roles.set(holders[0].roles.get());
+            world.boot(&other);
+        }
         wait(30_000).await;
-        let report = world.accept_loss_via(&holders[0], true).await.unwrap();
-        assert!(report.contains("Gave up 1 unsealed"), "{report}");
-        assert_eq!(world.spans().await, [own(1), update]);
+        let is_copying = Arc::new(AtomicBool::new(false));
+        let noted = is_copying.clone();
+        world.sim.intercept(move |message| {
+            noted.fetch_or(is(message, Service::Keep), SeqCst);
+            only_if(is(message, Service::Keep), Verdict::Hold)
+        });
+        let (report, ()) = tokio::join!(world.accept_loss_via(&holders[0], true), async {
+            world.until("the copy begins", async || is_copying.load(SeqCst).then_some(())).await;
+            if !meanwhile.is_empty() {
+                world.save(TEAM, meanwhile).await;
+            }
+            world.let_everything_pass();
+        });
+        assert!(report.as_ref().is_ok_and(|it| it.contains("Gave up 1 unsealed")), "{report:?}");
+        outcome = (world.spans().await, world.listed().await);
         world.forget_reads();
     });
+    outcome
+}
+
+fn updates() -> [Version; 2] {
+    [renamed(own(3), 70), renamed(own(4), 71)]
+}
+
+fn updates_stand_beside_other_writes() {
+    let [third, fourth] = updates();
+    assert_eq!(lose_a_record_before_updates(&[]), (vec![own(1), third, fourth], vec![]));
+    let others = [renamed(own(1), 72), own(5)];
+    assert_eq!(lose_a_record_before_updates(&others), (vec![others[0], third, fourth, others[1]], vec![]));
+}
+
+/// Returns the version of span 4 that stands, having checked that its update is not gone.
+fn replace_an_update_during_the_command() -> Version {
+    let later = renamed(own(3), 72);
+    let (spans, listed) = lose_a_record_before_updates(&[later]);
+    assert_eq!(spans[..2], [own(1), later]);
+    assert!(spans[2] == updates()[1] || listed.contains(&(updates()[1], Reason::Conflict)), "{spans:?} {listed:?}");
+    spans[2]
+}
+
+#[test]
+fn an_update_behind_a_rotten_record_stands_if_the_ledger_keeps_its_majority() {
+    updates_stand_beside_other_writes();
+}
+
+#[test]
+fn an_update_behind_a_rotten_record_stands_in_format_5() {
+    in_format_5(updates_stand_beside_other_writes);
+}
+
+/// Nothing then holds up the repair. If the rest is sealed, it has not even a seal to wait for.
+#[test]
+fn an_update_behind_a_rotten_receipt_stands_in_format_5() {
+    in_format_5(|| {
+        for is_sealed in [false, true] {
+            play_with_ledger_nodes(async |world, machines| {
+                let (holders, [update, _]) = (&machines[3..], updates());
+                world.save(TEAM, &[own(1), own(3)]).await;
+                if is_sealed {
+                    world.flush().await;
+                }
+                let ends = world.save_each(holders, &[&[own(1)], &[update]]).await.remove(0);
+                world.cut_the_power();
+                holders[1..].iter().for_each(|holder| world.switch_off(holder));
+                world.rot(&holders[..1], ends);
+                machines[..4].iter().for_each(|machine| world.boot(machine));
+                wait(30_000).await;
+                let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+                assert!(report.contains("1 log records are damaged") && report.contains("Gave up 0"), "{report}");
+                assert_eq!(world.spans().await, [own(1), update], "sealed: {is_sealed}");
+                world.forget_reads();
+            });
+        }
+    });
+}
+
+#[test]
+fn an_update_behind_a_rotten_record_undoes_none_from_during_the_command() {
+    assert_eq!(replace_an_update_during_the_command(), updates()[1]);
+}
+
+#[test]
+fn an_update_behind_a_rotten_record_undoes_none_from_during_the_command_in_format_5() {
+    in_format_5(|| _ = replace_an_update_during_the_command());
+}
+
+#[test]
+#[should_panic(expected = "bug 532")]
+fn an_update_behind_a_rotten_record_stands_in_format_5_though_a_client_replaces_another() {
+    in_format_5(|| assert_eq!(replace_an_update_during_the_command(), updates()[1], "bug 532: it is only listed"));
 }
 
 #[test]
@@ -150,33 +247,5 @@ fn a_record_that_rots_on_one_holder_after_another_in_a_long_outage_is_mended_in_
         }
         world.restart_all().await;
         assert_eq!(world.spans().await, all);
-    });
-}
-
-/// Its record may have rotted without any read having found that.
-#[test]
-fn a_seal_keeps_a_loser_if_only_one_holder_vouches_for_the_winner() {
-    play_with_ledger_nodes_in(Config { seal_after: seconds(20), ..calm() }, async |world, machines| {
-        let holders = &machines[3..];
-        world.save(TEAM, &[span(2)]).await;
-        wait(11_000).await;
-        // So large a span has an extent of its own, which is sealed later.
-        let winner = vec![finished(span(1)).span_with_long_name(&Default::default(), 2 << 20)];
-        let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, winner).await;
-        assert_eq!(world.request((TEAM, &holders[0]), tidewrack_engine::Class::Ingest, ingest).await, Some(Ok(0)));
-        world.sim.intercept(|message| {
-            only_if(is(message, Service::HoldsSound) && message.from != message.to, Verdict::Lose)
-        });
-        world.save(TEAM, &[span(1)]).await;
-        world.until_segments(1).await;
-        holders.iter().for_each(|holder| world.switch_off(holder));
-        world.let_everything_pass();
-        let others = [(); 3].map(|()| world.add_machine());
-        others.iter().for_each(|other| other.roles.set(holders[0].roles.get()));
-        others.iter().for_each(|other| world.boot(other));
-        wait(5_000).await;
-        let report = world.accept_loss_via(&machines[0], true).await.unwrap();
-        assert!(!report.contains("Gave up 0"), "{report}");
-        assert_eq!(world.spans().await, [span(1), span(2)]);
     });
 }
