@@ -14,4 +14,4 @@
 
 **Left.** Before format 6 the loser is gone if most holders' copies rot unnoticed and the rest are lost. From then on [it is kept whatever they say](bug-443-loser-of-a-lost-version.md).
 
-**Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and `a_seal_keeps_a_loser_…` in the simulation, which has not been run without the second fix.
+**Tests.** `faults/scripts/seal_drops_the_loser_of_a_rotten_version.py`, and the two `a_seal_keeps_a_loser_…` in the simulation's `losses/losers.rs`, of which one fails without the first fix and both without the second. They play format 5, since in format 6 such a loser is kept whatever the holders say.

@@ -11,4 +11,4 @@ They don't wait if no node that answers has it. For a node that takes no copy th
 
 **Cost.** One command of format 6. While such a segment is missing, starts and drains take about a second longer.
 
-**Tests.** The simulation's `losses/kept.rs`.
+**Tests.** The simulation's `losses/kept.rs`. Those with new disks and drains fail without the fix. The one whose extent is nowhere fails if nodes wait for it all the same.

@@ -12,4 +12,4 @@
 
 **Left.** Before format 6, or while the team is being repaired, the ledger does not tell which those are. Without the archived ids the seal then keeps all, since a loss would be worse.
 
-**Tests.** `a_seal_that_keeps_its_losers_…` in the simulation's `losses/listed.rs`, and `a_seal_that_can_not_read_the_archived_ids_…` in `losses/losers.rs`.
+**Tests.** `a_seal_that_keeps_its_losers_…` in the simulation's `losses/listed.rs`, and `a_seal_that_can_not_read_the_archived_ids_…` in `losses/losers.rs`. The latter also plays format 5, where it is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** A field of format 6. A checkpoint grows by the last seconds' sealed extents and their marks.
 
-**Tests.** The two `…_the_loss_of_every_voter` in the simulation's `losses/kept.rs`. The tester's script showed the bug without the fix.
+**Tests.** The two `…_the_loss_of_every_voter` in the simulation's `losses/kept.rs`. One fails without the fix, and the other if such a seal is never let go.

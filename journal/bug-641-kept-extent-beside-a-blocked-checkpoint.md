@@ -10,4 +10,4 @@
 
 **Cost.** A field of format 6. In an outage of the bucket, starts and drains wait for the copies of the last seals before it.
 
-**Test.** `a_kept_extent_beside_a_merge_…` in the simulation's `losses/kept.rs`.
+**Test.** `a_kept_extent_beside_a_merge_…` in the simulation's `losses/kept.rs`, which fails without the fix.

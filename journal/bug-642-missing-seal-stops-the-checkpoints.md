@@ -15,5 +15,5 @@ The tester's script still failed then, since the ledger notes swaps only once it
 
 **Cost.** None.
 
-**Tests.** The last two of the simulation's `losses/kept.rs`.
+**Tests.** The last two of the simulation's `losses/kept.rs`, each of which fails without its half of the fix. The first used to pass without: it held the writes of checkpoints, and one with the merge and without the seal landed in the end.
 `faults/scripts/missing_seal_beside_a_merge_stops_erasure_in_format_5.py` shows the gap before the raise, and is expected to fail.
