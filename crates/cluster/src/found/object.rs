@@ -96,6 +96,7 @@ impl Draft {
             starts,
             purged_through: 0,
             damaged: false,
+            judged_at: 0,
         })
     }
 }

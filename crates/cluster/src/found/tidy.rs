@@ -41,7 +41,8 @@ pub async fn tidy(cx: &Context, view: &View, work: &Work, mut out: Uploader) -> 
             new => new?,
         };
         read.push((old.object.id, old.left() as u64));
-        found.extend(new.into_iter().map(|new| Arc::new(FoundObject { purged_through: view.deletions, ..new })));
+        let (purged_through, judged_at) = (view.deletions, old.judged_at);
+        found.extend(new.into_iter().map(|new| Arc::new(FoundObject { purged_through, judged_at, ..new })));
     }
     out.stored().await?;
     Ok(Outputs::Found { read, found, has_strays: false })

@@ -95,9 +95,17 @@ pub struct FoundObject {
     pub purged_through: u64,
     /// It is missing or corrupt, so only the searches that need it wait for it.
     pub damaged: bool,
+    /// The cutoffs that were lifted before this sequence number have judged its spans already. A seal sets it, from format 6 on.
+    #[serde(with = "tidewrack_index::stored::since_6")]
+    pub judged_at: u64,
 }
 
 impl FoundObject {
+    /// A retention takes its spans for copies with this sequence number.
+    pub fn expires_as(&self) -> u64 {
+        epoch::start(self.loss).max(self.judged_at)
+    }
+
     /// Whether it has log records that could not be turned into spans.
     pub fn is_raw(&self) -> bool {
         self.claim == Claim::None(Reason::Unreadable)

@@ -9,7 +9,6 @@ use super::{
     Done, Part, Refusal, Swap, View,
     account::Account,
     commit::Context,
-    epoch,
     found::{Claim, Entry, FoundObject, Stage},
     settle::{Fate, Tie},
 };
@@ -44,12 +43,12 @@ impl View {
     /// An object's spans that start before this have expired. They were written before the loss, so every cutoff since then
     /// covers them, even one that has been lifted.
     pub fn cutoff_of(&self, found: &FoundObject) -> u64 {
-        self.settings.cutoff_for(epoch::start(found.loss))
+        self.settings.cutoff_for(found.expires_as())
     }
 
     /// The same for those that may leave storage.
     pub fn kept_of(&self, found: &FoundObject) -> u64 {
-        self.cutoff_of(found).min(self.settings.probation.floor(epoch::start(found.loss)))
+        self.cutoff_of(found).min(self.settings.probation.floor(found.expires_as()))
     }
 
     /// Whether an object should be written again, for the spans that are cleared, deleted or expired.

@@ -86,8 +86,9 @@ impl Worker {
             found::keep(&self.cx, (view.team, job), losers, |_| &me, &Semaphore::new(1)).boxed().await?;
         let cleared = |found: &Arc<FoundObject>| {
             let (entries, stage) = (vec![Entry::Cleared; found.entries.len()], Stage::Replayed(view.sequence));
-            // Every cutoff of this epoch judges them, since a retention may be lifted before the loss.
-            Arc::new(FoundObject { entries, stage, loss: view.epoch(), purged_through, ..FoundObject::clone(found) })
+            // A retention may be lifted before the loss, so every cutoff from now on judges them. Format 5 can say only the epoch.
+            let (loss, judged_at) = (view.epoch(), if tidewrack_format::current() >= 6 { view.sequence } else { 0 });
+            Arc::new(FoundObject { entries, stage, loss, judged_at, purged_through, ..FoundObject::clone(found) })
         };
         let found = Vec::from_iter(objects.iter().filter(|found| found.claim == Claim::Unproven).map(cleared));
         // The copy does not tell which uploads were repeated.

@@ -47,6 +47,32 @@ fn a_loser_stands_if_the_winner_is_lost_after_its_seal() {
 }
 
 #[test]
+fn a_kept_loser_expires_only_by_a_retention_from_after_it_was_sent() {
+    for is_expired in [false, true] {
+        play_with_ledger_nodes_in(sealing(), async |world, machines| {
+            let expire_all = async || {
+                for retention in [Some(seconds(1)), None] {
+                    assert_eq!(world.set_retention(TEAM, &machines[0], retention).await, Some(Ok(())));
+                }
+            };
+            expire_all().await;
+            world.save(TEAM, &[span(2)]).await;
+            wait(11_000).await;
+            world.save_apart(&machines[3], finished(span(1))).await;
+            world.save(TEAM, &[span(1)]).await;
+            world.until_segments(1).await;
+            if is_expired {
+                machines[3..].iter().for_each(|holder| world.switch_off(holder));
+                expire_all().await;
+            }
+            world.replace_the_holders(&machines).await;
+            assert_eq!(world.spans().await, if is_expired { vec![] } else { vec![span(1), span(2)] });
+            world.forget_reads();
+        });
+    }
+}
+
+#[test]
 fn a_loser_stands_if_the_bucket_is_restored_between_the_two_seals() {
     play_with_ledger_nodes_in(Config { seal_after: seconds(60), ..calm() }, async |world, machines| {
         world.save(TEAM, &[span(2)]).await;
