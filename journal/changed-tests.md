@@ -299,7 +299,7 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | `test_starved_nodes_save_…` | As strict. What skipped is now an expected failure, so the run no longer shows that the flood was never sent |
 | The fault tests of bugs 443 and 491, and the scripts of 465, 579 and 618 | Stricter: they must pass |
 | `one_long_tick_…`, `test_removed_spans_leave_…`, and two of `cli/files.rs` | They keep their cases, and have more |
-| `play_with_a_merge` in `losses/kept.rs`, `a_seal_keeps_a_loser_if_only_one_holder_…`, `an_update_behind_a_rotten_record_stands_…` and the script of bug 532 | Stricter. The first stops checkpoints before their writes and restarts the nodes, and the second plays format 5, so both fail without their fixes. The others have more cases, or must pass |
+| `play_with_a_merge` in `losses/kept.rs`, `a_seal_keeps_a_loser_if_only_one_holder_…`, `an_update_behind_a_rotten_record_stands_…` and the script of bug 532 | Stricter. The first stops checkpoints before their writes and restarts the nodes, and the second plays format 5, so both fail without their fixes. The others have more cases, or must pass. These came after that reading |
 | The scripts' rigs, the scripts of bugs 470 and 543, and tests whose bodies became shared functions | The same faults, limits and assertions |
 
 ## Tests that failed by chance
