@@ -6,11 +6,9 @@ that node off altogether. It needs root.
 """
 
 import asyncio
-import collections
-import random
-import time
 
-from rigs.record import CONTROL, HTTP, HUB, PEER, E, Lab, enter, now, say, sleep, span, verdict
+from rigs.links import refusals_beside
+from rigs.record import CONTROL, HTTP, HUB, PEER, E, Lab, enter, now, sleep, verdict
 
 enter()
 lag = 0
@@ -59,51 +57,20 @@ class Slow(Lab):
         super().start(n)
 
 
-async def main():
+async def delay():
     global lag
+    lag = 1000 if CONTROL else float(E("DELAY", 0.15))
+
+
+async def main():
     lab = Slow(3)
     [
         await asyncio.start_server(lambda r, w, i=i: relay(lab.nodes[i], r, w), "0.0.0.0", HTTP + 20 + i)
         for i in range(3)
     ]  # Inside the script's own network namespace.
     async with lab:
-        ks = [await lab.team(f"t{i}") for i in range(12)]
-        log, ts = [], []
-
-        async def one():
-            n, k, t, s, write = (
-                random.choice(lab.nodes[1:]),
-                random.randrange(12),
-                time.time_ns(),
-                now(),
-                random.random() < 0.4,
-            )
-            st, b = await (lab.put(n, ks[k], [span(t, 1, t, t, {"a": "b"})]) if write else lab.search(n, ks[k], q="b"))
-            log.append((s, "write" if write else "search", k, st, str(b)[:120] * (st != 200)))
-
-        async def load(d):
-            end = now() + d
-            while now() < end:
-                ts.append(asyncio.create_task(one()))
-                await sleep(0.025)
-
-        await load(8)
-        t0 = now()
-        lag = 1000 if CONTROL else float(E("DELAY", 0.15))
-        await load(45)
-        ready = await lab.call(lab.nodes[0], "GET", "/readyz")
-        await asyncio.gather(*ts)
-        late = [x for x in log if x[0] > t0 + 10]
-        bad = [x for x in late if x[3] != 200]
-        say(
-            "refusals by 5 s",
-            sorted(collections.Counter(int((x[0] - t0) // 5) for x in log if x[3] != 200).items()),
-            *collections.Counter(x[1:] for x in bad).most_common(6),
-        )
-        return len(bad), len(late), ready
+        return await refusals_beside(lab, delay, 45, 0.4, lambda: {"a": "b"})
 
 
-bad, n, ready = asyncio.run(main())
-verdict(
-    bad > 2, f"from 10 s into the fault, the healthy nodes failed {bad} of {n} requests; /readyz of the third: {ready}"
-)
+bad, _, said = asyncio.run(main())
+verdict(bad > 2, said)
