@@ -13,5 +13,6 @@ Withdrawing such a node as sick was rejected by reasoning. A link that is full i
 **Cost.** A node that is over 100 ms from all its witnesses, while most nodes are not, gets little or no work. It stays ready, votes and holds logs.
 
 **Left.** No group takes commands if a majority is over 300 ms from each of its voters. The others' requests may fail in the second or two before the node has handed over.
+A node that is short of CPU too takes that for the cause of the delay. On overbooked cores, the others' requests failed for over 10 s in 3 of about 40 runs of the script.
 
 **Tests.** `a_node_behind_slow_links_gives_up_its_groups_and_its_work` and `slow_links_between_all_nodes_move_no_work` in the simulation's `sickness.rs`.

@@ -311,6 +311,9 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | `test_no_try_of_a_refused_request_…`, `test_giant_seals_that_wait_…` | A trigger that did not fire failed the run | That is `missed`, which `--must-fire` judges. They try as long as before |
 | The script of bug 470 | A node with faked steady clocks could hang for good, as `gdb` showed. libfaketime closes its file under its lock, and mimalloc asks for the steady clock to time the purge of that file's buffer | Such a node's allocator purges nothing. Under load a test of the rig hung in 2 of 3 runs before, and in none of 8 after. The script still fails without its fix |
 | `overload_tls_handshakes_slow_others` | It compares latencies, and shared its cores with the other scripts. It failed one of two runs on busy ones, at 4.6x | It has four cores of its own, and is unchanged. There it gives 1.0 to 1.1x, and 5.0x with 0.3.0 |
+| `slow_links_of_one_node_fail_others` | It failed 3 of about 40 runs on overbooked cores. Its node then probably counts itself short of CPU, and blames no delay on its links | It has four cores of its own. Its load is now shared with `narrow_link_of_one_node_fails_others`, with the same rates and limits. Both still fail with 0.3.0 |
+| `one_dead_connection_fails_writes_for_ten_seconds` | It never failed, but a node that is short of CPU keeps a dead connection for longer | It has four cores of its own |
+| `log_sums_up_answered_searches` | The log has room for under a second of its searches. It failed 1 of about 12 runs on overbooked cores | It has four cores of its own. It was not run on those without its fix |
 | All fault tests | Each one's pytest could start on any core, also on those of a timed test | It starts on the test's cores |
 
 libfaketime leaves two files in `/dev/shm` for each process. Such a pair does no harm to a later process with that id. Remove both or neither: `faketime_shm_PID` alone stops it from starting.
