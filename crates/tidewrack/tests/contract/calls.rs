@@ -476,3 +476,48 @@ fn a_request_of_logfire_counts_though_nothing_is_recorded_of_its_answer() {
     team.save(logfire_request(json!({}), vec![]).spans(1));
     assert_eq!(team.count("@call.model:*"), 1, "bug 694");
 }
+
+#[test]
+fn a_call_counts_once_if_any_known_client_records_it_too() {
+    let request = |name| leaf(name, chat(json!({})));
+    let around = |name, inside| Tree(name, chat(json!({})), inside);
+    let botocore = leaf("chat small", chat(json!({"rpc.service": "Bedrock Runtime"})));
+    let embed = |name, tokens: u64, inside| {
+        let own = json!({"openinference.span.kind": "EMBEDDING", "embedding.model_name": "small"});
+        Tree(name, with(own, json!({"llm.token_count.prompt": tokens})), inside)
+    };
+    let asked = json!({"openinference.span.kind": "LLM", "llm.model_name": "small"});
+    let embeddings = |tokens| embed("CreateEmbeddings", tokens, vec![embed("CreateEmbeddings", 50, vec![])]);
+    let own = reply("anthropic.messages.create", "a", vec![]);
+    let (one, two) = ([1, 100, 10, 0], [2, 200, 20, 0]);
+    check(vec![
+        ("Anthropic", around("ChatAnthropic", vec![request("messages.create")]), one),
+        ("and its own span", around("ChatAnthropic", vec![around("messages.create", vec![own])]), one),
+        ("a stream", around("ChatAnthropic", vec![leaf("messages.create", asked)]), one),
+        ("Gemini", around("ChatGoogleGenerativeAI", vec![request("GenerateContent")]), one),
+        ("Bedrock", around("ChatBedrockConverse", vec![request("bedrock.converse")]), one),
+        ("botocore", around("chat", vec![botocore.clone()]), one),
+        ("two requests", around("chat", vec![botocore.clone(); 2]), two),
+        ("side by side", agent(vec![request("GenerateContent"), botocore]), two),
+        ("no client", around("chat", vec![request("chat small")]), two),
+        ("embeddings", embeddings(50), [1, 50, 0, 0]),
+        ("other tokens", embeddings(70), [2, 120, 0, 0]),
+    ]);
+}
+
+#[test]
+fn two_spans_of_clients_count_once_with_or_without_other_calls() {
+    let team = SHARED.team();
+    team.save(Tree("ChatCompletion", chat(json!({})), vec![leaf("ChatCompletion", chat(json!({})))]).spans(1));
+    assert_eq!(listed_and_counted(&team, "@call.model:=small"), json!([1, 1, null, null]));
+    team.save([timed(1, [9, 0], "generation", 1_001, chat(json!({"gen_ai.response.model": "large"})))]);
+    assert_eq!(listed_and_counted(&team, "@call.model:=small"), json!([1, 1, null, null]));
+}
+
+#[test]
+#[should_panic(expected = "bug 697")]
+fn a_call_counts_once_if_an_unknown_client_without_ids_records_it_too() {
+    let team = SHARED.team();
+    team.save(Tree("ChatGroq", chat(json!({})), vec![leaf("Completions", chat(json!({})))]).spans(1));
+    assert_eq!(team.count("@call.model:*"), 1, "bug 697");
+}

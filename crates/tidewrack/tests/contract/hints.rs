@@ -197,3 +197,18 @@ fn a_double_count_shows_in_the_newest_matches_and_a_string_in_any_if_a_hint_is_a
     hinted(&team, json!({"sum": ["@credits"]}), "twice");
     hinted(&team, asking(&json!({"sum": ["@rows"]})), "strings beside");
 }
+
+#[test]
+fn an_equality_without_its_colon_gets_a_hint() {
+    let team = team_with([step(1, 0, json!({"tool.name": "pay", "tokens": 5, "code": "a @b=c"}))]);
+    for (typed, meant) in [
+        ("@tool.name=pay", "@tool.name:=pay"),
+        (r#"(@tool.name=="pay") "a @b=c""#, r#"(@tool.name:="pay") "a @b=c""#),
+        ("@tokens!=7 @tool.name=pay", "NOT @tokens:=7 @tool.name:=pay"),
+    ] {
+        assert_eq!(hinted(&team, json!({"q": typed}), "needs a colon"), meant);
+        assert_eq!(team.count(meant), 1);
+    }
+    let quoted = team.search(json!({"q": r#""a @b=c" @tokens:=5"#}));
+    assert_eq!((numbers(&quoted["hits"]), &quoted["hint"]), (vec![1], &Value::Null));
+}

@@ -18,7 +18,7 @@ use std::{
     cell::Cell,
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    sync::Arc,
+    sync::{Arc, LazyLock},
 };
 
 use futures::FutureExt;
@@ -51,9 +51,15 @@ const REPEAT_BYTES: usize = 40;
 
 /// The inner span of ADK's first schema, and the only one of its second with the stable conventions.
 const ADK: &str = "@name:generate_content @gcp.vertex.agent.event_id:* @gen_ai.system:* NOT @gen_ai.provider.name:*";
-/// OpenInference's spans of OpenAI's client. Many teams have no other calls than those and its embeddings, and then no pairs.
-const REQUESTS: &str = "@name:=ChatCompletion OR @name:=Response";
-const EMBEDDINGS: &str = "@name:=CreateEmbeddings";
+/// Further suspects for models: the kinds of spans that record a client's requests without an id. Many teams have no other calls, and
+/// then no pairs unless those are nested.
+static REQUESTS: LazyLock<[String; 4]> = LazyLock::new(|| {
+    let [openai, others, embeddings] =
+        pairs::REQUESTS.map(|names| Vec::from_iter(names.iter().map(|name| format!("@name:={name}"))).join(" OR "));
+    [openai, others, embeddings, format!("@rpc.service:=\"{}\"", pairs::BEDROCK)]
+});
+/// So many of the newest of them are looked at for that.
+const NESTING_SAMPLE: usize = 64;
 /// One span of each pair matches one of these: for models, and for tools. An SDK that records twice does so for each call, so the
 /// newest spans of a kind show it. Those that are known for it stand apart, or others could crowd them out.
 const SUSPECTS: [&[&str]; 2] = [
@@ -61,7 +67,6 @@ const SUSPECTS: [&[&str]; 2] = [
         ADK,
         "@name:anthropic_messages",
         "@name:openai_response",
-        REQUESTS,
         "@gen_ai.operation.name:* (@name:embeddings OR @name:rerank)",
         "@gen_ai.response.id:*",
     ],
@@ -250,7 +255,8 @@ impl<'a> Repeats<'a> {
     }
 
     async fn find_among(&mut self, query: &Query, filter: &Filter) -> Outcome<()> {
-        let mut kinds = self.suspects();
+        let mut kinds = Vec::from_iter(self.requests());
+        kinds.extend(self.suspects());
         kinds.extend(self.sides.iter().map(|&side| RELATIVES[side]));
         for kind in kinds {
             let query = Query::And(vec![any_of([kind]), query.clone()]);
@@ -296,21 +302,31 @@ impl<'a> Repeats<'a> {
         self.sides.iter().flat_map(|&side| SUSPECTS[side]).copied().collect()
     }
 
+    fn requests(&self) -> impl Iterator<Item = &'static str> + use<> {
+        self.sides.contains(&0).then_some(&*REQUESTS).into_iter().flatten().map(String::as_str)
+    }
+
     /// A query for the calls of the kinds that it asks about.
     fn of_sides(&self) -> Query {
         any_of(self.sides.iter().map(|&side| RELATIVES[side]))
     }
 
     async fn has_suspects(&self, among: Query, filter: &Filter) -> Outcome<bool> {
-        let has = |kind: Query| {
-            let search = Search { filter: filter.clone(), ..Search::new(Query::And(vec![among.clone(), kind]), 1) };
-            async move { Outcome::Ok(!self.read(&search, &[]).await?.0.is_empty()) }.boxed()
+        let newest = |kind: Query, limit| {
+            let search = Search { filter: filter.clone(), ..Search::new(Query::And(vec![among.clone(), kind]), limit) };
+            async move { Outcome::Ok(self.read(&search, &[]).await?.0) }.boxed()
         };
-        if !has(any_of(self.suspects())).await? {
+        let (suspects, requests) = (any_of(self.suspects()), any_of(self.requests()));
+        if newest(Query::Or(vec![suspects.clone(), requests.clone()]), 1).await?.is_empty() {
             return Ok(false);
         }
-        let others = Query::And(vec![any_of([RELATIVES[0]]), not(any_of([REQUESTS, EMBEDDINGS]))]);
-        Ok(has(any_of(self.suspects().into_iter().filter(|&it| it != REQUESTS))).await? || has(others).await?)
+        let others = Query::And(vec![any_of([RELATIVES[0]]), not(requests.clone())]);
+        if !newest(suspects, 1).await?.is_empty() || !newest(others, 1).await?.is_empty() {
+            return Ok(true);
+        }
+        let sample = newest(requests, NESTING_SAMPLE).await?;
+        let ids = BTreeSet::from_iter(sample.iter().map(|(_, hit)| id(&hit.key)));
+        Ok(sample.iter().any(|(_, hit)| hit.parent.is_some_and(|parent| ids.contains(&(hit.key.trace, parent)))))
     }
 
     /// Judges a search's pages: all of them, or if they are too many, until one has no pair. Returns false if it has met a pair, and had to stop.

@@ -9,10 +9,56 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::names::is_same_model;
 
 /// What is read of each span, in the order in which [`Record::new`] takes it.
-pub static FIELDS: LazyLock<[Fields; 7]> = LazyLock::new(|| {
+pub static FIELDS: LazyLock<[Fields; 8]> = LazyLock::new(|| {
     let [id, event, method] = ["gen_ai.response.id", "gcp.vertex.agent.event_id", "mcp.method.name"];
-    ["call.model", "call.input_tokens", "call.output_tokens", "call.tool", id, event, method].map(Fields::unquoted)
+    ["call.model", "call.input_tokens", "call.output_tokens", "call.tool", id, event, method, "rpc.service"]
+        .map(Fields::unquoted)
 });
+
+/// The names of OpenInference's spans for the requests of providers' clients: OpenAI's chats, those of others, and embeddings.
+pub const REQUESTS: [&[&str]; 3] = [
+    &["ChatCompletion", "Response"],
+    &[
+        "messages.create",
+        "messages.parse",
+        "messages.stream",
+        "beta.messages.create",
+        "beta.messages.parse",
+        "beta.messages.stream",
+        "GenerateContent",
+        "GenerateContentStream",
+        "AsyncGenerateContent",
+        "AsyncGenerateContentStream",
+        "bedrock.converse",
+        "bedrock.converse_stream",
+        "bedrock.invoke_model",
+        "bedrock.invoke_model_with_response_stream",
+    ],
+    &["CreateEmbeddings", "EmbedContent", "AsyncEmbedContent"],
+];
+/// The `rpc.service` of OpenTelemetry's spans for the requests of Bedrock's client.
+pub const BEDROCK: &str = "Bedrock Runtime";
+
+/// Who records every request of a provider's client, whatever else does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Client {
+    Anthropic,
+    OpenInference,
+    /// The same, for embeddings. They have no tokens of output.
+    Embedder,
+    Botocore,
+}
+
+impl Client {
+    fn of(name: &str, service: Option<&str>) -> Option<Client> {
+        match REQUESTS.iter().position(|names| names.contains(&name)) {
+            Some(2) => Some(Client::Embedder),
+            Some(_) => Some(Client::OpenInference),
+            None if name.starts_with("anthropic.") && name.contains("messages.") => Some(Client::Anthropic),
+            None => (service == Some(BEDROCK)).then_some(Client::Botocore),
+        }
+    }
+}
 
 /// A span is compared with so many of those that start next, and with as many that have its id.
 const NEIGHBOURS: usize = 32;
@@ -38,8 +84,7 @@ pub struct Record {
     ids: [Option<u64>; 2],
     is_mcp: bool,
     has_failed: bool,
-    /// Whether Anthropic's client made it, or OpenInference for OpenAI's. They do so for every request, whatever else records that.
-    is_clients: bool,
+    client: Option<Client>,
     is_embedding: bool,
     /// Whether it is Logfire's log record of a stream, which has no duration.
     is_logged: bool,
@@ -66,8 +111,7 @@ impl Record {
             ids: [hash(4), hash(5)],
             is_mcp: first(6).is_some(),
             has_failed: hit.status == Status::Error,
-            is_clients: hit.name.starts_with("anthropic.") && hit.name.contains("messages.")
-                || ["ChatCompletion", "Response"].contains(&&*hit.name),
+            client: Client::of(&hit.name, text(7).map(|it| &**it)),
             is_embedding: hit.name.starts_with("embeddings ") || hit.name.starts_with("rerank "),
             is_logged: hit.name.starts_with("streaming response from "),
         }
@@ -119,7 +163,8 @@ impl Record {
 
     /// Whether it only stands around the span that knows the response.
     fn wraps(&self, inner: &Record) -> bool {
-        let is_request = inner.ids[0].is_some() || inner.is_clients || inner.is_embedding && inner.name == self.name;
+        let is_request =
+            inner.ids[0].is_some() || inner.client.is_some() || inner.is_embedding && inner.name == self.name;
         inner.is_child_of(self) && self.is_empty() && is_request && self.has_model_of(inner) && self.overlaps(inner)
     }
 
@@ -151,12 +196,14 @@ impl Record {
         let is_child = |child: &Record, parent: &Record| {
             let has_id = child.ids != [None; 2] || parent.ids != [None; 2];
             let is_equal = match child.has_tokens_of(parent) {
-                [Some(true), Some(true)] => has_id || child.is_clients,
+                [Some(true), Some(true)] => has_id || child.client.is_some(),
+                [Some(true), None] => child.client == Some(Client::Embedder),
                 [None, Some(true)] => has_id,
                 _ => false,
             };
             // The span of a stream's request ends before the response is known.
-            let only_asks = child.is_empty() && !child.has_failed && parent.ids[0].is_some();
+            let is_answered = parent.ids[0].is_some() || child.client.is_some() && parent.tokens[1].is_some();
+            let only_asks = child.is_empty() && !child.has_failed && is_answered;
             child.is_child_of(parent) && (is_equal || only_asks) && child.has_model_of(parent)
         };
         self.overlaps(other) && self.has_id_of(other).unwrap_or_else(|| is_child(self, other) || is_child(other, self))
@@ -167,7 +214,7 @@ impl Record {
         let has_id = self.ids != [None; 2] || other.ids != [None; 2];
         let is_nested = self.is_nested_with(other);
         let only_names_differ = is_nested && (self.is_empty() || other.is_empty()) && !self.has_model_of(other);
-        (self.is_clients != other.is_clients || has_id && is_nested)
+        (self.client != other.client || has_id && is_nested)
             && self.overlaps(other)
             && self.has_id_of(other).is_none()
             && (self.tokens[1] == other.tokens[1] || only_names_differ)

@@ -1,5 +1,8 @@
 //! Hints that need no further read.
 
+use std::sync::LazyLock;
+
+use regex::{Captures, Regex};
 use tidewrack_index::Filter;
 use tidewrack_spans::{
     TraceId,
@@ -15,6 +18,21 @@ pub const TRACE_ID: &str = "ids are not searched as text. Use it as the trace id
 pub const STAR: &str = "In quotes a star is no wildcard.";
 pub const DOUBLES: &str = "A double has no words, so only := or a comparison finds it.";
 
+/// The query with `:=` for each `@field=value` outside quotes, if it has one.
+fn with_colons(text: &str) -> Option<String> {
+    static FORM: LazyLock<Regex> = LazyLock::new(|| {
+        let quoted = r#""(?:[^"\\]|\\.)*""#;
+        let field = r"@[A-Za-z_][A-Za-z0-9_.]*(?:->[A-Za-z0-9_.]+)?";
+        let form = format!(r#"(?s){quoted}|(^|[\s(])({field})(!=|==?)({quoted}|[^\s()"=]+)"#);
+        Regex::new(&form).expect("the pattern is valid")
+    });
+    let mended = FORM.replace_all(text, |found: &Captures| match found.get(3).map(|sign| sign.as_str()) {
+        Some(sign) => format!("{}{}{}:={}", &found[1], if sign == "!=" { "NOT " } else { "" }, &found[2], &found[4]),
+        None => found[0].to_owned(),
+    });
+    (mended != text).then(|| mended.into_owned())
+}
+
 impl Answered<'_> {
     /// What no further search could refute.
     pub(super) fn certain(&self) -> Option<Hint> {
@@ -27,6 +45,9 @@ impl Answered<'_> {
         if let Some((member, _)) = blank.filter(|_| self.has_hits() != Some(true)) {
             let message = format!("A blank `{member}` keeps only spans whose {member} is blank. Leave it out for any.");
             return Some(hint(message, self.text));
+        }
+        if let Some(q) = with_colons(self.text) {
+            return Some(suggestion("An equality needs a colon, so that was searched as words.", &q));
         }
         let is_of_scope = |field: &String| field.split(['.', '_']).any(|part| matches!(part, "scope" | "library"));
         self.results.unknown_fields.iter().any(is_of_scope).then(|| hint(SCOPES, self.text))
