@@ -7,14 +7,14 @@ use anyhow::Result;
 use super::{client::Client, pages::Pages};
 use crate::api::types::{Hit, Search, SearchResults};
 
-/// A hit's start, trace and span, which order a burst, and its team.
-type Position = ((u64, String, String), Option<String>);
+/// A hit's start, trace and span, which order a burst.
+type Position = (u64, String, String);
 /// A hit's team, trace and span. In a search by trace, any span stands for its trace.
 type Id = (Option<String>, String, Option<String>);
 
 fn position(hit: &Hit) -> Position {
     let start = hit.start_time_unix_nano.parse().unwrap_or(0);
-    ((start, hit.trace_id.clone(), hit.span_id.clone()), hit.team.clone())
+    (start, hit.trace_id.clone(), hit.span_id.clone())
 }
 
 fn id(hit: &Hit, search: &Search) -> Id {
@@ -25,6 +25,8 @@ fn id(hit: &Hit, search: &Search) -> Id {
 struct Reading {
     snapshot: String,
     last: Position,
+    /// The teams whose hit it has had there.
+    teams: HashSet<Option<String>>,
     /// The hits that have been saved since, up to the snapshot that is being read.
     newer: HashSet<Id>,
 }
@@ -46,7 +48,7 @@ impl Printed {
     /// Ends the present reading. Returns false if that has got no further than those before it.
     pub fn break_off(&mut self) -> bool {
         let Some(present) = self.present.take() else { return false };
-        self.earlier.retain(|it| it.last.0 >= present.last.0);
+        self.earlier.retain(|it| it.last >= present.last);
         self.earlier.push(present);
         true
     }
@@ -65,14 +67,17 @@ impl Printed {
             self.known_at.clone_from(&page.snapshot);
         }
         let last = page.hits.last().map(position);
+        let tied = page.hits.iter().rev().take_while(|hit| Some(position(hit)) == last);
+        let mut teams = HashSet::from_iter(tied.map(|hit| hit.team.clone()));
         page.hits.retain(|hit| {
-            !self.earlier.iter().any(|Reading { last, newer, .. }| {
+            !self.earlier.iter().any(|Reading { last, teams, newer, .. }| {
                 let own = position(hit);
-                (own.0 < last.0 || own == *last) && !newer.contains(&id(hit, search))
+                (own < *last || own == *last && teams.contains(&hit.team)) && !newer.contains(&id(hit, search))
             })
         });
         if let Some(last) = last.filter(|_| !page.hits.is_empty()) {
-            self.present = Some(Reading { snapshot: page.snapshot.clone(), last, newer: HashSet::new() });
+            teams.extend(self.present.take().filter(|it| it.last == last).into_iter().flat_map(|it| it.teams));
+            self.present = Some(Reading { snapshot: page.snapshot.clone(), last, teams, newer: HashSet::new() });
         }
         Ok(())
     }

@@ -319,3 +319,32 @@ fn a_follower_whose_cursors_expire_prints_each_hit_once() {
     assert_eq!(ids, [10, 20, 30, 40, 50, 60, 5, 12, 7, 20, 55, 70, 75, 80, 90]);
     assert!(lines.iter().all(|line| line["next_cursor"].is_string()), "{output}");
 }
+
+#[test]
+fn a_follower_across_teams_repeats_no_hit_that_several_teams_have() {
+    let cluster = with_traces(1);
+    let key = succeeds(cluster.run(&["key", "across", "create", "all", "--all-teams"]));
+    let before = cluster.json(&["search", "--key", key.trim()]);
+    cluster.write("burst.jsonl", format!("{}\n{}\n", request(10, "step", ""), request(20, "step", "")));
+    for team in ["globex", "acme", "initech", "hooli"] {
+        succeeds(cluster.run(&["import", "burst.jsonl", "--team", team]));
+    }
+    // Pages have up to three hits, so the first two end among the teams of a span. The cursors of both expire.
+    let mut cursors = 0;
+    let expire = |request: &str| {
+        let search = request.find('{').map_or(Value::Null, |at| request[at..].parse().unwrap());
+        if search["limit"].as_u64() > Some(3) {
+            return Err((400, "ask for fewer hits"));
+        }
+        let goes_on = search["cursor"].is_string() && search["at"].is_null();
+        cursors += u64::from(goes_on);
+        if goes_on && [1, 3].contains(&cursors) { Err((410, "the cursor has expired")) } else { Ok(false) }
+    };
+    let after = before["snapshot"].as_str().unwrap();
+    let follow = ["search", "--follow", "--json", "-n", "8", "--after", after, "--key", key.trim()];
+    let output = succeeds(relayed(&cluster, &follow, "HTTP/1.1", expire).unwrap());
+    let hits = output.lines().flat_map(|line| line.parse::<Value>().unwrap()["hits"].as_array().unwrap().clone());
+    let different =
+        std::collections::HashSet::<_>::from_iter(hits.map(|hit| format!("{} {}", hit["team"], hit["span_id"])));
+    assert_eq!(different.len(), 8, "{output}");
+}

@@ -521,3 +521,12 @@ fn a_call_counts_once_if_an_unknown_client_without_ids_records_it_too() {
     team.save(Tree("ChatGroq", chat(json!({})), vec![leaf("Completions", chat(json!({})))]).spans(1));
     assert_eq!(team.count("@call.model:*"), 1, "bug 697");
 }
+
+#[test]
+#[should_panic(expected = "bug 698")]
+fn an_old_pair_of_clients_counts_once_behind_many_single_ones() {
+    let (team, request) = (SHARED.team(), |inside| Tree("ChatCompletion", chat(json!({})), inside));
+    team.save(request(vec![request(vec![])]).spans(1));
+    team.save((2..=100).flat_map(|trace| request(vec![]).spans(trace)));
+    assert_eq!(team.count("@call.model:*"), 100, "bug 698");
+}

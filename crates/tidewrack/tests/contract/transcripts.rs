@@ -753,3 +753,18 @@ fn a_system_instruction_of_gemini_is_not_the_users() {
     // OpenAI's instructions may be a list of messages of any speakers.
     assert_eq!(request("instructions", json!([content("Obey.")])), ["user Obey.", "user Pay."]);
 }
+
+#[test]
+fn an_empty_list_of_messages_is_no_answer() {
+    let call = |key: &str| shown([chat(1, 2, json!({"gen_ai.input.messages": [said("user", "Which?")], key: "[]"}))]);
+    assert_eq!(call("gen_ai.output.messages"), ["user Which?"]);
+    assert_eq!(call("output.value"), ["user Which?", "assistant []"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 702")]
+fn the_messages_of_openais_agents_are_there_under_logfire() {
+    let event = |role, text| with(said(role, text), json!({"event.name": format!("gen_ai.{role}.message")}));
+    let own = json!({"logfire.span_type": "span", "events": [event("user", "Pay."), event("assistant", "Paid.")]});
+    assert_eq!(shown([chat(1, 2, own)]), ["user Pay.", "assistant Paid."], "bug 702");
+}

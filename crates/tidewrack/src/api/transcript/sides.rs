@@ -249,6 +249,7 @@ impl<'a> Sides<'a> {
         let side = match key {
             // The first has the whole run, as it stood at the end.
             "pydantic_ai.all_messages" | "tool.result" => Some(1),
+            "gen_ai.input.messages" | "gen_ai.output.messages" if text == "[]" && !self.is_tool() => None,
             "ai.prompt.tools" | "ai.prompt.toolChoice" | "ai.prompt.format" => None,
             "gcp.vertex.agent.llm_request" | "gcp.vertex.agent.llm_response" if self.is_tool() => None,
             _ => ALIASES.iter().position(|alias| alias.contains(key)),
