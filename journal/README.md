@@ -713,4 +713,10 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [694](bug-694-streamed-tokens-without-a-model.md) | A table of tokens by model lacked Logfire's streamed calls |
 | [695](bug-695-results-of-bedrock-twice.md) | A transcript had each result of Bedrock twice |
 | [696](bug-696-instruction-given-to-the-user.md) | A transcript said that the user wrote Gemini's system instruction |
+| [697](bug-697-calls-twice-under-other-clients.md) | Calls counted twice if a framework and Anthropic's, Gemini's or Bedrock's client were both traced |
+| [698](bug-698-pair-of-requests.md) | Two spans of clients counted once only beside another call |
+| [699](bug-699-equality-without-its-colon.md) | `@tool.name=pay` found nothing, with no hint |
+| [700](bug-700-follower-repeats-a-tied-hit.md) | A follower across teams repeated a hit after its cursor had expired |
+| [701](bug-701-empty-list-as-an-answer.md) | A transcript had an empty list of messages as the answer `[]` |
+| [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages (open) |
 | [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
