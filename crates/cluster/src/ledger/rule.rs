@@ -178,7 +178,10 @@ impl Ledger {
         // Any holder of a kept extent may be the only one that still has it.
         let kept = self.kept_in_doubt();
         let kept = kept.iter().flat_map(|(_, extent)| &extent.replicas).map(|holder| vec![holder.clone()]);
-        let outlawed = self.outlawed().into_iter().map(|extent| extent.replicas).chain(kept).collect();
+        // A fresh seal's segment may be missing too, so its holders' drains wait until it has been seen.
+        let is_leaving = |node: &Addr| self.rule.as_ref().is_some_and(|rule| rule.draining.contains(node));
+        let fresh = self.holders_of_unsecured().filter(|holders| holders.iter().any(is_leaving)).cloned();
+        let outlawed = self.outlawed().into_iter().map(|extent| extent.replicas).chain(kept).chain(fresh).collect();
         Answer::Rule { version: self.rule_version(), outlawed }
     }
 }

@@ -93,6 +93,12 @@ impl Ledger {
         in_doubt.map(|seal| ((seal.team, seal.id), seal.extent.clone())).collect()
     }
 
+    /// The holders of each seal that will be among those unless a checkpoint has it first.
+    pub(super) fn holders_of_unsecured(&self) -> impl Iterator<Item = &Vec<Addr>> {
+        let seals = self.unsecured.iter().filter(|seal| seal.at.is_some() && seal.extent.roster < self.rule_version());
+        seals.map(|seal| &seal.extent.replicas)
+    }
+
     pub(super) fn move_kept(&mut self, kept: (TeamId, u64), replicas: Vec<Addr>, roster: u64) {
         for seal in self.unsecured.iter_mut().filter(|it| (it.team, it.id) == kept && it.extent.roster < roster) {
             let extent = Arc::make_mut(&mut Arc::make_mut(seal).extent);

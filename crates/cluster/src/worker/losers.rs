@@ -82,6 +82,8 @@ impl Worker {
                 job => break job?,
             }
         };
+        // An extent of losers alone has not waited for the bucket so far.
+        self.await_bucket_if_large(extent.content.bytes).await?;
         let (objects, unread) =
             found::keep(&self.cx, (view.team, job), losers, |_| &me, &Semaphore::new(1)).boxed().await?;
         let cleared = |found: &Arc<FoundObject>| {

@@ -52,10 +52,10 @@ impl Worker {
         if extent.is_some_and(|extent| extent.sequences().next().is_none()) {
             return Ok(current);
         }
-        let is_large = extent.is_some_and(|extent| extent.content.bytes > LARGE_BYTES);
+        let bytes = extent.map_or(0, |extent| extent.content.bytes);
         let mut ready = pin!(async {
             self.bucket.check().await?;
-            if is_large { self.try_a_write().await } else { Ok(()) }
+            self.await_bucket_if_large(bytes).await
         });
         if let Ok(outcome) = timeout(PROMPT, &mut ready).await {
             return outcome.map(|()| current);
@@ -64,6 +64,11 @@ impl Worker {
         self.spare_tail(team, inputs);
         self.while_stuck(ready).await?;
         self.views.latest(team).await
+    }
+
+    /// For a seal that is about to hold spans of an extent with so many bytes in memory until they are uploaded.
+    pub(super) async fn await_bucket_if_large(&self, bytes: u64) -> Outcome<()> {
+        if bytes > LARGE_BYTES { self.try_a_write().await } else { Ok(()) }
     }
 
     /// Runs beside a job. A seal that is under way, or queued behind others, may be waiting for the bucket too.

@@ -5,7 +5,8 @@ use object_store::ObjectStoreExt;
 use super::*;
 
 impl World {
-    async fn lose_a_seal_before_its_checkpoint(&self) {
+    /// It leaves the checkpoints held.
+    async fn lose_a_fresh_seal(&self) {
         self.save(TEAM, &[span(1)]).await;
         self.checkpoint_no_more().await;
         self.admin("a seal begins", async |node| node.compact().await).await;
@@ -13,6 +14,10 @@ impl World {
         for object in self.bucket.data().await {
             self.bucket.objects().delete(&object.location).await.unwrap();
         }
+    }
+
+    async fn lose_a_seal_before_its_checkpoint(&self) {
+        self.lose_a_fresh_seal().await;
         self.bucket.release();
         wait(20_000).await;
         assert_eq!(self.unsealed().await, [span(1)]);
@@ -57,6 +62,35 @@ fn a_kept_extent_outlasts_the_drain_of_each_holder() {
             assert_eq!(world.unsealed().await, [span(1)]);
         });
     }
+}
+
+#[test]
+fn a_kept_extent_outlasts_a_drain_just_after_its_seal() {
+    play(1, Config { replicas: Some(1), ..calm() }, async |world| {
+        let old = world.any();
+        world.lose_a_fresh_seal().await;
+        world.add_machine();
+        world.start_all().await;
+        world.retire(&old).await;
+        world.bucket.release();
+        assert_eq!(world.unsealed().await, [span(1)]);
+    });
+}
+
+#[test]
+#[should_panic(expected = "bug 674")]
+fn a_kept_extent_outlasts_new_disks_just_after_its_seal() {
+    play_with_ledger_nodes(async |world, machines| {
+        world.lose_a_fresh_seal().await;
+        for holder in &machines[3..] {
+            world.sim.power_loss(&holder.addr);
+            world.sim.disk(&holder.addr).wipe();
+            world.start_all().await;
+        }
+        world.bucket.release();
+        let spans = tokio::time::timeout(seconds(60), world.unsealed()).await;
+        assert_eq!(spans, Ok(vec![span(1)]), "bug 674: no node has it");
+    });
 }
 
 #[test]

@@ -1,5 +1,10 @@
 //! A version that lost to a later one outlasts its own seal for as long as that one is unsealed.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::SeqCst},
+};
+
 use tidewrack_engine::Class;
 
 use super::*;
@@ -97,6 +102,26 @@ fn a_kept_loser_leaves_the_bucket_once_the_winner_is_sealed() {
         assert!(world.bucket_has(span(1)).await);
         assert_eq!((world.team_statuses().await[TEAM].lost_and_found, world.listed().await), (0, vec![]));
         world.until_erased(span(1)).await;
+    });
+}
+
+#[test]
+fn a_large_loser_is_not_read_into_memory_while_the_bucket_takes_no_writes() {
+    play_with_ledger_nodes_in(sealing(), async |world, machines| {
+        let is_uploading = Arc::new(AtomicBool::new(false));
+        let noted = is_uploading.clone();
+        world.bucket.hold(move |verb, path| {
+            noted.fetch_or(verb == Verb::Put && path.starts_with("data"), SeqCst);
+            verb == Verb::Put && (path.starts_with("data") || path.contains("probes"))
+        });
+        // The winner is large too, so that its own seal uploads nothing.
+        for version in [finished(span(1)), span(1)] {
+            world.save_apart(&machines[3], version).await;
+            wait(25_000).await;
+        }
+        assert!(!is_uploading.load(SeqCst), "the copy has begun");
+        world.bucket.release();
+        world.flush().await;
     });
 }
 

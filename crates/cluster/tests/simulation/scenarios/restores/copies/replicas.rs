@@ -69,6 +69,19 @@ fn a_merges_inputs_stay_until_its_output_has_followed_its_checkpoint() {
 }
 
 #[test]
+#[should_panic(expected = "bug 675")]
+fn a_restore_takes_a_merges_inputs_if_only_its_checkpoint_has_followed() {
+    play(3, calm(), async |world| {
+        let (before, outputs) = world.merge_three_seals().await;
+        let (replica, spans) = (world.bucket.copy(), world.spans().await);
+        drop(take_away(&replica, outputs).await);
+        assert_eq!((named(&replica, "data/").await, spans.len()), (named(&before, "data/").await, 3));
+        let restored = world.restore("r", replica, true).await;
+        assert_eq!(restored.spans().await, spans, "bug 675: they are given up");
+    });
+}
+
+#[test]
 fn no_seal_into_a_replica_counts_while_a_third_node_is_down() {
     // It is a matter of chance which of the two compares first.
     for round in 0..8 {
