@@ -706,6 +706,9 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [660](bug-660-start-waits-for-each-fresh-seal.md) | In an outage of the bucket, a start waited for a silent node once for each fresh seal |
 | [669](bug-669-note-kept-by-a-wrong-date.md) | After a wrong date is put right, a day's annotations expire late |
 | [673](bug-673-former-retention-drops-a-kept-loser.md) | A former retention removed the loser that a seal had kept |
+| [674](bug-674-drain-just-after-a-seal.md) | A drain or new disks within 20 s of a seal lost its kept extent |
+| [675](bug-675-restore-gives-up-a-merges-inputs.md) | `restore` gives up the inputs of a missing merge |
+| [676](bug-676-large-losers-in-an-outage.md) | In an outage of the bucket, a few large losers filled a node |
 | [690](bug-690-answer-whole-and-in-parts.md) | A transcript of OpenAI's Agents SDK had every answer twice |
 | [691](bug-691-reasoning-shown-as-an-answer.md) | A transcript showed a model's reasoning as its answer |
 | [692](bug-692-streamed-call-without-arguments.md) | A transcript invented a call without arguments for each streamed one |
