@@ -5,7 +5,7 @@ use tokio::time::Instant;
 /// When a client's request reached this node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Arrival {
-    /// When it came off its socket.
+    /// When it came off its socket, or began to wait for its connection to be accepted.
     pub at: Instant,
     /// When the first of the requests did that it has waited behind on its connection.
     pub queued_since: Instant,

@@ -84,7 +84,15 @@ impl LedgerClient {
     }
 
     pub async fn propose(&self, team: TeamId, command: TeamCommand) -> Outcome<Done> {
-        Ok(self.groups.propose(self.group_of(team), Command::Team(team, command)).await??)
+        self.propose_with_repeats(team, command).await.0
+    }
+
+    /// Also tells whether the command was sent more than once, so that a copy may still be applied after the outcome.
+    pub async fn propose_with_repeats(&self, team: TeamId, command: TeamCommand) -> (Outcome<Done>, bool) {
+        match self.groups.propose_with_repeats(self.group_of(team), Command::Team(team, command)).await {
+            Ok((outcome, is_repeated)) => (outcome.map_err(Fault::from), is_repeated),
+            Err(unavailable) => (Err(unavailable.into()), true),
+        }
     }
 
     /// Proposes a step of a duty that covers many teams. For a team that has been deleted there is nothing left to do.

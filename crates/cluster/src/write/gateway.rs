@@ -408,6 +408,8 @@ impl Attempt {
         let mut horizon = Horizon::of(&self.caller);
         let unnamed = if horizon.is_some() { 0 } else { self.request.seen };
         let mut seen = self.caller.seen.unwrap_or(unnamed);
+        // Whether a copy of some proposal may still be on its way.
+        let mut has_copies = false;
         let applied = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit {
@@ -420,7 +422,8 @@ impl Attempt {
                 sender: if self.caller.keeps == Some(Keep::SinceRestore) { Sender::Rescue } else { Sender::Client },
                 print: self.print,
             };
-            let done = self.writing.ledger.propose(self.caller.team, commit).await;
+            let (done, is_repeated) = self.writing.ledger.propose_with_repeats(self.caller.team, commit).await;
+            has_copies |= is_repeated;
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {
                 // A loss may take the revocation or deletion. The client must hear of that whether or not this is logged.
                 timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
@@ -430,21 +433,20 @@ impl Attempt {
                     *self.gate.advice.lock() = advice;
                     break applied;
                 }
-                // An open connection doesn't show that this client is still waiting. Sending it again does.
-                Done::Overtaken(_) if self.caller.seen.is_some() => {
-                    // A single span leaves its place in line to the client's next try. That of a note has a new time,
-                    // so without a print it would be taken for another request, and wait behind this one.
-                    let first = Vec::from_iter(parts.iter().flat_map(|part| part.spans.iter().copied()).take(2));
-                    let is_span = matches!(first[..], [(key, version)] if !is_note(&key, version.end));
-                    self.is_in_line = !is_span && self.print.is_none();
-                    self.withdraw();
-                    self.write_refusal().await?;
-                    // Others have committed meanwhile, and would overtake a next try that did not name their revision.
-                    return Err(Error::Stale(self.writing.ask_advice(self.caller.team).await?.sequence).into());
-                }
                 Done::Overtaken(Advice { sequence, .. }) => {
+                    self.is_in_line = true;
                     let asked = Timeline { team: self.caller.team, request, parts: parts.clone(), staged };
-                    seen = Box::pin(self.overtaken(horizon.as_mut(), &asked, seen, sequence)).await?;
+                    let next = match &mut horizon {
+                        // An open connection doesn't show that this client is still waiting. Sending it again does.
+                        _ if self.caller.seen.is_some() => None,
+                        Some(horizon) => Box::pin(horizon.advance(&self.writing, &asked, seen, sequence)).await,
+                        None => Some(sequence),
+                    };
+                    match next {
+                        Some(next) => seen = next,
+                        None if std::mem::take(&mut has_copies) => Box::pin(self.shut_out_copies()).await?,
+                        None => return Err(Box::pin(self.refuse(&parts)).await?),
+                    }
                 }
                 _ => return Err(Fault::garbled()),
             }
@@ -456,24 +458,31 @@ impl Attempt {
         Ok(applied)
     }
 
-    /// Returns what the next proposal has seen, unless the request may not come after what has overtaken it.
-    async fn overtaken(
-        &mut self,
-        horizon: Option<&mut Horizon>,
-        asked: &Timeline,
-        seen: u64,
-        latest: u64,
-    ) -> Outcome<u64> {
-        self.is_in_line = true;
-        let Some(horizon) = horizon else { return Ok(latest) };
-        if let Some(seen) = horizon.advance(&self.writing, asked, seen, latest).await {
-            return Ok(seen);
+    /// The ledger does not remember whom it has overtaken, and would save a late copy of the proposal once the rival is gone.
+    /// It never does in a closed extent. The next proposal tells whether a copy came first.
+    async fn shut_out_copies(&self) -> Outcome<()> {
+        let extent = self.written_at.lock().last().ok_or_else(Fault::garbled)?.1;
+        self.writing.ledger.propose(self.caller.team, TeamCommand::Close { extent }).await.map(drop)
+    }
+
+    /// Gives up a request that may not come after what has overtaken it, and returns what its client hears.
+    async fn refuse(&mut self, parts: &[Arc<Part>]) -> Outcome<Fault> {
+        if self.caller.seen.is_some() {
+            // A single span leaves its place in line to the client's next try. That of a note has a new time,
+            // so without a print it would be taken for another request, and wait behind this one.
+            let first = Vec::from_iter(parts.iter().flat_map(|part| part.spans.iter().copied()).take(2));
+            let is_span = matches!(first[..], [(key, version)] if !is_note(&key, version.end));
+            self.is_in_line = !is_span && self.print.is_none();
         }
         self.withdraw();
         self.write_refusal().await?;
-        Err(Fault::unavailable(
-            "the request was held up, and may be older than a version that it would replace, so nothing was saved. Send it again",
-        ))
+        Ok(match self.caller.seen {
+            // Others have committed meanwhile, and would overtake a next try that did not name their revision.
+            Some(_) => Error::Stale(self.writing.ask_advice(self.caller.team).await?.sequence).into(),
+            None => Fault::unavailable(
+                "the request was held up, and may be older than a version that it would replace, so nothing was saved. Send it again",
+            ),
+        })
     }
 
     /// Lifting a cutoff closes the team's extents, so none was lifted between the opening of this one and its commit.

@@ -44,7 +44,7 @@ impl Horizon {
         let horizon = self.arrival.at + GRACE;
         let (through, is_narrow) = match Instant::now() <= horizon {
             true => (latest, false),
-            false => match writing.judge(request, horizon, latest, &mut self.voter).await {
+            false => match writing.judge(request, horizon, (seen, latest), &mut self.voter).await {
                 Judgment::Clear { through, is_narrow } if through > seen => (through, is_narrow),
                 Judgment::Late => return None,
                 Judgment::Clear { .. } | Judgment::Unknown => return Some(seen),

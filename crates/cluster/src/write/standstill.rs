@@ -51,9 +51,11 @@ struct State {
     /// A request that arrived until then may be from before the end of a standstill.
     doubted_until: Option<Instant>,
     witnesses: Readings,
+    /// Whether any witness has ever answered.
+    has_compared: bool,
     /// The readings of the last regular comparison, which are old enough to show a slew.
     regular: Readings,
-    /// When the clock of some witness, and those of all that answered, were last found to run faster than this node's.
+    /// When the clock of some witness, and those of most that answered, were last found to run faster than this node's.
     slewed: Option<Instant>,
     slow: Option<Instant>,
     /// The witnesses that a comparison has lately waited for in vain, and when.
@@ -106,13 +108,18 @@ impl State {
         }
     }
 
-    /// Takes in a comparison's readings, and the largest gap that they show.
-    fn note_readings(&mut self, readings: Readings, gap: Duration) {
-        if gap >= SHORTEST {
-            self.note_gap(gap);
-            // The others would tell of the same one later.
-            self.witnesses.clear();
+    /// Takes in a comparison's readings, and the largest gap that they show. Witnesses that are new or have restarted show none.
+    fn note_readings(&mut self, readings: Readings, gap: Option<Duration>) {
+        match gap {
+            Some(gap) if gap >= SHORTEST => {
+                self.note_gap(gap);
+                // The others would tell of the same one later.
+                self.witnesses.clear();
+            }
+            None if self.has_compared && !readings.is_empty() => self.note_gap(LONGEST_WAKE),
+            _ => {}
         }
+        self.has_compared |= !readings.is_empty();
         self.witnesses.extend(readings);
     }
 }
@@ -120,8 +127,9 @@ impl State {
 impl Standstills {
     pub fn new(cx: &Arc<Context>) -> Self {
         let started = Instant::now();
-        let (pulse, (witnesses, regular, stragglers)) = ((started, (cx.wall_clock)()), Default::default());
-        let state = State { pulse, doubted_until: None, witnesses, regular, slewed: None, slow: None, stragglers };
+        let pulse = (started, (cx.wall_clock)());
+        let (doubted_until, witnesses, has_compared, regular, slewed, slow, stragglers) = Default::default();
+        let state = State { pulse, doubted_until, witnesses, has_compared, regular, slewed, slow, stragglers };
         Self { cx: cx.clone(), started, state: Mutex::new(state), comparisons: Rounds::default() }
     }
 
@@ -140,7 +148,7 @@ impl Standstills {
 
     /// Asks the witnesses, and returns their answers. Once so many have come that they are `enough`, it waits only for stragglers.
     async fn compare(&self, witnesses: &[Addr], enough: usize) -> Readings {
-        let (asked, mut readings, mut gap, mut gains) = (Instant::now(), Readings::new(), Duration::ZERO, Vec::new());
+        let (asked, mut readings, mut gap, mut gains) = (Instant::now(), Readings::new(), None, Vec::new());
         let ask = |witness| async move { (witness, self.cx.call(witness, &Uptime).await) };
         let (mut answers, mut until) = (FuturesUnordered::from_iter(witnesses.iter().map(ask)), asked + COMPARING.1);
         let has_straggled = loop {
@@ -152,7 +160,7 @@ impl Standstills {
             };
             let state = self.state.lock();
             gains.extend(run.lead(state.regular.get(witness), SLEW.0).map(|lead| !lead.is_zero()));
-            gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT).unwrap_or_default());
+            gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT));
             readings.insert(witness.clone(), (run, asked));
             if readings.len() >= enough {
                 let is_slow = |other: &Addr| state.stragglers.get(other).is_some_and(|at| at.elapsed() < STRAGGLING.1);
@@ -165,8 +173,9 @@ impl Standstills {
             }
         };
         let (mut state, now_if) = (self.state.lock(), |it: bool| it.then(Instant::now));
-        state.slewed = now_if(gains.contains(&true)).or(state.slewed);
-        state.slow = now_if(gains.contains(&true) && !gains.contains(&false)).or(state.slow);
+        let faster = gains.iter().filter(|&&has_gained| has_gained).count();
+        state.slewed = now_if(faster > 0).or(state.slewed);
+        state.slow = now_if(2 * faster > gains.len()).or(state.slow);
         state.stragglers.retain(|witness, at| !readings.contains_key(witness) && at.elapsed() < STRAGGLING.1);
         let unheard = witnesses.iter().filter(|&witness| has_straggled && !readings.contains_key(witness));
         state.stragglers.extend(unheard.map(|witness| (witness.clone(), Instant::now())));

@@ -70,6 +70,7 @@ enum Finding {
     Forgotten,
 }
 
+#[derive(Debug, PartialEq)]
 pub enum Judgment {
     /// Up to this sequence number, all that it would replace is from before its horizon.
     Clear {
@@ -139,11 +140,12 @@ impl Timelines {
 
 impl Writing {
     /// Asks the `favourite` voter, and all of them unless that one clears the request up to the `latest` sequence number.
+    /// It is cleared up to `seen` already.
     pub(super) async fn judge(
         &self,
         request: &Timeline,
         horizon: Instant,
-        latest: u64,
+        (seen, latest): (u64, u64),
         favourite: &mut Option<Addr>,
     ) -> Judgment {
         let (placement, group) = (self.members.placement(), self.ledger.group_of(request.team));
@@ -154,7 +156,7 @@ impl Writing {
             let rivals = timeout(patience, self.cx.call(&voter, request)).await.ok()?.ok()?;
             Some((voter, rivals.through, rivals.finding(horizon)))
         };
-        let mut findings = BTreeMap::new();
+        let (mut findings, majority) = (BTreeMap::new(), 2.max(voters.len() / 2 + 1));
         for mut asked in [Vec::from_iter(favourite.take()), voters.to_vec()] {
             asked.retain(|voter| !self.cx.network.suspect(voter));
             let mut answers = FuturesUnordered::from_iter(asked.into_iter().map(ask));
@@ -165,13 +167,14 @@ impl Writing {
                     return Judgment::Clear { through, is_narrow: false };
                 }
                 findings.insert(voter, (finding, through));
-                if findings.values().filter(|&&(it, through)| it == Finding::Narrow && through >= latest).count() > 1 {
+                let narrow = findings.values().filter(|&&(it, through)| it == Finding::Narrow && through >= latest);
+                if narrow.count() >= majority {
                     return Judgment::Clear { through: latest, is_narrow: true };
                 }
             }
         }
         let is_of_0_3 = |voter| roster.members.get(voter).is_some_and(|member| member.profile.format < 6);
-        match weigh(&Vec::from_iter(findings.into_values())) {
+        match weigh(&Vec::from_iter(findings.into_values()), majority, seen) {
             // Voters of that release can't tell.
             Judgment::Unknown if tidewrack_format::current() < 6 && voters.iter().any(is_of_0_3) => {
                 Judgment::Clear { through: latest, is_narrow: false }
@@ -194,14 +197,29 @@ impl Rivals {
 }
 
 /// Judges by the voters' findings, each with the sequence number that its voter has reached.
-fn weigh(findings: &[(Finding, u64)]) -> Judgment {
+///
+/// A voter that was away takes all that it has caught up on for late. So one that is further overrules another's leave only
+/// once the request has used that up, and was overtaken again.
+fn weigh(findings: &[(Finding, u64)], majority: usize, seen: u64) -> Judgment {
     let of = |wanted| findings.iter().filter(move |(finding, _)| *finding == wanted).map(|&(_, through)| through);
     let (late, clear) = (of(Finding::Late).max(), of(Finding::Clear).max());
-    let narrow = of(Finding::Narrow).max().filter(|_| late.is_none() || of(Finding::Narrow).count() > 1);
+    let narrow = of(Finding::Narrow).max().filter(|_| late.is_none() || of(Finding::Narrow).count() >= majority);
     match clear.max(narrow) {
-        leave if late > leave => Judgment::Late,
+        leave if late > leave && leave <= Some(seen) => Judgment::Late,
         Some(through) => Judgment::Clear { through, is_narrow: narrow > clear },
         None if findings.is_empty() => Judgment::Unknown,
         None => Judgment::Late,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voter_that_is_further_overrules_only_a_leave_that_is_used_up() {
+        let findings = [(Finding::Late, 8), (Finding::Clear, 7), (Finding::Clear, 7)];
+        assert_eq!(weigh(&findings, 2, 0), Judgment::Clear { through: 7, is_narrow: false });
+        assert_eq!(weigh(&findings, 2, 7), Judgment::Late);
     }
 }

@@ -197,12 +197,21 @@ impl<M: Machine> Groups<M> {
 
     /// Commits a command through the leader, wherever that is, trying for up to 3 s.
     pub async fn propose(&self, group: u32, command: M::Command) -> Result<M::Outcome, Unavailable> {
+        Ok(self.propose_with_repeats(group, command).await?.0)
+    }
+
+    /// Also tells whether the command was sent more than once, so that a copy may still be applied after the outcome.
+    pub async fn propose_with_repeats(
+        &self,
+        group: u32,
+        command: M::Command,
+    ) -> Result<(M::Outcome, bool), Unavailable> {
         self.ask(group, Errand::Propose, &command).await.map_err(unavailable(group))
     }
 
     /// Answers a query from a state that holds every command committed before the call, trying for up to 3 s.
     pub async fn query(&self, group: u32, query: M::Query) -> Result<M::Answer, Unavailable> {
-        self.ask(group, Errand::Query, &query).await.map_err(unavailable(group))
+        Ok(self.ask(group, Errand::Query, &query).await.map_err(unavailable(group))?.0)
     }
 
     /// A clone of the state, if this node believes that it leads. It may just have been deposed.
@@ -294,9 +303,15 @@ impl<M: Machine> Groups<M> {
         self.node().member(group).map_or_else(|| wire::refuse("this node doesn't host it"), |member| member.running())
     }
 
-    async fn ask<T: Message>(&self, group: u32, kind: fn(Bytes) -> Errand, body: &impl Message) -> Result<T, Refusal> {
+    async fn ask<T: Message>(
+        &self,
+        group: u32,
+        kind: fn(Bytes) -> Errand,
+        body: &impl Message,
+    ) -> Result<(T, bool), Refusal> {
         let body = wire::encode(body)?;
-        Ok(wire::decode(&self.node().route(group).ask(kind(body)).await?)?)
+        let (reply, is_repeated) = self.node().route(group).ask(kind(body)).await?;
+        Ok((wire::decode(&reply)?, is_repeated))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A group from a client's side: where its leader is, and calls that follow the leader as it moves.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -40,6 +41,16 @@ struct Known {
     members: Membership,
     /// The nodes that are being asked for the leader.
     asking: BTreeSet<Addr>,
+}
+
+/// An errand, and how many copies of it have been sent.
+struct Copies(Errand, AtomicU32);
+
+impl Copies {
+    fn another(&self) -> Errand {
+        self.1.fetch_add(1, Relaxed);
+        self.0.clone()
+    }
 }
 
 impl Route {
@@ -108,9 +119,9 @@ impl Route {
 
     /// Tries the leader once: through other nodes if it is suspect, since only this node's link to it may be broken,
     /// and failing that directly. A query does no harm twice, so it takes both ways as soon as the leader is quiet.
-    async fn attempt(&self, leader: &Addr, errand: &Errand) -> Result<Bytes, Refusal> {
+    async fn attempt(&self, leader: &Addr, errand: &Copies) -> Result<Bytes, Refusal> {
         let net = &self.link.net;
-        let may_hedge = !net.suspect(leader) && matches!(errand, Errand::Query(_));
+        let may_hedge = !net.suspect(leader) && matches!(errand.0, Errand::Query(_));
         if net.suspect(leader)
             && let Some(reply) = self.through_others(leader, errand).await
         {
@@ -122,25 +133,26 @@ impl Route {
         };
         tokio::select! {
             biased;
-            reply = self.link.call(leader, Lane::Call, PATIENCE, errand.clone().into()) => reply,
+            reply = self.link.call(leader, Lane::Call, PATIENCE, errand.another().into()) => reply,
             Some(reply) = hedge, if may_hedge => Ok(reply),
         }
     }
 
-    async fn through_others(&self, leader: &Addr, errand: &Errand) -> Option<Bytes> {
+    async fn through_others(&self, leader: &Addr, errand: &Copies) -> Option<Bytes> {
         for via in
             self.leads().iter().filter(|via| *via != leader && *via != self.link.me() && !self.link.net.quiet(via))
         {
             // On another lane than the appends that it will wait for, so that it can't take their room.
-            if let Ok(reply) = self.link.call(via, Lane::Bulk, PATIENCE, Request::Relay(errand.clone())).await {
+            if let Ok(reply) = self.link.call(via, Lane::Bulk, PATIENCE, Request::Relay(errand.another())).await {
                 return Some(reply);
             }
         }
         None
     }
 
-    /// Sends an errand to the leader, again and again if need be. It fails with the last cause.
-    pub async fn ask(self: &Arc<Self>, errand: Errand) -> Result<Bytes, Refusal> {
+    /// Sends an errand to the leader, again and again if need be, and tells whether it did that. It fails with the last cause.
+    pub async fn ask(self: &Arc<Self>, errand: Errand) -> Result<(Bytes, bool), Refusal> {
+        let errand = Copies(errand, 0.into());
         let mut cause = Refusal("no leader is known".to_owned());
         let attempts = async {
             self.ask_one_first().await;
@@ -155,7 +167,7 @@ impl Route {
                     tokio::select! {
                         biased;
                         reply = self.attempt(to, &errand) => match reply {
-                            Ok(reply) => return reply,
+                            Ok(reply) => return (reply, errand.1.load(Relaxed) > 1),
                             Err(Refusal(refusal)) => cause = Refusal(format!("its last leader was {to}: {refusal}")),
                         },
                         () = self.replaced(&tried) => continue,

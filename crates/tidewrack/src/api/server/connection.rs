@@ -33,7 +33,7 @@ use super::{
     bodies::{Download, Unread, Upload},
     http2,
     lobby::Client,
-    socket::{Outflow, Pipeline, Socket, Stream},
+    socket::{Outflow, Pipeline, Socket, Stream, Unaccepted},
 };
 use crate::api::{bouncer::Verdict, extract::ARRIVED, follow::RECEIVED};
 
@@ -51,11 +51,11 @@ const LONGEST_LINGER: Duration = Duration::from_secs(60);
 /// Enough of the HTTP/2 preface to tell it from any HTTP/1 request.
 const PREFACE: &[u8; 4] = b"PRI ";
 
-pub async fn serve(stream: TcpStream, server: Arc<Server>) {
+pub async fn serve(stream: TcpStream, unaccepted: Option<Unaccepted>, server: Arc<Server>) {
     server.metrics.open.inc();
     let _open = scopeguard::guard((), |()| _ = server.metrics.open.dec());
     // The futures that hold hyper or a handshake are boxed, so that a parked connection's task stays small.
-    let Some(mut socket) = open(stream, &server).await else { return };
+    let Some(mut socket) = open(stream, unaccepted, &server).await else { return };
     loop {
         while socket.unread.len() < PREFACE.len() {
             let Some(()) = parked(&server, socket.read_ahead()).await else { return };
@@ -113,7 +113,7 @@ async fn parked<T>(server: &Server, wait: impl Future<Output = std::io::Result<T
     }
 }
 
-async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
+async fn open(stream: TcpStream, unaccepted: Option<Unaccepted>, server: &Server) -> Option<Socket> {
     stream.set_nodelay(true).ok()?;
     let stream: Box<dyn Stream> = match &server.tls {
         None => Box::new(stream),
@@ -128,7 +128,7 @@ async fn open(stream: TcpStream, server: &Server) -> Option<Socket> {
             }
         }
     };
-    Some(Socket::new(stream))
+    Some(Socket::new(stream, unaccepted))
 }
 
 /// Returns the socket once it is between requests.
@@ -248,6 +248,7 @@ pub struct Routes {
     writes: Arc<tidewrack_cluster::Connection>,
     taken: Arc<AtomicUsize>,
     pipeline: Arc<Pipeline>,
+    unaccepted: Option<Unaccepted>,
     /// When its first request arrived, if that has had to wait for a turn.
     first_arrived: Mutex<Option<Instant>>,
 }
@@ -261,6 +262,7 @@ impl Routes {
             writes: socket.writes.clone(),
             taken: socket.taken.clone(),
             pipeline: socket.pipeline.clone(),
+            unaccepted: socket.unaccepted,
             first_arrived: Mutex::default(),
         }
     }
@@ -275,6 +277,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
         request.extensions_mut().insert(self.writes.clone());
         let busy = self.client.busy();
         let at = self.first_arrived.lock().take().unwrap_or_else(Instant::now);
+        let at = self.unaccepted.map_or(at, |wait| wait.arrival(at));
         let arrived = Arrival { at, queued_since: self.pipeline.queued_since().unwrap_or(at) };
         let pipeline = (request.version() != Version::HTTP_2).then(|| self.pipeline.clone());
         let unread = match request.version() {

@@ -19,6 +19,7 @@ mod tls;
 mod windows;
 
 use std::{
+    future::poll_fn,
     io,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -35,6 +36,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::bouncer::Bouncer;
 use lobby::Lobby;
+use socket::Unaccepted;
 pub use tls::Tls;
 use windows::{Spare, WIDE};
 
@@ -162,11 +164,22 @@ impl Server {
 }
 
 async fn accept(listener: TcpListener, server: Arc<Server>, tasks: TaskTracker) {
-    while let Some(accepted) = server.stopping.run_until_cancelled(listener.accept()).await {
+    // When accepting first failed, if the kernel's queue has not been empty since.
+    let mut stuck_since = None;
+    loop {
+        let next = poll_fn(|cx| {
+            let poll = listener.poll_accept(cx);
+            stuck_since = stuck_since.filter(|_| !socket::has_nothing(&poll));
+            poll
+        });
+        let Some(accepted) = server.stopping.run_until_cancelled(next).await else { return };
         match accepted {
-            Ok((stream, _)) => drop(tasks.spawn(connection::serve(stream, server.clone()))),
+            Ok((stream, _)) => {
+                drop(tasks.spawn(connection::serve(stream, stuck_since.map(Unaccepted::since), server.clone())))
+            }
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
+                stuck_since.get_or_insert_with(Instant::now);
                 tracing::warn!(%error, "can't accept connections; is the limit on open files too low?");
                 tokio::time::sleep(Duration::from_millis(250)).await;
             }

@@ -26,6 +26,8 @@ use tokio_rustls::server::TlsStream;
 
 /// Enough for nearly every search, head and body.
 const READ_AHEAD: usize = 8 << 10;
+/// What a client has sent before its connection was accepted is taken up within this long.
+const FIRST_READS: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {
     fn tcp(&self) -> &TcpStream;
@@ -99,12 +101,36 @@ impl Pipeline {
     }
 }
 
+/// Whether a socket's queue was empty. A task that has used up its turn is made to wait for what is there.
+pub fn has_nothing<T>(poll: &Poll<T>) -> bool {
+    poll.is_pending() && tokio::task::coop::has_budget_remaining()
+}
+
+/// The time in which a connection may have waited in the kernel with its requests, because the node could accept none.
+#[derive(Clone, Copy)]
+pub struct Unaccepted {
+    from: Instant,
+    until: Instant,
+}
+
+impl Unaccepted {
+    pub fn since(from: Instant) -> Self {
+        Self { from, until: Instant::now() }
+    }
+
+    /// The earliest time at which a request that was read then may have reached the node.
+    pub fn arrival(self, read: Instant) -> Instant {
+        if read <= self.until + FIRST_READS { self.from } else { read }
+    }
+}
+
 pub struct Socket {
     pub stream: Box<dyn Stream>,
     /// Bytes already taken from the stream, which are read first.
     pub unread: Bytes,
     pub outflow: Arc<Outflow>,
     pub pipeline: Arc<Pipeline>,
+    pub unaccepted: Option<Unaccepted>,
     /// Whether the reply ends where the connection does, as a stream does in HTTP/1.0. Until it is whole, closing the
     /// socket then resets it, also when the process is killed.
     pub unframed: Arc<AtomicBool>,
@@ -115,7 +141,7 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub fn new(stream: Box<dyn Stream>) -> Socket {
+    pub fn new(stream: Box<dyn Stream>, unaccepted: Option<Unaccepted>) -> Socket {
         // Otherwise the kernel takes megabytes, and reports a reader's progress only when a third of them have gone.
         // Some sandboxes lack the option.
         #[cfg(target_os = "linux")]
@@ -125,6 +151,7 @@ impl Socket {
             unread: Bytes::new(),
             outflow: Arc::default(),
             pipeline: Arc::default(),
+            unaccepted,
             unframed: Arc::default(),
             writes: Arc::default(),
             taken: Arc::default(),
@@ -134,8 +161,7 @@ impl Socket {
 
     fn poll_stream(&mut self, cx: &mut Context<'_>, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let poll = Pin::new(&mut self.stream).poll_read(cx, buffer);
-        // A task that has used up its turn is made to wait for bytes that are there.
-        self.pipeline.note_read(poll.is_pending() && tokio::task::coop::has_budget_remaining());
+        self.pipeline.note_read(has_nothing(&poll));
         poll
     }
 
