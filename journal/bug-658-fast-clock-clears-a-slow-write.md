@@ -6,8 +6,8 @@
 
 **Cause.** The voter gave that version's age by its own clock, the gateway compared it with its own, and one voter's leave was enough.
 
-**Fix** (`write/timeline.rs`, `write/horizon.rs`). A leave is *narrow* if it would not hold with an eighth taken off the age. If another voter objects, it needs a second.
-A gateway whose own clock is slow would get narrow leaves from all, so it takes none if all witnesses have gained over 1% on it meanwhile. At first one was enough, and a tester showed that a peer's fast clock then got sound uploads refused.
+**Fix** (`write/timeline.rs`, `write/horizon.rs`). A leave is *narrow* if it would not hold with an eighth taken off the age. If another voter objects, it needs [a majority](bug-680-two-slewed-clocks.md).
+A gateway whose own clock is slow would get narrow leaves from all, so it takes none if most witnesses have gained over 1% on it meanwhile. At first one was enough, and a tester showed that a peer's fast clock then got sound uploads refused.
 
 **Turned down.** Always taking the eighth off would refuse sound updates that wait in a long line, or whose last version came just before a slow upload.
 

@@ -38,7 +38,9 @@ impl Call for Records {
     async fn serve(self, replica: Arc<Replica>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let records = match self {
             Self::Read { stream, from } => replica.journal.read(stream, from, REPLY_BYTES).await.unwrap_or_default(),
+            Self::Complete { stream, batches, .. } if replica.journal.len(stream) >= batches => Vec::new(),
             Self::Complete { stream, batches, holders } => {
+                let _turn = replica.copying.lock().await;
                 replica.complete(&replica.cx, stream, batches, &holders).await?;
                 Vec::new()
             }

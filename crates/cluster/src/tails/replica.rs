@@ -33,11 +33,13 @@ pub struct Replica {
     pub tails: Arc<Tails>,
     /// What is left of each team's [share](super::share) of the disk.
     pub(super) margins: Mutex<Margins>,
+    /// Taken while it copies an extent at a leader's request, since a record may be as long as a span.
+    pub(super) copying: tokio::sync::Mutex<()>,
 }
 
 impl Replica {
     pub fn new(cx: Arc<Context>, journal: Journal, tails: Arc<Tails>) -> Self {
-        Self { cx, journal, tails, margins: Mutex::default() }
+        Self { cx, journal, tails, margins: Mutex::default(), copying: Default::default() }
     }
 
     /// One of a stream's records, if the journal has it and can read it.

@@ -34,7 +34,7 @@ use super::{
     writer::{Write, Written},
 };
 use crate::{
-    Caller, Error, Keep, Result,
+    Arrival, Caller, Error, Keep, Result,
     base::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
@@ -409,7 +409,7 @@ impl Attempt {
         let unnamed = if horizon.is_some() { 0 } else { self.request.seen };
         let mut seen = self.caller.seen.unwrap_or(unnamed);
         // Whether a copy of some proposal may still be on its way.
-        let mut has_copies = false;
+        let (mut has_copies, mut are_shut_out, arrival) = (false, false, Arrival::now());
         let applied = loop {
             let (request, key) = (self.request.id, self.caller.key);
             let commit = TeamCommand::Commit {
@@ -424,6 +424,13 @@ impl Attempt {
             };
             let (done, is_repeated) = self.writing.ledger.propose_with_repeats(self.caller.team, commit).await;
             has_copies |= is_repeated;
+            // The ledger forgets an outcome long after the request's deadline, unless this node's clock has stood still.
+            if has_copies
+                && matches!(done, Err(Fault::Ledger(Refusal::Gone)))
+                && Box::pin(self.writing.may_have_held(arrival)).await
+            {
+                return Err(Fault::unavailable("the request was held up, and may or may not be saved. Send it again"));
+            }
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {
                 // A loss may take the revocation or deletion. The client must hear of that whether or not this is logged.
                 timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
@@ -444,7 +451,9 @@ impl Attempt {
                     };
                     match next {
                         Some(next) => seen = next,
-                        None if std::mem::take(&mut has_copies) => Box::pin(self.shut_out_copies()).await?,
+                        None if has_copies && !std::mem::replace(&mut are_shut_out, true) => {
+                            Box::pin(self.shut_out_copies()).await?
+                        }
                         None => return Err(Box::pin(self.refuse(&parts)).await?),
                     }
                 }

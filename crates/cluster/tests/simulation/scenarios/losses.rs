@@ -1,5 +1,6 @@
 //! After a loss is accepted, nothing that a survivor remembers of the lost end is mistaken for something new.
 
+mod copying;
 mod folders;
 mod kept;
 mod listed;

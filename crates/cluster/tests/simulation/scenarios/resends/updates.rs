@@ -5,6 +5,7 @@ use std::{cell::Cell, sync::Arc};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewrack_cluster::{Arrival, Caller, Error, Result};
+use tidewrack_mesh::Lane;
 use tidewrack_spans::note::Annotation;
 use tokio::time::Instant;
 
@@ -351,5 +352,110 @@ fn an_annotation_that_is_refused_for_its_revision_once_holds_up_no_other() {
             panic!("it was saved")
         };
         assert_eq!(world.set_state(&world.any(), 3, Some(revision)).await, Some(Ok(0)));
+    });
+}
+
+/// While the gateway hears no clock, it might as well be frozen.
+#[test]
+fn witnesses_that_have_all_restarted_do_not_vouch_for_a_node() {
+    for (restarted, is_saved) in [(4, false), (3, true)] {
+        play(5, calm(), async |world| {
+            let (machines, gateway) = (world.machines(), world.machines()[4].addr.clone());
+            assert!(world.update(&machines[4], &[span(1)]).await);
+            wait(10_000).await;
+            world.sim.intercept(move |it| only_if(it.from == gateway && is(it, Service::Uptime), Verdict::Hold));
+            for witness in &machines[..restarted] {
+                world.sim.crash(&witness.addr);
+                world.start_all().await;
+            }
+            wait(3_000).await;
+            world.let_everything_pass();
+            assert_eq!(world.update(&machines[4], &[named(1, 1)]).await, is_saved, "{restarted} have restarted");
+            wait(2_500).await;
+            assert!(world.update(&machines[4], &[named(1, 2)]).await);
+        });
+    }
+}
+
+#[test]
+fn two_slewed_clocks_of_five_let_no_slow_update_undo_a_later_version() {
+    for (fast, is_later) in [(3..5, true), (2..5, true), (3..5, false), (2..5, false)] {
+        play(5, calm(), async |world| {
+            let machines = world.machines();
+            assert!(world.update(&machines[1], &[span(1)]).await);
+            slew(world, &machines[fast.clone()], 40).await;
+            let began = Instant::now();
+            slew(world, &machines[fast.clone()], 2).await;
+            assert!(!is_later || world.update(&machines[4], &[named(1, 2)]).await);
+            slew(world, &machines[fast.clone()], 22).await;
+            world.send_as(&machines[0], &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await;
+            assert_eq!(world.name_of(1).await, if is_later { 2 } else { 1 }, "{fast:?} are fast");
+        });
+    }
+}
+
+/// The first copy of its proposal sticks in a link that breaks, and the second goes round that.
+#[test]
+fn a_request_that_was_refused_for_its_revision_is_not_saved_by_a_late_copy_of_its_proposal() {
+    play(3, calm(), async |world| {
+        let gateway = world.add_gateway().await;
+        assert!(world.update(&gateway, &[span(1)]).await);
+        let (leader, seen) = (world.leader().await, Arc::new(Mutex::new((None, false))));
+        let (from, noted) = (gateway.addr.clone(), seen.clone());
+        world.sim.intercept(move |it| {
+            if it.from != from || !is(it, Service::TeamGroups) || it.is_raft_query() {
+                return Verdict::Pass;
+            }
+            let (first, is_relayed) = &mut *noted.lock();
+            *is_relayed |= it.lane == Lane::Bulk;
+            only_if(*first.get_or_insert(it.body.clone()) == it.body, Verdict::Hold)
+        });
+        let request = [named(1, 1), span(2)];
+        let (outcome, ()) =
+            tokio::join!(world.send_as(&gateway, &request, Sent { revision: Some(0), ..Sent::default() }), async {
+                world.until("it is proposed", async || seen.lock().0.as_ref().map(drop)).await;
+                world.sim.cut(&leader, &gateway.addr);
+                world.until("it is proposed again", async || seen.lock().1.then_some(())).await;
+                world.sim.heal();
+            });
+        assert_eq!(outcome, Some(Err(Error::Stale(1))));
+        assert!(world.update(&world.machines()[0], &[finished(span(1))]).await);
+        world.let_everything_pass();
+        wait(1_000).await;
+        assert!(world.update(&gateway, &[span(3)]).await);
+        let probe = world.send_as(&gateway, &[named(3, 1)], Sent { revision: Some(0), ..Sent::default() }).await;
+        assert_eq!(probe, Some(Err(Error::Stale(3))), "there were three commits");
+    });
+}
+
+/// Jumps of all other clocks stand in for a freeze of the gateway, in which the ledger forgets the outcome.
+#[test]
+fn a_gateway_that_froze_before_it_heard_of_a_commit_does_not_commit_again() {
+    play(3, calm(), async |world| {
+        let (machines, gateway) = (world.machines(), world.add_gateway().await);
+        assert!(world.update(&gateway, &[span(1)]).await);
+        wait(10_000).await;
+        let (from, first) = (gateway.addr.clone(), Arc::new(Mutex::new((None, Verdict::Hold))));
+        let noted = first.clone();
+        world.sim.intercept(move |it| {
+            if it.from != from || !it.is_reply || !is(it, Service::TeamGroups) || it.is_raft_query() {
+                return Verdict::Pass;
+            }
+            let (body, verdict) = &mut *noted.lock();
+            only_if(*body.get_or_insert(it.body.clone()) == it.body, *verdict)
+        });
+        let request = [span(2)];
+        let (outcome, ()) = tokio::join!(world.send_as(&gateway, &request, Sent::default()), async {
+            world.until("it is committed", async || first.lock().0.as_ref().map(drop)).await;
+            for _ in 0..2 {
+                machines.iter().for_each(|other| world.sim.jump_clock(&other.addr, seconds(12)));
+                wait(700).await;
+            }
+            first.lock().1 = Verdict::Lose;
+            wait(100).await;
+            world.let_everything_pass();
+        });
+        let probe = world.send_as(&machines[0], &[named(2, 1)], Sent { revision: Some(0), ..Sent::default() }).await;
+        assert_eq!((outcome, probe), (None, Some(Err(Error::Stale(2)))));
     });
 }

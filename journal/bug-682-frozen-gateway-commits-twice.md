@@ -1,0 +1,11 @@
+# Bug 682: A gateway that had frozen committed a request twice
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A node pauses with its clocks for over 20 s, while the bucket is down. A follower then got 3 to 26 spans twice that were sent once.
+
+**Cause.** The ledger forgets an outcome after 10 to 20 s, and answers a repeated proposal as if its extent were gone. The gateway's deadline should have ended the request by then, but its clock had stood still. So it wrote the request again.
+
+**Fix** (`write/gateway.rs`). If a proposal that was sent more than once gets that answer, the gateway asks its witnesses. Unless they rule out a standstill, the client gets a 503.
+
+**Test.** `a_gateway_that_froze_before_it_heard_of_a_commit_…` in the simulation's `resends/updates.rs`.
