@@ -447,9 +447,9 @@ fn a_gateway_that_froze_before_it_heard_of_a_commit_does_not_commit_again() {
         let request = [span(2)];
         let (outcome, ()) = tokio::join!(world.send_as(&gateway, &request, Sent::default()), async {
             world.until("it is committed", async || first.lock().0.as_ref().map(drop)).await;
-            for _ in 0..2 {
-                machines.iter().for_each(|other| world.sim.jump_clock(&other.addr, seconds(12)));
-                wait(700).await;
+            for _ in 0..200 {
+                machines.iter().for_each(|other| world.sim.jump_clock(&other.addr, Duration::from_millis(500)));
+                wait(10).await;
             }
             first.lock().1 = Verdict::Lose;
             wait(100).await;
