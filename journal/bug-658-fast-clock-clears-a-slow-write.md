@@ -11,7 +11,7 @@ A gateway whose own clock is slow would get narrow leaves from all, so it takes 
 
 **Turned down.** Always taking the eighth off would refuse sound updates that wait in a long line, or whose last version came just before a slow upload.
 
-**Cost.** A gateway whose own clock is being slowed refuses those, and a retry is saved. A gateway's clock that is slow by under 1% still lengthens the 0.8 s by that share of the request's age.
+**Cost.** A gateway whose own clock is being slowed refuses those unless [it votes](bug-681-voter-that-was-away.md), and a retry is saved. A gateway's clock that is slow by under 1% still lengthens the 0.8 s by that share of the request's age.
 
 **Tests.** `slewed_clocks_let_no_slow_update_undo_a_later_version` in the simulation, and `faults/scripts/fast_clock_of_a_voter_lets_a_slow_write_undo.py`, which fails without the fix.
-`a_node_whose_clock_is_slowed_…` shows the refusal, and is expected to fail. It passes if a slow gateway takes narrow leaves.
+`a_gateway_whose_clock_is_slowed_…` shows the refusal, and is expected to fail. It passes if a slow gateway takes narrow leaves.

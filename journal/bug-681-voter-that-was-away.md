@@ -6,8 +6,12 @@
 
 **Cause.** A voter dates a commit by when it applied it, so all that it has caught up on seems late. As the furthest it overruled voters that knew better, and lagged by one commit.
 
-**Fix** (`write/timeline.rs`). The request first takes the others' leave, which covers only the commits that they have. It is refused if it is then overtaken again, and they have got no further.
+**Fix** (`write/timeline.rs`). A gateway that votes needs no second for its own narrow leave, since it compares two times by one clock. And a request first takes the others' leave, which covers only the commits that they have. It is refused if it is then overtaken again, and they have got no further.
+
+**Failed attempt.** The second change alone left the tester's script at 48 of 48. There the only voter that knew better gave a narrow leave, and the third had restarted.
+
+**Left.** A node that does not vote is still refused in that case, as one narrow leave against one objection may as well be [a fast clock](bug-658-fast-clock-clears-a-slow-write.md).
 
 **Cost.** An update that really is late may be proposed once more before its 503.
 
-**Test.** `a_voter_that_is_further_overrules_…` beside the code.
+**Tests.** `a_slow_update_without_a_rival_…` in the simulation's `resends/updates.rs`, and `a_voter_that_is_further_overrules_…` beside the code.

@@ -8,4 +8,4 @@
 
 **Fix** (`write/gateway.rs`). If a proposal that was sent more than once gets that answer, the gateway asks its witnesses. Unless they rule out a standstill, the client gets a 503.
 
-**Test.** `a_gateway_that_froze_before_it_heard_of_a_commit_…` in the simulation's `resends/updates.rs`.
+**Test.** `a_gateway_that_froze_before_it_heard_of_a_commit_…` in the simulation's `resends/updates.rs`. Jumps of the other clocks did not make the ledger forget, so the simulation can now stop a clock.

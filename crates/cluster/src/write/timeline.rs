@@ -154,7 +154,8 @@ impl Writing {
         let patience = PATIENCE.0 + PATIENCE.1 * request.staged as u32;
         let ask = |voter: Addr| async move {
             let rivals = timeout(patience, self.cx.call(&voter, request)).await.ok()?.ok()?;
-            Some((voter, rivals.through, rivals.finding(horizon)))
+            let finding = rivals.finding(horizon, voter == self.cx.me);
+            Some((voter, rivals.through, finding))
         };
         let (mut findings, majority) = (BTreeMap::new(), 2.max(voters.len() / 2 + 1));
         for mut asked in [Vec::from_iter(favourite.take()), voters.to_vec()] {
@@ -185,10 +186,12 @@ impl Writing {
 }
 
 impl Rivals {
-    fn finding(&self, horizon: Instant) -> Finding {
+    /// A slew can't change the order of two times by one clock.
+    fn finding(&self, horizon: Instant, is_own: bool) -> Finding {
         match self.age {
             None => Finding::Clear,
             Some(age) if age - age / WORST_SLEW >= horizon.elapsed() => Finding::Clear,
+            Some(age) if age >= horizon.elapsed() && is_own => Finding::Clear,
             Some(age) if age >= horizon.elapsed() => Finding::Narrow,
             Some(_) if self.is_forgotten => Finding::Forgotten,
             Some(_) => Finding::Late,

@@ -198,6 +198,12 @@ impl Sim {
         self.set_paused(addr, false);
     }
 
+    /// Wakes one whose monotonic clock has stood still too, as in a virtual machine.
+    pub fn thaw(&self, addr: &Addr) {
+        self.process(addr).inspect(|process| process.lose_time());
+        self.resume(addr);
+    }
+
     /// Moves a process's monotonic clock forward, so that its timers fire early.
     pub fn jump_clock(&self, addr: &Addr, by: Duration) {
         if let Some(process) = self.process(addr) {

@@ -87,6 +87,11 @@ impl Running {
         self.clock.lock().leap += by;
     }
 
+    /// Drops the time that it has not run for.
+    pub fn lose_time(&self) {
+        self.clock.lock().leap = Duration::ZERO;
+    }
+
     fn step(&self, tick: Duration) {
         let leap = {
             let mut clock = self.clock.lock();

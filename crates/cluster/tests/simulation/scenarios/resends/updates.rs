@@ -1,6 +1,6 @@
 //! An update with an equal end replaces what was sent before it, and nothing that came much later.
 
-use std::{cell::Cell, sync::Arc};
+use std::{cell::Cell, ops::Range, sync::Arc};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -260,23 +260,50 @@ fn slewed_clocks_let_no_slow_update_undo_a_later_version() {
     }
 }
 
+/// The outcome of a slow update of a span that was just saved. Three nodes vote, and the fourth does not.
+fn update_slowly_beside(fast: Range<usize>, via: usize) -> Option<Result<u64>> {
+    play(3, calm(), async |world| {
+        world.add_gateway().await;
+        let machines = world.machines();
+        slew(world, &machines[fast.clone()], 40).await;
+        assert!(world.update(&machines[1], &[span(1)]).await);
+        let began = Instant::now();
+        slew(world, &machines[fast], 24).await;
+        let slow = world.send_as(&machines[via], &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await;
+        assert!(world.update(&machines[via], &[named(1, 1)]).await, "a retry is refused");
+        slow
+    })
+}
+
+#[test]
+fn a_slow_update_of_a_span_that_was_just_saved_is_taken_beside_one_fast_clock_and_by_a_slowed_voter() {
+    for (fast, via) in [(1..2, 0), (1..2, 3), (1..4, 0)] {
+        assert_eq!(update_slowly_beside(fast.clone(), via), Some(Ok(0)), "{fast:?} are fast, via {via}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "bug 658")]
-fn a_node_whose_clock_is_slowed_takes_a_slow_update_of_a_span_that_was_just_saved() {
-    let [beside_one, beside_all] = [1..2, 1..3].map(|fast| {
-        play(3, calm(), async |world| {
-            let machines = world.machines();
-            slew(world, &machines[fast.clone()], 40).await;
-            assert!(world.update(&machines[1], &[span(1)]).await);
-            let began = Instant::now();
-            slew(world, &machines[fast], 24).await;
-            let slow = world.send_as(&machines[0], &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await;
-            assert!(world.update(&machines[0], &[named(1, 1)]).await, "a retry is refused");
-            slow
-        })
+fn a_gateway_whose_clock_is_slowed_takes_a_slow_update_of_a_span_that_was_just_saved() {
+    assert_eq!(update_slowly_beside(0..3, 3), Some(Ok(0)), "bug 658: it is refused");
+}
+
+#[test]
+fn a_slow_update_without_a_rival_is_saved_though_one_voter_was_away_and_another_has_restarted() {
+    play_every_cast(calm(), async |world, [via, away, restarted]| {
+        world.sim.pause(&away.addr);
+        wait(3_000).await;
+        assert!(world.update(&via, &[span(1)]).await);
+        let began = Instant::now();
+        wait(2_000).await;
+        world.sim.resume(&away.addr);
+        wait(5_000).await;
+        world.sim.crash(&restarted.addr);
+        world.start_all().await;
+        wait(15_000).await;
+        let sent = Sent { age: began.elapsed(), revision: None };
+        assert_eq!(world.send_as(&via, &[named(1, 1)], sent).await, Some(Ok(0)));
     });
-    assert_eq!(beside_one, Some(Ok(0)));
-    assert_eq!(beside_all, Some(Ok(0)), "bug 658: it is refused");
 }
 
 /// Returns the update's outcome, having checked that it was committed once.
@@ -428,7 +455,7 @@ fn a_request_that_was_refused_for_its_revision_is_not_saved_by_a_late_copy_of_it
     });
 }
 
-/// Jumps of all other clocks stand in for a freeze of the gateway, in which the ledger forgets the outcome.
+/// Meanwhile the ledger forgets the outcome.
 #[test]
 fn a_gateway_that_froze_before_it_heard_of_a_commit_does_not_commit_again() {
     play(3, calm(), async |world| {
@@ -447,13 +474,11 @@ fn a_gateway_that_froze_before_it_heard_of_a_commit_does_not_commit_again() {
         let request = [span(2)];
         let (outcome, ()) = tokio::join!(world.send_as(&gateway, &request, Sent::default()), async {
             world.until("it is committed", async || first.lock().0.as_ref().map(drop)).await;
-            for _ in 0..200 {
-                machines.iter().for_each(|other| world.sim.jump_clock(&other.addr, Duration::from_millis(500)));
-                wait(10).await;
-            }
+            world.sim.pause(&gateway.addr);
             first.lock().1 = Verdict::Lose;
-            wait(100).await;
+            wait(25_000).await;
             world.let_everything_pass();
+            world.sim.thaw(&gateway.addr);
         });
         let probe = world.send_as(&machines[0], &[named(2, 1)], Sent { revision: Some(0), ..Sent::default() }).await;
         assert_eq!((outcome, probe), (None, Some(Err(Error::Stale(2)))));
