@@ -12,6 +12,8 @@ It then proposes again, which shows whether a copy came first. This works beside
 
 **Turned down.** The ledger could remember refusals. That needs format 6, and it would forget them before a stuck packet must have gone.
 
-**Cost.** Such a request is written once more before its 412, and so are others that were on their way into that extent.
+**Failed attempt.** At first the request was then written again, as after any closed extent. A tester cut two links, so that every proposal needed a second relay, and requests went round in that way until their deadline.
 
-**Test.** `a_request_that_was_refused_for_its_revision_…` in the simulation's `resends/updates.rs`.
+**Cost.** Two more proposals before such a 412, and an extent that is sealed early. Other requests that were on their way into it are written again.
+
+**Tests.** `a_request_that_was_refused_for_its_revision_…` and `a_request_gets_its_412_…` in the simulation's `resends/updates.rs`.

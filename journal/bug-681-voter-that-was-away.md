@@ -14,4 +14,4 @@
 
 **Cost.** An update that really is late may be proposed once more before its 503.
 
-**Tests.** `a_slow_update_without_a_rival_…` in the simulation's `resends/updates.rs`, and `a_voter_that_is_further_overrules_…` beside the code.
+**Tests.** `a_voter_saves_a_slow_update_…` in the simulation's `resends/updates.rs`, and `a_voter_that_is_further_overrules_…` beside the code. The twin of the first for a gateway is expected to fail.

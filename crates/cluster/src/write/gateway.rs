@@ -435,6 +435,9 @@ impl Attempt {
                 // A loss may take the revocation or deletion. The client must hear of that whether or not this is logged.
                 timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
             }
+            if are_shut_out && matches!(done, Ok(Done::Overtaken(_)) | Err(Fault::Ledger(Refusal::Gone))) {
+                return Err(Box::pin(self.refuse(&parts)).await?);
+            }
             match done? {
                 Done::Saved { advice, applied } => {
                     *self.gate.advice.lock() = advice;
@@ -451,8 +454,9 @@ impl Attempt {
                     };
                     match next {
                         Some(next) => seen = next,
-                        None if has_copies && !std::mem::replace(&mut are_shut_out, true) => {
-                            Box::pin(self.shut_out_copies()).await?
+                        None if has_copies => {
+                            Box::pin(self.shut_out_copies()).await?;
+                            are_shut_out = true;
                         }
                         None => return Err(Box::pin(self.refuse(&parts)).await?),
                     }

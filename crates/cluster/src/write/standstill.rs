@@ -116,7 +116,10 @@ impl State {
                 // The others would tell of the same one later.
                 self.witnesses.clear();
             }
-            None if self.has_compared && !readings.is_empty() => self.note_gap(LONGEST_WAKE),
+            // Beside nodes of release 0.3.0, which don't answer, that is true of every restart.
+            None if self.has_compared && !readings.is_empty() && tidewrack_format::current() >= 6 => {
+                self.note_gap(LONGEST_WAKE)
+            }
             _ => {}
         }
         self.has_compared |= !readings.is_empty();
@@ -230,7 +233,8 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
                 .collect::<Vec<_>>()
         };
         while Instant::now() < due && last_change() == version {
-            writing.cx.tasks.pause(SHORTEST).await;
+            // Also while the node dozes, since the next witness may be stopped as soon as this one is ready.
+            sleep(PULSE).await;
         }
         (version, pause) = (last_change(), COMPARING.0.min(2 * pause));
         let (began, standstills) = (Instant::now(), &writing.standstills);

@@ -288,9 +288,10 @@ fn a_gateway_whose_clock_is_slowed_takes_a_slow_update_of_a_span_that_was_just_s
     assert_eq!(update_slowly_beside(0..3, 3), Some(Ok(0)), "bug 658: it is refused");
 }
 
-#[test]
-fn a_slow_update_without_a_rival_is_saved_though_one_voter_was_away_and_another_has_restarted() {
-    play_every_cast(calm(), async |world, [via, away, restarted]| {
+/// The outcomes of a slow update without a rival, after one voter was away and another has restarted.
+fn update_slowly_after_absences(is_via_a_voter: bool) -> [Option<Result<u64>>; 6] {
+    play_every_cast(calm(), async |world, [voter, away, restarted]| {
+        let via = if is_via_a_voter { voter } else { world.add_gateway().await };
         world.sim.pause(&away.addr);
         wait(3_000).await;
         assert!(world.update(&via, &[span(1)]).await);
@@ -301,8 +302,49 @@ fn a_slow_update_without_a_rival_is_saved_though_one_voter_was_away_and_another_
         world.sim.crash(&restarted.addr);
         world.start_all().await;
         wait(15_000).await;
-        let sent = Sent { age: began.elapsed(), revision: None };
-        assert_eq!(world.send_as(&via, &[named(1, 1)], sent).await, Some(Ok(0)));
+        world.send_as(&via, &[named(1, 1)], Sent { age: began.elapsed(), revision: None }).await
+    })
+}
+
+#[test]
+fn a_voter_saves_a_slow_update_though_one_other_was_away_and_one_has_restarted() {
+    assert_eq!(update_slowly_after_absences(true), [const { Some(Ok(0)) }; 6]);
+}
+
+#[test]
+#[should_panic(expected = "bug 681")]
+fn a_gateway_saves_a_slow_update_though_one_voter_was_away_and_one_has_restarted() {
+    assert_eq!(update_slowly_after_absences(false), [const { Some(Ok(0)) }; 6], "bug 681");
+}
+
+#[test]
+fn a_rolling_restart_of_an_idle_cluster_gets_no_update_refused() {
+    play_every_cast(calm(), async |world, [via, first, second]| {
+        assert!(world.update(&via, &[span(1)]).await);
+        wait(100_000).await;
+        world.sim.crash(&first.addr);
+        world.start_all().await;
+        world.sim.crash(&second.addr);
+        wait(2_500).await;
+        assert!(world.update(&via, &[named(1, 1)]).await);
+    });
+}
+
+#[test]
+fn a_request_gets_its_412_though_each_of_its_proposals_is_sent_twice() {
+    play(3, calm(), async |world| {
+        let gateway = world.add_gateway().await;
+        assert!(world.update(&gateway, &[span(1)]).await);
+        let (from, mut sent) = (gateway.addr.clone(), 0);
+        world.sim.intercept(move |it| {
+            let is_proposal = it.from == from && it.is_reply && is(it, Service::TeamGroups) && !it.is_raft_query();
+            // Questions for the leader are shorter.
+            let is_commit = is_proposal && it.body.len() > 100;
+            sent += u32::from(is_commit);
+            only_if(is_commit && sent % 2 == 1, Verdict::Lose)
+        });
+        let outcome = world.send_as(&gateway, &[named(1, 1)], Sent { revision: Some(0), ..Sent::default() }).await;
+        assert_eq!((outcome, gateway.counter("write_retries")), (Some(Err(Error::Stale(1))), 0));
     });
 }
 
