@@ -8,4 +8,6 @@
 
 **Fix** (`write/gateway.rs`). If a proposal that was sent more than once gets that answer, the gateway asks its witnesses. Unless they rule out a standstill, the client gets a 503.
 
+**Cost.** Any standstill counts, though the ledger forgets only after 10 s. A tester saw 16 requests get that 503 in five pauses of 1.5 s, of the gateway and a leader together.
+
 **Test.** `a_gateway_that_froze_before_it_heard_of_a_commit_…` in the simulation's `resends/updates.rs`. Jumps of the other clocks did not make the ledger forget, so the simulation can now stop a clock.

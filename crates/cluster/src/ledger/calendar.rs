@@ -17,7 +17,7 @@ pub struct Calendar {
     sure: Option<(u64, u64)>,
     /// By how much the dates have been ahead of that, and since which reading of the group's clock.
     leap: Option<(u64, u64)>,
-    /// What `sure` was when the date last went back from it.
+    /// How far the dates had got when they last went back from `sure`.
     left_behind: Option<(u64, u64)>,
     /// The furthest that the bucket's clock has been, likewise.
     confirmed: Option<(u64, u64)>,
@@ -39,6 +39,12 @@ impl Calendar {
             |&(_, then): &(u64, u64)| Duration::from_millis(clock.saturating_sub(then)) < slack(Duration::MAX);
         let times = self.sure.into_iter().chain(self.left_behind.filter(is_recent));
         times.map(|time| carried_on(time, clock)).max().unwrap_or(0).min(self.confirmed_at(clock))
+    }
+
+    /// The same, or as far as a leap has been confirmed. A date from before both is no correction of that leap, as after a long stop.
+    pub fn furthest_at(&self, clock: u64) -> u64 {
+        let leapt = self.leap.map_or(0, |(ahead, _)| self.sure_at(clock).saturating_add(ahead));
+        leapt.min(self.confirmed_at(clock)).max(self.latest_at(clock))
     }
 
     pub fn confirmed_at(&self, clock: u64) -> u64 {
@@ -65,7 +71,7 @@ impl Calendar {
 
     pub fn note(&mut self, time: u64, clock: u64) {
         if self.is_kept() && time.saturating_add(SKEW) < self.sure_at(clock) {
-            self.left_behind = Some((self.latest_at(clock), clock));
+            self.left_behind = Some((self.furthest_at(clock), clock));
         }
         let ahead = time.saturating_sub(self.sure_at(clock));
         let since =
@@ -108,6 +114,11 @@ mod tests {
     fn a_date_that_was_sure_is_carried_on_after_a_setback_and_a_leap_is_not() {
         assert_eq!(latest([(0, 900), (1, 501), (2, 102), (23, 123)]), [900, 901, 902, 923]);
         assert_eq!(latest([(0, 100), (1, 901), (2, 102)]), [100, 101, 102]);
+    }
+
+    #[test]
+    fn a_leap_is_carried_on_after_a_setback_to_before_it() {
+        assert_eq!(latest([(0, 500), (1, 901), (2, 102), (3, 903)]), [500, 501, 902, 903]);
     }
 
     #[test]

@@ -197,20 +197,20 @@ impl Node {
     pub async fn annotate(&self, caller: &Caller, work: &Work, annotations: Vec<Annotation>) -> Result<u64, Error> {
         Writing::received(work);
         let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
-        let sure = async {
+        let dates = async {
             if tidewrack_format::current() < 6 {
-                return Ok(0);
+                return Ok((0, 0));
             }
             match self.0.ledger.query(self.0.ledger.group_of(caller.team), Query::Date).await? {
-                Answer::Date(time) => Ok(time),
+                Answer::Date { sure, furthest } => Ok((sure, furthest)),
                 _ => Err(Fault::garbled()),
             }
         };
-        let (current, time, sure) = work.within(futures::future::try_join3(view, time, sure)).await??;
+        let (current, time, (sure, furthest)) = work.within(futures::future::try_join3(view, time, dates)).await??;
         let reached = current.view.settings.earliest_date();
         drop(current);
         let (key_id, time) = (caller.key_id(), time.now().max(reached));
-        let kept_from = if sure > time.saturating_add(SKEW) { sure } else { time };
+        let kept_from = if sure > time.saturating_add(SKEW) { furthest } else { time };
         let notes = work.run(async move {
             let (mut notes, mut origins) = (Vec::with_capacity(annotations.len()), HashMap::new());
             for annotation in annotations {

@@ -517,6 +517,7 @@ fn a_gateway_that_froze_before_it_heard_of_a_commit_does_not_commit_again() {
         let (outcome, ()) = tokio::join!(world.send_as(&gateway, &request, Sent::default()), async {
             world.until("it is committed", async || first.lock().0.as_ref().map(drop)).await;
             world.sim.pause(&gateway.addr);
+            gateway.pauses.set(gateway.pauses.get() + 2);
             first.lock().1 = Verdict::Lose;
             wait(25_000).await;
             world.let_everything_pass();

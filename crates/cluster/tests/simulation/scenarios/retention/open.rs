@@ -72,6 +72,23 @@ fn a_fast_clock_dates_no_note_on_a_node_that_started_while_the_bucket_was_silent
 }
 
 #[test]
+#[should_panic(expected = "bug 511")]
+fn a_note_under_a_date_that_went_back_in_the_clusters_first_seconds_outlasts_a_later_first_retention() {
+    play(1, calm(), async |world| {
+        world.offer(&[span(1)]).await;
+        set_clock(&world.any(), -40);
+        world.bucket.turn_clock_back(DAY * 40);
+        world.stop_for(seconds(1)).await;
+        world.annotate(1, 7).await;
+        world.bucket.advance_clock(DAY * 40);
+        world.restart_on_day(0, 0).await;
+        assert_eq!(world.noted(7).await, 1);
+        world.retain_days(&world.any(), Some(30)).await;
+        assert_eq!(world.noted(7).await, 1, "bug 511");
+    });
+}
+
+#[test]
 #[should_panic(expected = "bug 669")]
 fn a_note_expires_in_time_once_a_date_that_was_taken_for_sure_is_put_right() {
     play(1, calm(), async |world| {
