@@ -6,11 +6,12 @@
 
 **Cause.** A witness's uptime can be compared only with a reading from the same start. One without such a reading counted as having seen no gap.
 
-**Fix** (`write/standstill.rs`). It now says nothing. If no witness that answers says anything, the node takes that for a standstill, unless it has never had a reading.
+**Fix** (`write/standstill.rs`). A reading also has the witness's date, which is compared across a restart. A witness that is new, or whose date has gone back, says nothing.
+If none that answers says anything, the node takes that for a standstill, unless it has never had a reading.
 
-**Failed attempt.** At first an idle node looked for restarts only every 4 s. A tester showed that a quick rolling restart then got updates refused, and so did any restart beside a node of 0.3.0.
-It now looks five times a second, and the rule holds only in format 6.
+**Failed attempts.** At first every witness that had restarted said nothing. A tester showed that a quick rolling restart of an idle cluster then got updates refused, and so did any restart beside a node of 0.3.0.
+Looking for restarts five times a second did not mend that.
 
-**Cost.** Updates with an equal end are then refused for 2 s. Beside a single voter, that follows each of its restarts.
+**Cost.** If a voter returns with its date 0.5 s further ahead, the other nodes refuse updates with an equal end for up to 2 s.
 
-**Test.** `witnesses_that_have_all_restarted_…` in the simulation's `resends/updates.rs`.
+**Tests.** `witnesses_that_have_all_restarted_…` and `a_rolling_restart_of_an_idle_cluster_…` in the simulation's `resends/updates.rs`.

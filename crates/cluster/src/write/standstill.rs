@@ -80,6 +80,8 @@ pub struct Uptime;
 pub struct Run {
     boot: u64,
     length: Duration,
+    /// Its wall clock, which alone spans a restart.
+    date: u64,
 }
 
 impl Call for Uptime {
@@ -89,15 +91,21 @@ impl Call for Uptime {
     type Reply = Run;
 
     async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Run, Vec<u8>)> {
-        Ok((Run { boot: writing.members.boot, length: writing.standstills.started.elapsed() }, Vec::new()))
+        let (length, date) = (writing.standstills.started.elapsed(), (writing.cx.wall_clock)());
+        Ok((Run { boot: writing.members.boot, length, date }, Vec::new()))
     }
 }
 
 impl Run {
     /// How much more the witness has counted since an earlier reading than this node has, beyond a drift of one in so many parts.
     fn lead(self, earlier: Option<&(Run, Instant)>, parts: u32) -> Option<Duration> {
-        let (before, then) = earlier.filter(|(before, _)| before.boot == self.boot)?;
-        Some(self.length.saturating_sub(before.length + then.elapsed() + then.elapsed() / parts))
+        let (before, then) = earlier?;
+        let counted = match before.boot == self.boot {
+            true => self.length.saturating_sub(before.length),
+            // Less than its uptime would mean that its date has gone back.
+            false => Some(Duration::from_nanos(self.date.checked_sub(before.date)?)).filter(|it| *it >= self.length)?,
+        };
+        Some(counted.saturating_sub(then.elapsed() + then.elapsed() / parts))
     }
 }
 
@@ -108,7 +116,7 @@ impl State {
         }
     }
 
-    /// Takes in a comparison's readings, and the largest gap that they show. Witnesses that are new or have restarted show none.
+    /// Takes in a comparison's readings, and the largest gap that they show. New witnesses can show none.
     fn note_readings(&mut self, readings: Readings, gap: Option<Duration>) {
         match gap {
             Some(gap) if gap >= SHORTEST => {
@@ -116,10 +124,7 @@ impl State {
                 // The others would tell of the same one later.
                 self.witnesses.clear();
             }
-            // Beside nodes of release 0.3.0, which don't answer, that is true of every restart.
-            None if self.has_compared && !readings.is_empty() && tidewrack_format::current() >= 6 => {
-                self.note_gap(LONGEST_WAKE)
-            }
+            None if self.has_compared && !readings.is_empty() => self.note_gap(LONGEST_WAKE),
             _ => {}
         }
         self.has_compared |= !readings.is_empty();
@@ -162,7 +167,8 @@ impl Standstills {
                 Err(_) => break readings.len() >= enough,
             };
             let state = self.state.lock();
-            gains.extend(run.lead(state.regular.get(witness), SLEW.0).map(|lead| !lead.is_zero()));
+            let regular = state.regular.get(witness).filter(|(before, _)| before.boot == run.boot);
+            gains.extend(run.lead(regular, SLEW.0).map(|lead| !lead.is_zero()));
             gap = gap.max(run.lead(state.witnesses.get(witness), DRIFT));
             readings.insert(witness.clone(), (run, asked));
             if readings.len() >= enough {
@@ -233,8 +239,7 @@ pub async fn keep_witnesses(writing: Arc<Writing>) {
                 .collect::<Vec<_>>()
         };
         while Instant::now() < due && last_change() == version {
-            // Also while the node dozes, since the next witness may be stopped as soon as this one is ready.
-            sleep(PULSE).await;
+            writing.cx.tasks.pause(SHORTEST).await;
         }
         (version, pause) = (last_change(), COMPARING.0.min(2 * pause));
         let (began, standstills) = (Instant::now(), &writing.standstills);

@@ -1,6 +1,10 @@
 //! An update with an equal end replaces what was sent before it, and nothing that came much later.
 
-use std::{cell::Cell, ops::Range, sync::Arc};
+use std::{
+    cell::Cell,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -424,24 +428,33 @@ fn an_annotation_that_is_refused_for_its_revision_once_holds_up_no_other() {
     });
 }
 
-/// While the gateway hears no clock, it might as well be frozen.
 #[test]
-fn witnesses_that_have_all_restarted_do_not_vouch_for_a_node() {
-    for (restarted, is_saved) in [(4, false), (3, true)] {
-        play(5, calm(), async |world| {
-            let (machines, gateway) = (world.machines(), world.machines()[4].addr.clone());
-            assert!(world.update(&machines[4], &[span(1)]).await);
+fn witnesses_that_have_all_restarted_still_tell_whether_a_node_was_frozen() {
+    for is_frozen in [true, false] {
+        play(3, calm(), async |world| {
+            let (voters, gateway) = (world.machines(), world.add_gateway().await);
+            assert!(world.update(&gateway, &[span(1)]).await);
             wait(10_000).await;
-            world.sim.intercept(move |it| only_if(it.from == gateway && is(it, Service::Uptime), Verdict::Hold));
-            for witness in &machines[..restarted] {
+            let (from, began) = (gateway.addr.clone(), Instant::now());
+            world.sim.intercept(move |it| only_if(it.from == from && is(it, Service::Uptime), Verdict::Hold));
+            if is_frozen {
+                world.sim.pause(&gateway.addr);
+            }
+            for witness in &voters {
                 world.sim.crash(&witness.addr);
-                world.start_all().await;
+                world.boot(witness);
+                world.until("it is ready", async || witness.ready().ok()).await;
             }
             wait(3_000).await;
             world.let_everything_pass();
-            assert_eq!(world.update(&machines[4], &[named(1, 1)]).await, is_saved, "{restarted} have restarted");
+            if is_frozen {
+                gateway.clock_error_ms.fetch_sub(began.elapsed().as_millis() as i64, Ordering::Relaxed);
+                world.sim.thaw(&gateway.addr);
+            }
+            wait(500).await;
+            assert_eq!(world.update(&gateway, &[named(1, 1)]).await, !is_frozen);
             wait(2_500).await;
-            assert!(world.update(&machines[4], &[named(1, 2)]).await);
+            assert!(world.update(&gateway, &[named(1, 2)]).await);
         });
     }
 }
