@@ -709,6 +709,13 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [674](bug-674-drain-just-after-a-seal.md) | A drain or new disks within 20 s of a seal lost its kept extent |
 | [675](bug-675-restore-gives-up-a-merges-inputs.md) | `restore` gives up the inputs of a missing merge |
 | [676](bug-676-large-losers-in-an-outage.md) | In an outage of the bucket, a few large losers filled a node |
+| [677](bug-677-restarted-witnesses.md) | Witnesses that had restarted hid a frozen pause |
+| [678](bug-678-write-waits-to-be-accepted.md) | A write that waited to be accepted undid a later version |
+| [679](bug-679-saved-after-a-412.md) | A request that had got a 412 was saved afterwards |
+| [680](bug-680-two-slewed-clocks.md) | Two fast clocks of five let a slow upload undo a later version |
+| [681](bug-681-voter-that-was-away.md) | A voter that had been away got slow updates refused |
+| [682](bug-682-frozen-gateway-commits-twice.md) | A gateway that had frozen committed a request twice |
+| [683](bug-683-copies-pass-the-memory-limit.md) | Copies of kept extents took nodes past their memory limit |
 | [690](bug-690-answer-whole-and-in-parts.md) | A transcript of OpenAI's Agents SDK had every answer twice |
 | [691](bug-691-reasoning-shown-as-an-answer.md) | A transcript showed a model's reasoning as its answer |
 | [692](bug-692-streamed-call-without-arguments.md) | A transcript invented a call without arguments for each streamed one |
@@ -722,4 +729,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [700](bug-700-follower-repeats-a-tied-hit.md) | A follower across teams repeated a hit after its cursor had expired |
 | [701](bug-701-empty-list-as-an-answer.md) | A transcript had an empty list of messages as the answer `[]` |
 | [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages (open) |
-| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
+| [419](bug-419-long-usage-text.md) | A long usage text held a thread |

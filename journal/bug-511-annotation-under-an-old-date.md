@@ -17,12 +17,13 @@ The group's calendar carries on the time that it was sure of, for a day after th
 **Attempt.** The first version took any date that the group had been sure of. A group's first date is sure, so a founder with a fast clock could have made a day's notes outlive their retention. It now counts only as far as the bucket's clock has been.
 
 **Third fix.** A tester lost a note in the day after a stop of ten days. The stop was a leap in doubt, so only the time before it was carried on. A date from before both is no correction of the leap, so the leap now counts then, as far as the bucket has confirmed it.
+At first that missed teams with a retention, since I looked for the setback in the time that their cutoff had already raised.
 
 **Turned down.** A cutoff of its own for notes would have touched every reader of cutoffs. A time in each team's settings would have changed every team with each tick.
 
 **Its cost.** Format 6, one more ledger query for each request that saves annotations, and [bug 669](bug-669-note-kept-by-a-wrong-date.md).
 
-**Tests.** The three `a_note_that_is_saved_under_an_old_date_…` in the simulation's `retention/probation.rs`, and those in `ledger/calendar.rs`. The second fix's case was also run on real processes, and failed before it.
+**Tests.** The four `a_note_that_is_saved_under_an_old_date_…` in the simulation's `retention/probation.rs`, and those in `ledger/calendar.rs`. The second fix's case was also run on real processes, and failed before it.
 
 **What is left.** Notes are not guarded before the raise, once the date has been behind for over a day, or while the group knows no sure date, as in the day after a restore.
 Nor are they in a group's first seconds, before it has the bucket's date. A test in `retention/open.rs` is expected to fail for that.

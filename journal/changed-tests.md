@@ -317,3 +317,25 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 | All fault tests | Each one's pytest could start on any core, also on those of a timed test | It starts on the test's cores |
 
 libfaketime leaves two files in `/dev/shm` for each process. Such a pair does no harm to a later process with that id. Remove both or neither: `faketime_shm_PID` alone stops it from starting.
+
+## A second reading of these changes
+
+A model that wrote none of them read each change to an existing test, script or rig. It ran the cases that have figures here. It built nothing, so its verdicts on Rust tests come from reading.
+
+| Test | Verdict |
+|---|---|
+| `an_update_whose_writer_dies_…` | Against commit `e5d9e05b`, stricter in one way: it counts the commits. Weaker in two. An update that nobody replaced may get a 503 (bug 407), and the expected failure has only the case without a revision. One that was replaced may get a 200, which is right, as it was committed first. It still forbids a 412 and a wrong version |
+| `test_a_count_that_starts_again_…` | It accepts the same four counts, and is stricter on refusals: a 400 or a timeout fails it. A count that does not start again is `missed`, which CI lets pass. Each case passed 5 of 5, and 2 of 2 beside four busy loops. Its random text can't match the pattern, and no wait for its trigger raises an error. Only a refused count or a setup step of over 120 s could fail it by chance. The count takes 10 or 11 s of its 60 |
+| `test_a_burst_that_fills_the_link_…` | The same load, limits and answers. Weaker on a busy machine: if others take a tenth of its cores, any number of failed searches is `missed`. In two runs that share was 1% at most. The new client was never run against bug 80, whose fix is older than every build at hand |
+| `test_giant_seals_that_wait_…` | Weaker in CI. It is `missed` also if no seal starts, or if fewer than two giant writes end in 120 s, which could be the product's fault. Only `--must-fire` fails then |
+| `test_no_try_of_a_refused_request_…` | The same verdict, but CI would not fail if its trigger stopped firing for good |
+| The scripts of bugs 439 and 507 | The same loads and limits. On four cores of their own both fail with 0.3.0: 477 of 1,363 requests, and 2 and 7 of 16 second tries. They no longer meet a node that is short of CPU, where bug 439 is still open |
+| The script of bug 537 | Unchanged, but not shown to fail on its own cores. It passes with 0.3.0, which is older than the slow redaction, and no build at hand has the bug |
+| The script of bug 324 | As strict for its bug, and it fails with a build from before the second fix. It no longer loses the segment after the raise. The former script does, and passed 3 of 3 |
+| The script of bug 325 | Stricter: it must pass, and it checks a mixed segment and the annotations. It allows the rewrite 60 s |
+| `a_note_that_is_saved_under_an_old_date_outlasts_…` | Its successor waits 5 s before the date goes back, so it is an easier case. The old case still fails, and is kept as `a_note_under_a_date_that_went_back_in_the_clusters_first_seconds_…` |
+| `a_node_whose_clock_is_slowed_…` | Stricter: both of its cases must pass, with a third. The expected failure is now a gateway that does not vote |
+| `a_seal_keeps_a_loser_if_only_one_holder_…` | Stricter for format 5. The old one played format 6, where the loser is kept whatever the holders say. `HoldsSound`, the call of format 6, has no test of its own |
+| `play_with_a_merge` | It reaches the state that it names. But its tests now always restart the nodes, so none has a leader that saw the merge and the seal itself |
+| `a_seal_that_can_not_read_…`, `an_update_behind_a_rotten_record_stands_…`, the script of bug 532 | As strict or stricter. The second also checks the lost and found |
+| `one_witness_…`, `slewed_clocks_…`, `lose_a_seal_before_its_checkpoint`, the scripts on narrow links and TLS handshakes, the allocator's setting for bug 470, the pinning of pytest | The same faults, limits and assertions |

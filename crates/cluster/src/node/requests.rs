@@ -209,8 +209,8 @@ impl Node {
         let (current, time, (sure, furthest)) = work.within(futures::future::try_join3(view, time, dates)).await??;
         let reached = current.view.settings.earliest_date();
         drop(current);
+        let kept_from = if sure > time.now().saturating_add(SKEW) { furthest } else { 0 };
         let (key_id, time) = (caller.key_id(), time.now().max(reached));
-        let kept_from = if sure > time.saturating_add(SKEW) { furthest } else { time };
         let notes = work.run(async move {
             let (mut notes, mut origins) = (Vec::with_capacity(annotations.len()), HashMap::new());
             for annotation in annotations {

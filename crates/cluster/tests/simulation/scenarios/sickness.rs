@@ -483,6 +483,20 @@ fn a_node_behind_slow_links_gives_up_its_groups_and_its_work() {
     });
 }
 
+#[test]
+#[should_panic(expected = "bug 439")]
+fn a_node_behind_slow_links_gives_up_its_groups_though_all_are_short_of_cpu() {
+    play(3, calm(), async |world| {
+        wait(10_000).await;
+        let leader = world.leader().await;
+        world.machines().iter().for_each(|machine| world.sim.starve(&machine.addr, 15));
+        wait(10_000).await;
+        world.sim.delay_links(&leader, 160);
+        wait(10_000).await;
+        assert_ne!(world.leader().await, leader, "bug 439: it still leads");
+    });
+}
+
 /// Its echoes wait behind its logs until they are given up, while new connections still carry them.
 #[test]
 fn a_node_behind_a_full_link_gives_up_its_work() {

@@ -353,6 +353,24 @@ fn a_note_that_is_saved_under_an_old_date_does_not_expire_with_it() {
 }
 
 #[test]
+fn a_note_that_is_saved_under_an_old_date_after_a_long_stop_does_not_expire_with_it() {
+    for (nodes, pause) in [(1, 6_000), (3, 6_000), (3, 90_000)] {
+        play(nodes, calm(), async |world| {
+            world.retain_days(&world.any(), Some(7)).await;
+            wait(5_000).await;
+            world.restart_on_day(0, 10).await;
+            world.machines().iter().for_each(|machine| set_clock(machine, -30));
+            world.bucket.turn_clock_back(DAY * 40);
+            wait(pause).await;
+            world.annotate(1, 7).await;
+            world.bucket.advance_clock(DAY * 40);
+            world.restart_on_day(10, 10).await;
+            assert_eq!(world.noted(7).await, 1, "{nodes} nodes, {pause} ms");
+        });
+    }
+}
+
+#[test]
 fn a_note_that_is_saved_under_an_old_date_shows_that_and_outlasts_a_later_first_retention() {
     let day = |number: u32| EPOCH + (DAY * number).as_nanos() as u64 - (DAY * 40).as_nanos() as u64;
     for (nodes, restarts, pause, is_set_early) in
