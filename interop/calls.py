@@ -21,6 +21,7 @@ ASKED = {
     "adk-1.18": {"small": 2},
     "adk-1.26": {"small": 2},
     "llamaindex": {"gpt-4o": 3, "text-embedding-ada-002": 2},
+    "logfire_stream": {"small": 1},
     "strands_mcp": {"small": 2},
     "vercel-7": {ANSWERED: 2, "embed": 1},
 }

@@ -198,23 +198,16 @@ impl Own<'_> {
         let is_adk = has("gcp.vertex.agent.event_id");
         let template = self.texts(&["logfire.msg_template"]).next().unwrap_or_else(|| span.name.clone());
         if self.is("logfire.span_type", "log") && template.starts_with("streaming response from ") {
-            return Some(if has("async") { "model" } else { "tokens" });
+            return Some("tokens");
         }
         let (is_answered, has_tokens) =
             (self.text("answered").is_some(), self.tokens("input").or(self.tokens("output")).is_some());
         let is_inner =
             is_named("generate_content") && !is_answered && span.status.as_ref().is_none_or(|it| it.code != 2);
-        let opens_stream = self.is("logfire.span_type", "span")
-            && has("async")
-            && listed("requests").iter().any(|start| format!("{template} ").starts_with(&format!("{start} ")))
-            && !listed("outcome").iter().any(|key| has(key))
-            && !has_tokens
-            && span.status.as_ref().is_none_or(|it| it.code != 2);
         let is_wrapper = listed("wrappers").iter().any(|start| is_named(start));
         if span.start_time_unix_nano == span.end_time_unix_nano && is_shaped
             || span.name == "gen_ai.client.inference.operation.details"
             || self.texts(&["logfire.span_type"]).any(|it| it != "span")
-            || opens_stream
             || is_inner && is_adk && has("gen_ai.system") && !has("gen_ai.provider.name")
         {
             return None;

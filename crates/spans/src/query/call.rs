@@ -44,14 +44,10 @@ enum Topic {
     Cached,
     /// Why a tool was put off.
     Deferral,
-    /// Logfire's tracing of a provider's client made it. A request and the record of its stream both have this.
-    Client,
-    /// It knows how its request has ended.
-    Outcome,
 }
 
 /// The keys for each topic, in the order of the topics. The first key that has a usable value counts.
-const KEYS: [(Topic, &[&str]); 18] = [
+const KEYS: [(Topic, &[&str]); 16] = [
     (
         Topic::Kind,
         // A framework's own word goes before GenAI's, which it may have fewer of: LangSmith calls a prompt template `chat`.
@@ -116,8 +112,6 @@ const KEYS: [(Topic, &[&str]); 18] = [
     (Topic::Name, &["name"]),
     (Topic::Cached, &["litellm.cache_hit"]),
     (Topic::Deferral, &["pydantic_ai.tool.deferral.name"]),
-    (Topic::Client, &["async"]),
-    (Topic::Outcome, &["gen_ai.response.id", "gen_ai.output.messages", "response_data", "error.type"]),
 ];
 
 /// The keys of the kind whose words each SDK may add to.
@@ -161,8 +155,6 @@ const HELPERS: &[&str] = &[
 const FUNCTION: &str = "Function: {name}";
 /// and the start of that for the record that has the tokens of a stream.
 const STREAMED: &str = "streaming response from ";
-/// How its templates start for the requests that may be streamed.
-const REQUESTS: [&str; 4] = ["Chat Completion with", "Completion with", "Responses API with", "Message with"];
 /// The GenAI event that has the attributes of its span again.
 const DETAILS: &str = "gen_ai.client.inference.operation.details";
 /// What ADK calls the tool of a span that only joins the results of several.
@@ -197,8 +189,7 @@ fn topic_of(field: &str) -> Option<(Topic, usize)> {
 
 /// Whether the text of a field can change a span's call.
 pub(super) fn is_read(field: &str) -> bool {
-    topic_of(field).is_some_and(|(topic, _)| !matches!(topic, Topic::Record | Topic::Client | Topic::Outcome))
-        || Usage::reads(field)
+    topic_of(field).is_some_and(|(topic, _)| topic != Topic::Record) || Usage::reads(field)
 }
 
 impl CallField {
@@ -253,7 +244,7 @@ pub(super) fn count(value: Value) -> Option<i64> {
 
 impl<'a> CallReader<'a> {
     /// The version of the rules. Raise it with any change to what a span gives, since what was stored under another is not trusted.
-    pub const RULES: u8 = 2;
+    pub const RULES: u8 = 1;
 
     /// Whether a field can change a call. The values of others need not be added.
     pub fn reads(field: &str) -> bool {
@@ -286,7 +277,6 @@ impl<'a> CallReader<'a> {
             Topic::InputTokens | Topic::OutputTokens => count(value).map(Value::Int),
             Topic::Kind => said(value).filter(|kind| !kind.eq_ignore_ascii_case("unknown")).map(|_| value),
             Topic::Record | Topic::Adk | Topic::System | Topic::Provider | Topic::Cached => Some(value),
-            Topic::Client | Topic::Outcome => Some(value),
             _ => said(value).map(|_| value),
         };
         *best = usable.map(|value| (rank, value)).or(*best);
@@ -312,30 +302,20 @@ impl<'a> CallReader<'a> {
             || self.text(Topic::Cached).is_some_and(|text| text.eq_ignore_ascii_case("true"))
     }
 
-    /// Whether it is Logfire's span of a request, and has ended before the answer. The record of the stream is then the call.
-    pub fn opens_stream(&self, span: &Span) -> bool {
-        let is_request = |template: &str| REQUESTS.iter().any(|start| starts_with(template, start));
-        self.has(Topic::Client)
-            && !self.has(Topic::Outcome)
-            && span.status != Status::Error
-            && self.text(Topic::Logfire).as_deref() == Some("span")
-            && is_request(self.text(Topic::Template).as_deref().unwrap_or(span.name()))
-            && self.tokens() == [None; 2]
-    }
-
     /// The call of the span whose values it has all been given.
     pub fn finish(&self, span: &'a Span) -> Call<'a> {
         let (name, [input_tokens, output_tokens]) = (span.name(), self.tokens());
         let used = Call { input_tokens, output_tokens, ..Call::default() };
-        let model = || self.text(Topic::Answered).or_else(|| self.text(Topic::Asked));
         let template = self.text(Topic::Template);
         if self.text(Topic::Logfire).as_deref() == Some("log")
             && template.as_deref().unwrap_or(name).starts_with(STREAMED)
         {
-            return Call { model: model().filter(|_| self.has(Topic::Client)), ..used };
+            return used;
         }
         match self.kind(span) {
-            Kind::Model if !self.is_cached() && !self.opens_stream(span) => Call { model: model(), ..used },
+            Kind::Model if !self.is_cached() => {
+                Call { model: self.text(Topic::Answered).or_else(|| self.text(Topic::Asked)), ..used }
+            }
             Kind::Tool if self.text(Topic::Deferral).as_deref() != Some("ApprovalRequired") => {
                 let filled_in = || self.text(Topic::Name).filter(|_| self.is_function());
                 let tool = self.text(Topic::Tool).or_else(|| self.text(Topic::Entity)).or_else(filled_in);

@@ -440,41 +440,62 @@ fn logfire_request(more: Value, inside: Vec<Tree>) -> Tree {
     Tree("Chat Completion with {request_data[model]!r}", with(own, more), inside)
 }
 
-#[test]
-fn a_call_that_logfire_streams_has_its_model_and_its_tokens_on_one_span() {
-    let request = |more| logfire_request(more, vec![]);
-    let record = |id| {
-        let own = json!({"logfire.span_type": "log", "async": false, "gen_ai.response.id": id});
-        leaf("streaming response from {request_data[model]!r}", chat(own))
-    };
-    let client = reply("anthropic.messages.create", "a", vec![]);
-    let of_agents =
-        json!({"logfire.span_type": "span", "gen_ai.operation.name": "chat", "gen_ai.request.model": "small"});
-    let (one, empty) = ([1, 100, 10, 0], [1, 0, 0, 0]);
-    let team = SHARED.team();
-    let plain = request(chat(json!({"gen_ai.response.id": "b"})));
-    team.save(agent(vec![request(json!({})), record("a"), plain]).spans(1));
-    SHARED.fresh_and_sealed(|| {
-        let table = json!({"by": ["@call.model"], "measures": ["spans", "sum(@call.input_tokens)"]});
-        let reply = team.search(json!({"q": "@call.model:*", "aggregate": table}));
-        assert_eq!(reply["aggregate"]["rows"], json!([{"by": ["small"], "values": [2, 200]}]));
-    });
-    check(vec![
-        ("the client's span too", agent(vec![logfire_request(json!({}), vec![client]), record("a")]), one),
-        ("a framework's span too", reply("chat", "a", vec![request(json!({})), record("a")]), one),
-        ("no usage", request(json!({"gen_ai.response.id": "a"})), empty),
-        ("an older version's answer", request(json!({"response_data": "{}"})), empty),
-        ("cancelled", request(json!({"error.type": "CancelledError"})), empty),
-        ("the Agents SDK", leaf("Responses API with {gen_ai.request.model!r}", of_agents), empty),
-    ]);
+/// Its record of a stream, which has the tokens.
+fn logfire_record() -> Tree {
+    let own = json!({"logfire.span_type": "log", "async": false, "gen_ai.response.id": "a"});
+    leaf("streaming response from {request_data[model]!r}", chat(own))
+}
+
+/// A team with a call that Logfire streams, and one that it does not.
+fn with_logfires_stream() -> Client {
+    let (team, plain) = (SHARED.team(), logfire_request(chat(json!({"gen_ai.response.id": "b"})), vec![]));
+    team.save(agent(vec![logfire_request(json!({}), vec![]), logfire_record(), plain]).spans(1));
+    team
 }
 
 #[test]
 #[should_panic(expected = "bug 694")]
-fn a_request_of_logfire_counts_though_nothing_is_recorded_of_its_answer() {
-    let team = SHARED.team();
-    team.save(logfire_request(json!({}), vec![]).spans(1));
+fn a_call_that_logfire_streams_has_its_model_and_its_tokens_on_one_span() {
+    let table = json!({"by": ["@call.model"], "measures": ["spans", "sum(@call.input_tokens)"]});
+    let reply = with_logfires_stream().search(json!({"q": "@call.model:*", "aggregate": table}));
+    assert_eq!(reply["aggregate"]["rows"], json!([{"by": ["small"], "values": [2, 200]}]), "bug 694");
+}
+
+#[test]
+#[should_panic(expected = "bug 694")]
+fn a_call_that_logfire_streams_counts_once_inside_a_clients_span() {
+    let (team, client) =
+        (SHARED.team(), Tree("ChatCompletion", chat(json!({})), vec![logfire_request(json!({}), vec![])]));
+    team.save(agent(vec![client, logfire_record()]).spans(1));
     assert_eq!(team.count("@call.model:*"), 1, "bug 694");
+}
+
+#[test]
+fn a_sum_says_that_it_lacks_the_tokens_without_a_model() {
+    let team = with_logfires_stream();
+    team.save(logfire_request(chat(json!({"gen_ai.response.id": "c"})), vec![]).spans(2));
+    let is_hinted = |search: Value| {
+        let reply = team.search(with(json!({"sum": ["@call.input_tokens"], "hint": true}), search));
+        reply["hint"]["message"].as_str().is_some_and(|it| it.contains("without @call.model"))
+    };
+    assert!(is_hinted(json!({"q": "@call.model:*"})));
+    assert!(is_hinted(json!({"q": "@call.model:=small"})));
+    assert!(!is_hinted(json!({"q": ""})));
+    assert!(!is_hinted(json!({"q": "@call.model:* OR @call.input_tokens:*"})));
+    assert!(!is_hinted(json!({"q": "@call.model:* @gen_ai.response.id:b"})));
+    assert!(!is_hinted(json!({"q": "@call.model:*", "trace_id": trace_id(2)})));
+    assert!(!is_hinted(json!({"q": "@call.model:*", "hint": false})));
+}
+
+#[test]
+fn a_request_of_logfire_counts_once_whatever_is_recorded_of_its_answer() {
+    let (team, request) = (SHARED.team(), |inside| logfire_request(json!({}), inside));
+    team.save(request(vec![]).spans(1));
+    team.save(agent(vec![request(vec![leaf("ChatCompletion", chat(json!({})))]), logfire_record()]).spans(2));
+    for trace in [1, 2] {
+        let reply = team.search(json!({"q": "@call.model:*", "trace_id": trace_id(trace), "count": true}));
+        assert_eq!(reply["total"], 1, "{trace}");
+    }
 }
 
 #[test]

@@ -768,3 +768,13 @@ fn the_messages_of_openais_agents_are_there_under_logfire() {
     let own = json!({"logfire.span_type": "span", "events": [event("user", "Pay."), event("assistant", "Paid.")]});
     assert_eq!(shown([chat(1, 2, own)]), ["user Pay.", "assistant Paid."], "bug 702");
 }
+
+#[test]
+fn an_answer_is_there_once_if_three_nested_spans_record_it() {
+    let call = |number, parent, name, end| {
+        let own = json!({"gen_ai.input.messages": [said("user", "Pay.")], "gen_ai.output.messages": [said("assistant", "Paid.")]});
+        until(under(chat(1, number, own), parent, name), end)
+    };
+    let spans = [call(2, 1, "framework", 9), call(3, 2, "logger", 8), call(4, 3, "client", 7)];
+    assert_eq!(shown(spans), ["user Pay.", "assistant Paid."]);
+}

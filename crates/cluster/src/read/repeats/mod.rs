@@ -54,9 +54,12 @@ const ADK: &str = "@name:generate_content @gcp.vertex.agent.event_id:* @gen_ai.s
 /// Further suspects for models: the kinds of spans that record a client's requests without an id. Many teams have no other calls, and
 /// then no pairs unless those are nested.
 static REQUESTS: LazyLock<[String; 4]> = LazyLock::new(|| {
-    let [openai, others, embeddings] =
-        pairs::REQUESTS.map(|names| Vec::from_iter(names.iter().map(|name| format!("@name:={name}"))).join(" OR "));
-    [openai, others, embeddings, format!("@rpc.service:=\"{}\"", pairs::BEDROCK)]
+    let any = |names: &[&str], sign: &str| {
+        Vec::from_iter(names.iter().map(|name| format!("@name{sign}\"{name}\""))).join(" OR ")
+    };
+    let [openai, others, embeddings] = pairs::REQUESTS;
+    // The index settles a phrase, where an equality reads each span. But `Response` is a word of many names.
+    [any(openai, ":="), any(others, ":"), any(embeddings, ":"), format!("@rpc.service:\"{}\"", pairs::BEDROCK)]
 });
 /// So many of the newest of them are looked at for that.
 const NESTING_SAMPLE: usize = 64;
@@ -592,4 +595,17 @@ fn blanked(grouping: &Grouping) -> Grouping {
         *fields = fields.blank();
     }
     grouping
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An equality reads each span that meets it, which may be all of a team's calls.
+    #[test]
+    fn the_index_settles_which_calls_are_of_other_clients_than_openais() {
+        let query = any_of(REQUESTS[1..].iter().map(String::as_str));
+        assert_eq!(query.leaves().count(), pairs::REQUESTS[1..].concat().len() + 1);
+        assert!(query.leaves().all(|leaf| matches!(leaf, Query::Phrase(_))), "{query}");
+    }
 }

@@ -86,8 +86,6 @@ pub struct Record {
     has_failed: bool,
     client: Option<Client>,
     is_embedding: bool,
-    /// Whether it is Logfire's log record of a stream, which has no duration.
-    is_logged: bool,
 }
 
 impl Record {
@@ -113,7 +111,6 @@ impl Record {
             has_failed: hit.status == Status::Error,
             client: Client::of(&hit.name, text(7).map(|it| &**it)),
             is_embedding: hit.name.starts_with("embeddings ") || hit.name.starts_with("rerank "),
-            is_logged: hit.name.starts_with("streaming response from "),
         }
     }
 
@@ -311,7 +308,7 @@ pub async fn verdicts(records: &mut [Record]) -> Vec<Verdict> {
         // The fullest counts, and else the outermost.
         let best = responses.members[responses.of[at]].iter().copied().max_by_key(|&member| {
             let it = &records[member];
-            (it.values(), !it.is_empty(), it.tokens[0], !it.is_logged, Reverse(it.key.start), it.end, it.key.span)
+            (it.values(), !it.is_empty(), it.tokens[0], Reverse(it.key.start), it.end, it.key.span)
         });
         let has_all = |&it: &usize| it != at && record.values() != 0 && record.values() & !records[it].values() == 0;
         originals[at] = originals[at].or(best.filter(has_all));

@@ -72,13 +72,18 @@ impl Answered<'_> {
         }
         let has_totals = self.request.count_by.fields().iter().any(|field| field.span_field().is_none());
         let is_total = has_totals && !self.request.query.may_read_all();
+        let unasked = Duration::from_millis(self.results.stats.took_ms).clamp(LEAST_PATIENCE, PATIENCE);
         let patience = match asked {
             Some(is_asked) => is_asked.then_some(PATIENCE),
-            None => is_total.then(|| Duration::from_millis(self.results.stats.took_ms).clamp(LEAST_PATIENCE, PATIENCE)),
+            None => is_total.then_some(unasked),
         };
         let found = match patience {
             Some(patience) => Box::pin(self.first_borne_out(patience)).await.or_else(|| self.untried(false)),
-            None => self.untried(asked.is_none()),
+            None if asked.is_none() => {
+                let streamed = timeout_at(self.until(unasked), Box::pin(self.streamed_tokens())).await;
+                streamed.ok().flatten().or_else(|| self.untried(true))
+            }
+            None => self.untried(false),
         };
         let found = if found.is_some() { found } else { self.punctuation(asked == Some(true)).await };
         if asked == Some(false) { found } else { found.or_else(|| self.counted_by_alias()) }

@@ -11,6 +11,9 @@ use crate::api::types::{Counts, Dimension, Hint};
 /// How many of a request's fields, or of the parts of its query, each kind of hint is tried for.
 const TRIED: usize = 4;
 
+/// Logfire's records of streams. They have a call's tokens, and another span has its model.
+const STREAMS: &str = r#"@name:"streaming response from" @logfire.span_type:log"#;
+
 fn any_number(field: &Fields) -> String {
     format!("({field}>=0 OR {field}<0)")
 }
@@ -66,6 +69,7 @@ impl Answered<'_> {
             trials.push(self.wrong_numbers(field, is_summed).boxed());
             trials.push(self.on_other_spans(field, any_number(field), is_zero).boxed());
         }
+        trials.push(self.streamed_tokens().boxed());
         for (field, is_zero) in self.counted().into_iter().filter(|it| is_known(&it.0)).take(TRIED) {
             trials.push(self.on_other_spans(field, format!("{field}*"), is_zero).boxed());
         }
@@ -133,6 +137,30 @@ impl Answered<'_> {
             field.name()
         );
         Some(hint(message, self.text))
+    }
+
+    /// Whether a condition on the model keeps tokens out of a sum because they have none.
+    pub(super) async fn streamed_tokens(&self) -> Option<Hint> {
+        let is_of_tokens = |field: &Fields| ["call.input_tokens", "call.output_tokens"].contains(&field.name());
+        let (field, ..) =
+            self.measured().into_iter().find(|&(field, is_summed, _)| is_summed && is_of_tokens(field))?;
+        let query = &self.request.query;
+        let parts = if let Query::And(parts) = query { &parts[..] } else { std::slice::from_ref(query) };
+        let wants_model = |part: &Query| {
+            let fields = part.fields();
+            !matches!(part, Query::Not(_) | Query::Trace(_))
+                && !fields.is_empty()
+                && fields.iter().all(|it| it.name() == "call.model")
+        };
+        let mut others = Vec::from_iter(parts.iter().filter(|part| !wants_model(part)).cloned());
+        // Most teams have no such records, which the index alone can tell.
+        if others.len() == parts.len() || !self.tried(STREAMS).await? {
+            return None;
+        }
+        others.push(Query::parse(&format!("{STREAMS} {field}>0")).ok()?);
+        let message = "Logfire has the tokens of streamed calls on spans without @call.model, so they are left out. \
+                       Unless another instrumentation records those calls too, sum without the condition on the model.";
+        self.finds(Query::And(others), &self.request.filter).await?.then(|| hint(message, self.text))
     }
 
     /// `having` is the condition on spans that add to the total. One that is not zero is doubted only for a session or the like.

@@ -109,7 +109,9 @@ pub struct History {
     records: Vec<Records>,
     held_bytes: usize,
     calls: VecDeque<Call>,
-    /// The last of those, and the spans in it. Tools that run there come before its answer.
+    /// Spans that only repeated the answer of one of those. Only their children are compared with them.
+    repeats: VecDeque<Call>,
+    /// The last of the calls, and the spans in it. Tools that run there come before its answer.
     inside: HashSet<SpanId>,
     /// The last call that failed. The log records of its input come before its error.
     failed: Option<SpanId>,
@@ -141,6 +143,7 @@ impl History {
             records,
             held_bytes,
             calls,
+            repeats: VecDeque::new(),
             inside,
             failed: None,
             tools,
@@ -282,7 +285,7 @@ impl History {
         // One question may go to several models at once. What follows an answer belongs to that answer alone.
         let goes_on = given.iter().any(|said| said.is_models() || said.kind() == Kind::ToolResult);
         let (mut is_again, mut was_answered) = (false, false);
-        for other in &self.calls {
+        for other in self.calls.iter().chain(self.repeats.iter().filter(|it| span.parent == Some(it.span))) {
             let (start, end) = other.times;
             let is_during = times.0 < end && end != u64::MAX && (times.1 <= end || times.0 < start.midpoint(end));
             let is_alike = question.zip(other.question).is_none_or(|(own, other)| own == other);
@@ -323,6 +326,9 @@ impl History {
             self.shown.ask(given, was_answered || !gave.is_empty()).await
         }
         if gave.is_empty() {
+            if !call.answer.is_empty() {
+                remember(&mut self.repeats, call);
+            }
             return;
         }
         // A streamed answer may end after the tools that it calls have begun, so it does not wait.

@@ -311,7 +311,7 @@ async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut 
     }
     let call = reader.finish(span);
     let is_step = |kind: &str| STEPS.iter().any(|step| step.eq_ignore_ascii_case(kind.trim_matches('"')));
-    let is_of_model = call != Default::default() || reader.is_cached() || reader.opens_stream(span);
+    let is_of_model = call != Default::default() || reader.is_cached();
     Some(match call.tool {
         Some(name) => Actor::Tool { name: name.into_owned(), is_mcp: get(attributes, "mcp.method.name").is_some() },
         None if is_of_model || ANSWERS.contains(&name) => Actor::Model,
