@@ -9,7 +9,7 @@ The real SDKs showed one more shape: under LangChain, the span of a streamed req
 
 **Not chosen.** Any child with its parent's model and tokens could count as a repeat. No query finds such pairs, so every search of `@call` would have to compare calls.
 
-**Cost.** The search for suspects has 18 more conditions. Teams that have such spans and other calls now pay for [the comparison](bug-358-calls-recorded-twice.md). Neither was measured.
+**Cost.** The search for suspects has 18 more conditions. Teams that have such spans and other calls now pay for [the comparison](bug-358-calls-recorded-twice.md). [Bug 703](bug-703-count-reads-every-call-of-a-client.md) has measurements.
 
 **Still open.** A client that is not listed, and has no ids.
 
