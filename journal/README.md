@@ -720,7 +720,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [691](bug-691-reasoning-shown-as-an-answer.md) | A transcript showed a model's reasoning as its answer |
 | [692](bug-692-streamed-call-without-arguments.md) | A transcript invented a call without arguments for each streamed one |
 | [693](bug-693-results-before-their-calls.md) | A transcript of Strands had results before their calls, and twice |
-| [694](bug-694-streamed-tokens-without-a-model.md) | A table of tokens by model lacked Logfire's streamed calls |
+| [694](bug-694-streamed-tokens-without-a-model.md) | A table of tokens by model lacks Logfire's streamed calls (open) |
 | [695](bug-695-results-of-bedrock-twice.md) | A transcript had each result of Bedrock twice |
 | [696](bug-696-instruction-given-to-the-user.md) | A transcript said that the user wrote Gemini's system instruction |
 | [697](bug-697-calls-twice-under-other-clients.md) | Calls counted twice if a framework and Anthropic's, Gemini's or Bedrock's client were both traced |
@@ -729,4 +729,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [700](bug-700-follower-repeats-a-tied-hit.md) | A follower across teams repeated a hit after its cursor had expired |
 | [701](bug-701-empty-list-as-an-answer.md) | A transcript had an empty list of messages as the answer `[]` |
 | [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages (open) |
+| [703](bug-703-count-reads-every-call-of-a-client.md) | A count of `@call` read every call of Bedrock's, Anthropic's or Gemini's client |
+| [704](bug-704-answer-that-three-spans-record.md) | A transcript doubled an answer that three spans record |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
