@@ -16,8 +16,9 @@ The group's calendar carries on the time that it was sure of, for a day after th
 
 **Attempt.** The first version took any date that the group had been sure of. A group's first date is sure, so a founder with a fast clock could have made a day's notes outlive their retention. It now counts only as far as the bucket's clock has been.
 
-**Third fix.** A tester lost a note in the day after a stop of ten days. The stop was a leap in doubt, so only the time before it was carried on. A date from before both is no correction of the leap, so the leap now counts then, as far as the bucket has confirmed it.
+**Third fix.** A tester lost a note in the day after a stop of ten days. The stop was a leap in doubt, so only the time before it was carried on. A date from a day before both is no correction of the leap, so the leap now counts then, as far as the bucket has confirmed it.
 At first that missed teams with a retention, since I looked for the setback in the time that their cutoff had already raised.
+And any setback counted, so another tester had notes outlive their retention by 400 days, after a short leap of clocks that were five minutes fast.
 
 **Turned down.** A cutoff of its own for notes would have touched every reader of cutoffs. A time in each team's settings would have changed every team with each tick.
 
@@ -28,3 +29,4 @@ At first that missed teams with a retention, since I looked for the setback in t
 **What is left.** Notes are not guarded before the raise, once the date has been behind for over a day, or while the group knows no sure date, as in the day after a restore.
 Nor are they in a group's first seconds, before it has the bucket's date. A test in `retention/open.rs` is expected to fail for that.
 Without the limit of a day, one wrong date in the future would keep all later notes. A test in `ledger/calendar.rs` is expected to fail for that limit.
+Another is for a setback in the day after a stop, if it is not a day longer than the stop. That looks just like the correction of a wrong leap.

@@ -23,6 +23,26 @@ pub struct Calendar {
     confirmed: Option<(u64, u64)>,
 }
 
+/// What a group's dates have reached, as far as the bucket's clock has confirmed it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dates {
+    /// See [`Calendar::latest_at`].
+    latest: u64,
+    /// With a leap that is still in doubt, as after a long stop.
+    leapt: u64,
+}
+
+impl Dates {
+    /// The time from which notes are kept that are saved under this date. One that is a day before the leap began is no correction of it.
+    pub fn kept_under(self, time: u64) -> u64 {
+        match self.latest.saturating_sub(time) {
+            behind if Duration::from_nanos(behind) > slack(Duration::MAX) => self.latest.max(self.leapt),
+            behind if behind > SKEW => self.latest,
+            _ => time.min(self.latest),
+        }
+    }
+}
+
 fn carried_on((time, then): (u64, u64), clock: u64) -> u64 {
     time.saturating_add(1_000_000 * clock.saturating_sub(then))
 }
@@ -41,10 +61,9 @@ impl Calendar {
         times.map(|time| carried_on(time, clock)).max().unwrap_or(0).min(self.confirmed_at(clock))
     }
 
-    /// The same, or as far as a leap has been confirmed. A date from before both is no correction of that leap, as after a long stop.
-    pub fn furthest_at(&self, clock: u64) -> u64 {
+    pub fn dates_at(&self, clock: u64) -> Dates {
         let leapt = self.leap.map_or(0, |(ahead, _)| self.sure_at(clock).saturating_add(ahead));
-        leapt.min(self.confirmed_at(clock)).max(self.latest_at(clock))
+        Dates { latest: self.latest_at(clock), leapt: leapt.min(self.confirmed_at(clock)) }
     }
 
     pub fn confirmed_at(&self, clock: u64) -> u64 {
@@ -71,7 +90,7 @@ impl Calendar {
 
     pub fn note(&mut self, time: u64, clock: u64) {
         if self.is_kept() && time.saturating_add(SKEW) < self.sure_at(clock) {
-            self.left_behind = Some((self.furthest_at(clock), clock));
+            self.left_behind = Some((self.dates_at(clock).kept_under(time), clock));
         }
         let ahead = time.saturating_sub(self.sure_at(clock));
         let since =
@@ -119,6 +138,13 @@ mod tests {
     #[test]
     fn a_leap_is_carried_on_after_a_setback_to_before_it() {
         assert_eq!(latest([(0, 500), (1, 901), (2, 102), (3, 903)]), [500, 501, 902, 903]);
+        assert_eq!(latest([(0, 500), (1, 901), (2, 501)]), [500, 501, 502], "it is put right");
+    }
+
+    #[test]
+    #[should_panic(expected = "bug 511")]
+    fn a_leap_is_carried_on_after_a_setback_that_is_shorter_than_it() {
+        assert_eq!(latest([(0, 500), (1, 901), (2, 602)]), [500, 501, 902], "bug 511");
     }
 
     #[test]

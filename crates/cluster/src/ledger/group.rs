@@ -524,10 +524,7 @@ impl Machine for Ledger {
             Query::Revision(subject) => Answer::Revision(self.revision(*subject)?),
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),
             Query::EndsElsewhere { team, part } => Answer::EndsElsewhere(self.living(*team)?.ends_elsewhere(part)?),
-            Query::Date => Answer::Date {
-                sure: self.calendar.latest_at(self.clock),
-                furthest: self.calendar.furthest_at(self.clock),
-            },
+            Query::Date => Answer::Date(self.calendar.dates_at(self.clock)),
             Query::Load => Answer::Load(self.load()),
             Query::Durable => Answer::Durable(self.durable),
         })

@@ -489,7 +489,7 @@ pub enum Query {
         team: TeamId,
         part: Arc<Part>,
     },
-    /// The latest time that the group has been sure of, and the furthest that the bucket has confirmed. From format 6 on.
+    /// How far the group's dates have got. From format 6 on.
     Date,
 }
 
@@ -534,10 +534,7 @@ pub enum Answer {
     Deleted(Vec<TraceId>, Arc<Vec<super::archive::Leaf>>),
     Load(super::allowance::Load),
     EndsElsewhere(Vec<Option<u64>>),
-    Date {
-        sure: u64,
-        furthest: u64,
-    },
+    Date(super::calendar::Dates),
 }
 
 /// An extent, in brief.

@@ -18,7 +18,7 @@ use crate::{
     TraceReader,
     base::fault::Fault,
     duplicates,
-    ledger::{Answer, Query, Refusal, TeamCommand, retention::SKEW},
+    ledger::{Answer, Query, Refusal, TeamCommand},
     write::Writing,
 };
 
@@ -199,17 +199,17 @@ impl Node {
         let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
         let dates = async {
             if tidewrack_format::current() < 6 {
-                return Ok((0, 0));
+                return Ok(Default::default());
             }
             match self.0.ledger.query(self.0.ledger.group_of(caller.team), Query::Date).await? {
-                Answer::Date { sure, furthest } => Ok((sure, furthest)),
+                Answer::Date(dates) => Ok(dates),
                 _ => Err(Fault::garbled()),
             }
         };
-        let (current, time, (sure, furthest)) = work.within(futures::future::try_join3(view, time, dates)).await??;
+        let (current, time, dates) = work.within(futures::future::try_join3(view, time, dates)).await??;
         let reached = current.view.settings.earliest_date();
         drop(current);
-        let kept_from = if sure > time.now().saturating_add(SKEW) { furthest } else { 0 };
+        let kept_from = dates.kept_under(time.now());
         let (key_id, time) = (caller.key_id(), time.now().max(reached));
         let notes = work.run(async move {
             let (mut notes, mut origins) = (Vec::with_capacity(annotations.len()), HashMap::new());

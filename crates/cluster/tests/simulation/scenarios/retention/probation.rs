@@ -31,6 +31,13 @@ impl World {
         wait(10_000).await;
     }
 
+    async fn listed_notes(&self) -> u64 {
+        let list = async |node: Node, caller, work| {
+            node.read_annotations(&caller, &work, Default::default()).await?.count_before(u64::MAX).await
+        };
+        self.request((TEAM, &self.any()), Class::Search, list).await.unwrap().unwrap()
+    }
+
     fn put_the_date_right(&self) {
         self.machines().iter().for_each(|machine| set_clock(machine, 0));
         self.bucket.turn_clock_back(DAY * 40);
@@ -365,7 +372,7 @@ fn a_note_that_is_saved_under_an_old_date_after_a_long_stop_does_not_expire_with
             world.annotate(1, 7).await;
             world.bucket.advance_clock(DAY * 40);
             world.restart_on_day(10, 10).await;
-            assert_eq!(world.noted(7).await, 1, "{nodes} nodes, {pause} ms");
+            assert_eq!(world.listed_notes().await, 1, "{nodes} nodes, {pause} ms");
         });
     }
 }
@@ -406,10 +413,7 @@ fn a_note_that_is_saved_under_an_old_date_shows_that_and_outlasts_a_later_first_
             assert!((day(0)..day(1)).contains(&shown), "{shown}");
 
             world.restart_on_day(0, 31).await;
-            let list = async |node: Node, caller, work| {
-                node.read_annotations(&caller, &work, Default::default()).await?.count_before(u64::MAX).await
-            };
-            assert_eq!(world.request((TEAM, &world.any()), Class::Search, list).await.unwrap().unwrap(), 0);
+            assert_eq!(world.listed_notes().await, 0);
         });
     }
 }
