@@ -11,6 +11,7 @@ If none that answers says anything, the node takes that for a standstill, unless
 
 **Failed attempts.** At first every witness that had restarted said nothing. A tester showed that a quick rolling restart of an idle cluster then got updates refused, and so did any restart beside a node of 0.3.0.
 Looking for restarts five times a second did not mend that.
+Then a date counted as gone back only if it had advanced by less than the uptime. Another tester hid a pause by restarting all witnesses with a date that was earlier by as much. That now takes a setback within 0.5 s of the pause.
 
 **Cost.** If a voter returns with its date 0.5 s further ahead, the other nodes refuse updates with an equal end for up to 2 s.
 

@@ -424,18 +424,19 @@ impl Attempt {
             };
             let (done, is_repeated) = self.writing.ledger.propose_with_repeats(self.caller.team, commit).await;
             has_copies |= is_repeated;
+            let seems_unsaved = match done {
+                Ok(Done::Overtaken(_)) => are_shut_out,
+                _ => matches!(done, Err(Fault::Ledger(Refusal::Gone))),
+            };
             // The ledger forgets an outcome long after the request's deadline, unless this node's clock has stood still.
-            if has_copies
-                && matches!(done, Err(Fault::Ledger(Refusal::Gone)))
-                && Box::pin(self.writing.may_have_held(arrival)).await
-            {
+            if has_copies && seems_unsaved && Box::pin(self.writing.may_have_held(arrival)).await {
                 return Err(Fault::unavailable("the request was held up, and may or may not be saved. Send it again"));
             }
             if matches!(done, Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam))) {
                 // A loss may take the revocation or deletion. The client must hear of that whether or not this is logged.
                 timeout(REFUSAL_PATIENCE, self.write_refusal()).await.ok();
             }
-            if are_shut_out && matches!(done, Ok(Done::Overtaken(_)) | Err(Fault::Ledger(Refusal::Gone))) {
+            if are_shut_out && seems_unsaved {
                 return Err(Box::pin(self.refuse(&parts)).await?);
             }
             match done? {

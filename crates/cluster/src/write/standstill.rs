@@ -102,8 +102,9 @@ impl Run {
         let (before, then) = earlier?;
         let counted = match before.boot == self.boot {
             true => self.length.saturating_sub(before.length),
-            // Less than its uptime would mean that its date has gone back.
-            false => Some(Duration::from_nanos(self.date.checked_sub(before.date)?)).filter(|it| *it >= self.length)?,
+            // Less than its uptime, or than this node has counted, would mean that its date has gone back.
+            false => Some(Duration::from_nanos(self.date.checked_sub(before.date)?))
+                .filter(|&counted| counted >= self.length && counted + SHORTEST >= then.elapsed())?,
         };
         Some(counted.saturating_sub(then.elapsed() + then.elapsed() / parts))
     }

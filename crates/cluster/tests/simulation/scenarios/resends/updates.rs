@@ -430,7 +430,7 @@ fn an_annotation_that_is_refused_for_its_revision_once_holds_up_no_other() {
 
 #[test]
 fn witnesses_that_have_all_restarted_still_tell_whether_a_node_was_frozen() {
-    for is_frozen in [true, false] {
+    for (is_frozen, setback_ms) in [(true, 0), (false, 0), (false, 2_000)] {
         play(3, calm(), async |world| {
             let (voters, gateway) = (world.machines(), world.add_gateway().await);
             assert!(world.update(&gateway, &[span(1)]).await);
@@ -442,6 +442,7 @@ fn witnesses_that_have_all_restarted_still_tell_whether_a_node_was_frozen() {
             }
             for witness in &voters {
                 world.sim.crash(&witness.addr);
+                witness.clock_error_ms.fetch_sub(setback_ms, Ordering::Relaxed);
                 world.boot(witness);
                 world.until("it is ready", async || witness.ready().ok()).await;
             }
@@ -452,7 +453,7 @@ fn witnesses_that_have_all_restarted_still_tell_whether_a_node_was_frozen() {
                 world.sim.thaw(&gateway.addr);
             }
             wait(500).await;
-            assert_eq!(world.update(&gateway, &[named(1, 1)]).await, !is_frozen);
+            assert_eq!(world.update(&gateway, &[named(1, 1)]).await, !is_frozen && setback_ms == 0);
             wait(2_500).await;
             assert!(world.update(&gateway, &[named(1, 2)]).await);
         });
