@@ -6,12 +6,12 @@
 
 **Cause.** The seal of an extent with only losers used to write nothing, so it did not wait for the bucket. Now it copies them, and held them in memory while the upload was tried again.
 
-**Fix** (`worker/losers.rs`). Before it copies the losers of an extent of over 1 MiB, it waits until the bucket takes a write, as other seals do.
+**Fix** (`worker/losers.rs`). Before it copies the losers of an extent of over 1 MiB, it waits until the bucket takes a write, as other seals do. A node makes one such copy at a time.
+
+**Attempt.** At first it only waited. A tester showed that twenty teams' losers were then all read at once when the bucket came back slow, and took a node of 1 GiB to 1.9.
 
 **Turned down.** Taking a seal's slot too. The copy may wait for memory that only other seals can free.
 
-**Cost.** One small write before such a copy.
+**Cost.** One small write before such a copy, and its seal waits for other teams' copies.
 
-**Left.** The copies take no slot, so a bucket that is only slow can still let several fill a node for as long as their uploads take. Their clients get a refusal that can be retried.
-
-**Test.** `a_large_loser_is_not_read_into_memory_…` in the simulation's `losses/losers.rs`. It fails without the fix, as does the tester's script.
+**Tests.** `a_large_loser_is_not_read_into_memory_…` and `a_node_copies_one_large_loser_…` in the simulation's `losses/losers.rs`.

@@ -13,7 +13,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::Worker;
+use super::{Worker, outage::LARGE_BYTES};
 use crate::{
     Error,
     base::fault::{Fault, Outcome},
@@ -84,8 +84,9 @@ impl Worker {
         };
         // An extent of losers alone has not waited for the bucket so far.
         self.await_bucket_if_large(extent.content.bytes).await?;
-        let (objects, unread) =
-            found::keep(&self.cx, (view.team, job), losers, |_| &me, &Semaphore::new(1)).boxed().await?;
+        let own = Semaphore::new(1);
+        let turns = if extent.content.bytes > LARGE_BYTES { &self.loser_slot } else { &own };
+        let (objects, unread) = found::keep(&self.cx, (view.team, job), losers, |_| &me, turns).boxed().await?;
         let cleared = |found: &Arc<FoundObject>| {
             let (entries, stage) = (vec![Entry::Cleared; found.entries.len()], Stage::Replayed(view.sequence));
             // A retention may be lifted before the loss, so every cutoff from now on judges them. Format 5 can say only the epoch.

@@ -48,6 +48,8 @@ pub struct Worker {
     backlog_slots: BacklogSlots,
     /// For light seals and for heavy ones. Heavy ones that all shared the CPU would all free their tails late.
     seal_slots: [Semaphore; 2],
+    /// For copying the losers of a large extent, which are in memory until they are uploaded.
+    loser_slot: Semaphore,
 }
 
 impl Worker {
@@ -77,6 +79,7 @@ impl Worker {
             stuck: AtomicUsize::new(0),
             backlog_slots: BacklogSlots::new(config.cores, engine.shares().tails),
             seal_slots: [32, config.cores + 1].map(Semaphore::new),
+            loser_slot: Semaphore::new(1),
         }
     }
 

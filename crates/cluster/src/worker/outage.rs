@@ -23,7 +23,7 @@ use crate::{
 /// A bucket that takes longer to answer may be down.
 const PROMPT: Duration = Duration::from_millis(500);
 /// The seal of a larger extent may wait for an upload while it has its tail in use. So it first sees that the bucket takes writes.
-const LARGE_BYTES: u64 = 1 << 20;
+pub(super) const LARGE_BYTES: u64 = 1 << 20;
 
 impl Worker {
     /// Takes on a seal, or leaves it for later. One that frees a tail needs no slot, unless the bucket is in the way.

@@ -18,9 +18,13 @@ fn sealing() -> Config {
 impl World {
     /// So large a span has an extent of its own. That is sealed after the one which the next requests go to.
     async fn save_apart(&self, via: &Machine, span: Version) {
+        self.save_apart_for(TEAM, via, span).await;
+    }
+
+    async fn save_apart_for(&self, team: usize, via: &Machine, span: Version) {
         let spans = vec![span.span_with_long_name(&Default::default(), 2 << 20)];
         let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
-        assert_eq!(self.request((TEAM, via), Class::Ingest, ingest).await, Some(Ok(0)));
+        assert_eq!(self.request((team, via), Class::Ingest, ingest).await, Some(Ok(0)));
     }
 
     async fn replace_the_holders(&self, machines: &[Rc<Machine>]) {
@@ -120,6 +124,35 @@ fn a_large_loser_is_not_read_into_memory_while_the_bucket_takes_no_writes() {
             wait(25_000).await;
         }
         assert!(!is_uploading.load(SeqCst), "the copy has begun");
+        world.bucket.release();
+        world.flush().await;
+    });
+}
+
+#[test]
+fn a_node_copies_one_large_loser_at_a_time() {
+    play_with_ledger_nodes_in(sealing(), async |world, machines| {
+        let (teams, workers) = (6, 3);
+        for _ in 1..teams {
+            world.add_team().await;
+        }
+        let jobs = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::new()));
+        let noted = jobs.clone();
+        world.bucket.hold(move |verb, path| {
+            let is_upload = verb == Verb::Put && path.starts_with("data");
+            // The last eight digits of an object's id tell it from the others of its job.
+            noted.lock().extend(is_upload.then(|| path[path.len() - 32..path.len() - 8].to_owned()));
+            is_upload
+        });
+        for version in [finished(span(1)), span(1)] {
+            for team in 0..teams {
+                world.save_apart_for(team, &machines[3], version).await;
+            }
+            wait(20_000).await;
+        }
+        // Each winner's seal is a job too, and none has been given up yet.
+        let copies = jobs.lock().len().saturating_sub(teams);
+        assert!((1..=workers).contains(&copies), "{copies} copies are under way");
         world.bucket.release();
         world.flush().await;
     });
