@@ -716,6 +716,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [681](bug-681-voter-that-was-away.md) | A voter that had been away got slow updates refused |
 | [682](bug-682-frozen-gateway-commits-twice.md) | A gateway that had frozen committed a request twice |
 | [683](bug-683-copies-pass-the-memory-limit.md) | Copies of kept extents took nodes past their memory limit |
+| [684](bug-684-losers-read-without-a-charge.md) | A seal read its losers' records without a charge |
 | [690](bug-690-answer-whole-and-in-parts.md) | A transcript of OpenAI's Agents SDK had every answer twice |
 | [691](bug-691-reasoning-shown-as-an-answer.md) | A transcript showed a model's reasoning as its answer |
 | [692](bug-692-streamed-call-without-arguments.md) | A transcript invented a call without arguments for each streamed one |
@@ -731,4 +732,4 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages (open) |
 | [703](bug-703-count-reads-every-call-of-a-client.md) | A count of `@call` read every call of Bedrock's, Anthropic's or Gemini's client |
 | [704](bug-704-answer-that-three-spans-record.md) | A transcript doubled an answer that three spans record |
-| [419](bug-419-long-usage-text.md) | A long usage text held a thread |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |

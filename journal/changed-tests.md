@@ -339,3 +339,12 @@ A model that wrote none of them read each change to an existing test, script or 
 | `play_with_a_merge` | It reaches the state that it names. But its tests now always restart the nodes, so none has a leader that saw the merge and the seal itself |
 | `a_seal_that_can_not_read_…`, `an_update_behind_a_rotten_record_stands_…`, the script of bug 532 | As strict or stricter. The second also checks the lost and found |
 | `one_witness_…`, `slewed_clocks_…`, `lose_a_seal_before_its_checkpoint`, the scripts on narrow links and TLS handshakes, the allocator's setting for bug 470, the pinning of pytest | The same faults, limits and assertions |
+
+## The meter of `reservations`
+
+No limit or workload has changed. Neither cause is proved, since each failure was seen once.
+
+| Test | Why | Now |
+|---|---|---|
+| All of them | The meter read the heap, and then the reservations. A tail that was dropped between the two counted as unreserved | It reads the heap again afterwards, and takes the smaller figure |
+| `work_ends_with_its_caller_…` | Under load one search went on for 44 ms of 61, where 3 is usual. The test tries again if a hedge has rebuilt a tail, but looked for that before the nodes were idle | It looks once they are |

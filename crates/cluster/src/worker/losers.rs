@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tidewrack_engine::Class;
+use tidewrack_engine::{Class, Share};
 use tidewrack_index::Tail;
 use tidewrack_spans::SpanKey;
 use tokio::{
@@ -141,6 +141,8 @@ impl Worker {
     /// Those of a batch's spans, if this node can read its record.
     async fn identities(&self, team: TeamId, (id, batch): (u64, u32)) -> Vec<(SpanKey, Version)> {
         let Some(record) = self.replica.record(stream(team, id), batch).await else { return Vec::new() };
+        // Its entries are unpacked, and their names and values read.
+        let _memory = self.cx.engine.charge(Share::Calls, record.len() + 3 * Tail::entry_bytes(&record));
         let read = async move { Tail::identities_of(&record).await.unwrap_or_default() };
         let spans = self.cx.engine.sealing(team).run(read).await;
         spans.into_iter().map(|(key, end, digest)| (key, Version { end, digest })).collect()

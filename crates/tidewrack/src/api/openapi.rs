@@ -1,6 +1,7 @@
 //! `/openapi.json`, generated from the routes and their types.
 
-use axum::{Json, Router, routing::get};
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+use bytes::Bytes;
 use utoipa::{
     IntoParams, OpenApi as _,
     openapi::{
@@ -15,9 +16,10 @@ use super::{Api, ingest, teams::InTeam, types::ErrorReply};
 #[openapi(info(title = "Tidewrack"), components(schemas(ErrorReply)))]
 struct Base;
 
+/// Only its text is kept, which takes far less memory.
 pub fn routes(description: OpenApi) -> Router<Api> {
-    let description = std::sync::Arc::new(description);
-    Router::new().route("/openapi.json", get(async move || Json(description)))
+    let text = Bytes::from(description.to_json().expect("all its keys are strings"));
+    Router::new().route("/openapi.json", get(async move || ([(CONTENT_TYPE, "application/json")], text)))
 }
 
 /// Adds what follows from a route's path: its kind of token and its form of errors.

@@ -221,10 +221,9 @@ impl Trial {
         }
         let left = cpu_of_searches();
         sleep(NOTICED).await;
-        let rebuilds = self.tail_replays().await - replays;
         self.until_idle().await;
         meter::CRAWLING.store(false, Relaxed);
-        (left - before, cpu_of_searches() - left, rebuilds)
+        (left - before, cpu_of_searches() - left, self.tail_replays().await - replays)
     }
 }
 

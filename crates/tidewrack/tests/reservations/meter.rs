@@ -31,8 +31,11 @@ pub fn ignore_this_thread() {
     IS_NODE.set(false);
 }
 
+/// Between two readings, another thread may free memory and give up its reservation, or do the reverse.
 fn unreserved() -> isize {
-    LIVE.load(Relaxed) - ENGINES.get().into_iter().flatten().map(Engine::accounted).sum::<usize>() as isize
+    let before = LIVE.load(Relaxed);
+    let accounted = ENGINES.get().into_iter().flatten().map(Engine::accounted).sum::<usize>();
+    before.min(LIVE.load(Relaxed)) - accounted as isize
 }
 
 fn count(bytes: isize) {
