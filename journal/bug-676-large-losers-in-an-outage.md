@@ -12,6 +12,6 @@
 
 **Turned down.** Taking a seal's slot too. The copy may wait for memory that only other seals can free.
 
-**Cost.** One small write before such a copy, and its seal waits for other teams' copies.
+**Cost.** One small write before such a copy, and its seal waits for other teams' copies. By a reading of the code, a copy that must rebuild a giant tail can wait for memory that those seals hold, until it is given up and tried again.
 
 **Tests.** `a_large_loser_is_not_read_into_memory_…` and `a_node_copies_one_large_loser_…` in the simulation's `losses/losers.rs`.

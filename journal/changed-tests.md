@@ -342,9 +342,12 @@ A model that wrote none of them read each change to an existing test, script or 
 
 ## The meter of `reservations`
 
-No limit or workload has changed. Neither cause is proved, since each failure was seen once.
+No limit or workload has changed. Neither cause is proved.
 
 | Test | Why | Now |
 |---|---|---|
 | All of them | The meter read the heap, and then the reservations. A tail that was dropped between the two counted as unreserved | It reads the heap again afterwards, and takes the smaller figure |
-| `work_ends_with_its_caller_…` | Under load one search went on for 44 ms of 61, where 3 is usual. The test tries again if a hedge has rebuilt a tail, but looked for that before the nodes were idle | It looks once they are |
+| `work_ends_with_its_caller_…` | In 3 of 60 runs on overbooked cores, a search of about 50 ms ran to its end. The test slows only the pools' threads. When those get no core, the event loops take their steps at full speed | It also tries again if over a quarter of the work came in the 100 ms that it allows for noticing, and no more than a quarter later. The sixth try is judged whatever it did, as before |
+
+A model that wrote none of it found the meter only marginally looser. It turned down my first change to the second test, which would have excused rebuilds that began late.
+That had not helped, and nor did waiting for a standby's rebuild to end.

@@ -37,4 +37,6 @@ Nothing counted how often each shrunk path ran.
 | `a_scan_of_a_store_that_takes_seconds_…` | 1 of 40 | It counts all of the nodes' reads as the scan's progress, and they went on after the scan had ended. The refusal came 3 s after the last read before two stray ones | Unchanged, so an unrelated commit can still make it fail. Waiting for merges and for 30 s without caches left such reads in 2 seeds of 6. It needs a count of the request's own reads |
 | `a_large_team_gets_no_more_time_…` | 1 of 41 | With seed 41 the node that was asked read 2,010 pages of its own part until 2.3 s, and refused 3 s later. [The manual](../docs/failures.md#how-soon-a-request-is-refused) allows that, and the test's 5 s do not | Unchanged |
 | `a_long_count_is_answered_beside_the_deletion_…` | With seed 41 | It is expected to fail, and with that seed the count was answered | Unchanged |
+| `one_call_gets_a_tails_hits_…` | With seed 53 | The hits were right, and took up to three calls. Not traced further | Unchanged |
+| `a_snapshot_from_before_the_import_…` | With seed 53 | Its import found nothing to clear, probably since the replay came first | Unchanged |
 | `test_many_clients_can_update_one_span_…` | 1 write of 143 with nodes that run a quarter of the time, and 24 of 94 at a ninth | Its 32 clients [take turns](bug-119-updates-starve.md), so a commit must take under 150 ms. A later 503 is what promise 4 asks for | It has cores of its own |
