@@ -347,7 +347,7 @@ No limit or workload has changed. Neither cause is proved.
 | Test | Why | Now |
 |---|---|---|
 | All of them | The meter read the heap, and then the reservations. A tail that was dropped between the two counted as unreserved | It reads the heap again afterwards, and takes the smaller figure |
-| `work_ends_with_its_caller_…` | In 3 of 60 runs on overbooked cores, a search of about 50 ms ran to its end. The test slows only the pools' threads. When those get no core, the event loops take their steps at full speed | It also tries again if over a quarter of the work came in the 100 ms that it allows for noticing, and no more than a quarter later. The sixth try is judged whatever it did, as before |
+| `work_ends_with_its_caller_…` | On overbooked cores it failed 6 of 84 runs after the other tests, and none of 160 alone. It counts all teams' CPU time, so their nodes' later work is the likely cause | The same test, on new nodes in a process of its own |
 
 A model that wrote none of it found the meter only marginally looser. It turned down my first change to the second test, which would have excused rebuilds that began late.
-That had not helped, and nor did waiting for a standby's rebuild to end.
+That had not helped. Nor did waiting for the pools to rest, or trying again when the event loops had run the search at full speed. Nobody else has read the last change.

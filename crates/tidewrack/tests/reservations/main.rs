@@ -205,9 +205,9 @@ impl Trial {
         sum
     }
 
-    /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, what it took before the nodes could
-    /// know that and after, and how many tails they began to rebuild before.
-    async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, [Duration; 2], u64) {
+    /// Makes a call and leaves it once it has had so much CPU time. Returns what it had by then, what it took afterwards, and how many
+    /// tails the nodes began to rebuild before they could know that.
+    async fn leave(&self, call: &Call, cpu: Duration) -> (Duration, Duration, u64) {
         let (replays, before) = (self.tail_replays().await, cpu_of_searches());
         meter::CRAWLING.store(true, Relaxed);
         let begun = async {
@@ -221,16 +221,24 @@ impl Trial {
         }
         let left = cpu_of_searches();
         sleep(NOTICED).await;
-        let noticed = cpu_of_searches();
         let rebuilds = self.tail_replays().await - replays;
         self.until_idle().await;
         meter::CRAWLING.store(false, Relaxed);
-        (left - before, [noticed - left, cpu_of_searches() - noticed], rebuilds)
+        (left - before, cpu_of_searches() - left, rebuilds)
     }
 }
 
 #[test]
 fn work_ends_with_its_caller_on_every_node() {
+    // It counts the CPU time of all teams, so it takes a process whose nodes have no others.
+    if setting("ON_NEW_NODES", 0) == 0 {
+        let mut alone = std::process::Command::new(std::env::current_exe().unwrap());
+        alone.args(["--exact", "work_ends_with_its_caller_on_every_node", "--nocapture"]).env("ON_NEW_NODES", "1");
+        let output = alone.output().unwrap();
+        let [printed, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+        println!("{printed}{errors}");
+        return assert!(output.status.success() && printed.contains("1 passed"));
+    }
     trial(100, async |trial| {
         let (team, mut spans) = (trial.team().await, Oddity::Trace.spans(5_000_000, &mut trial.rng));
         spans.extend(Oddity::Keys.spans(5_000_000, &mut trial.rng));
@@ -251,16 +259,12 @@ fn work_ends_with_its_caller_on_every_node() {
             // hedge which rebuilds a tail.
             let mut tries = 0;
             let (done, after) = loop {
-                let (done, [unawares, later], rebuilds) = trial.leave(&call, whole / 20).await;
-                // Where the pools' threads get no core, the event loops take their steps, and don't crawl.
-                let (after, has_raced) = (unawares + later, unawares > whole / 4 && later <= whole / 4);
+                let (done, after, rebuilds) = trial.leave(&call, whole / 20).await;
                 tries += 1;
-                if (done <= whole / 4 && rebuilds == 0 && !has_raced) || tries == 6 {
+                if (done <= whole / 4 && rebuilds == 0) || tries == 6 {
                     break (done, after);
                 }
-                println!(
-                    "{what}: left at {done:.0?}, with {rebuilds} rebuilds, and {unawares:.0?} + {later:.0?} came after"
-                );
+                println!("{what}: left at {done:.0?}, with {rebuilds} rebuilds, and {after:.0?} came after");
             };
             judged += 1;
             println!("{what}: {after:.0?} of {whole:.0?} after its caller left at {done:.0?}");
