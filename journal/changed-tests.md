@@ -350,4 +350,4 @@ No limit or workload has changed. Neither cause is proved.
 | `work_ends_with_its_caller_…` | On overbooked cores it failed 6 of 84 runs after the other tests, and none of 160 alone. It counts all teams' CPU time, so their nodes' later work is the likely cause | The same test, on new nodes in a process of its own |
 
 A model that wrote none of it found the meter only marginally looser. It turned down my first change to the second test, which would have excused rebuilds that began late.
-That had not helped. Nor did waiting for the pools to rest, or trying again when the event loops had run the search at full speed. Nobody else has read the last change.
+That had not helped. Nor did waiting for the pools to rest, or trying again when the event loops had run the search at full speed. Another model read the last change, and found it as strict.

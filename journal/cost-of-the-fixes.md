@@ -1,8 +1,10 @@
 # What the fixes since 0.3.0 cost
 
-Release 0.3.0 (`c1d3b2bc`) was timed against four later commits, three runs each. Three of them ran [plain and slowed fleets](#plain-and-slowed-fleets): `91f077c6`, from before the fixes of bugs 414-420, then `0d6f730e`, and last `bd4eb5b2`, 257 commits after the release.
+Release 0.3.0 (`c1d3b2bc`) was timed against five later commits, three runs each. Three of them ran [plain and slowed fleets](#plain-and-slowed-fleets): `91f077c6`, from before the fixes of bugs 414-420, then `0d6f730e`, and `bd4eb5b2`, 257 commits after the release.
 
-**The latest, `bd4eb5b2`, showed neither a cost nor a gain in CPU or searches.** Three runs can't rule out a cost of a few percent, or a much larger one in a burst that overloads the nodes.
+The last, `38d06730`, [took 6% more CPU a MB, and 24% longer to save an annotation](#ingest-bursts-and-one-annotation-at-38d06730).
+
+**`bd4eb5b2` showed neither a cost nor a gain in CPU or searches.** Three runs can't rule out a cost of a few percent, or a much larger one in a burst that overloads the nodes.
 
 - On three plain nodes, acknowledgments and searches were as fast as in 0.3.0. The median CPU a MB was 18.2 ms with `bd4eb5b2` against 18.3. With `0d6f730e` it was 5% higher (18.1 against 17.3 ms), inside the range of 0.3.0's runs.
 - **On six slowed nodes, a burst that overloads them went worse with the fixes in two benchmarks of three.** Its median p99 was 3.2 s with `91f077c6` against 1.4 s, and 4.7 s with `0d6f730e` against 1.6 s, but 2.9 s with `bd4eb5b2` against 3.8 s.
@@ -171,3 +173,38 @@ That run left no figures. Later ones showed two ways to fail, both in 0.3.0 too.
 
 In each slow burst of the second row the test's own process used 6 to 10 s of CPU in place of 3 or 4, and for seconds it sent hardly any request. The likely reason is that its threads contended for Python's lock.
 It shares its core with the store, whose reads then timed out. [The test](changed-tests.md#tests-that-failed-by-chance) now has one thread.
+
+## Ingest, bursts and one annotation at `38d06730`
+
+`38d06730`, 313 commits after the release, was timed against 0.3.0 on three plain nodes. **It used more CPU a MB and took longer to save an annotation, in every run, than any run of 0.3.0.** Neither cost was traced to a fix, though that of bug 511 adds a ledger query to each request for annotations. Three runs give their sizes only roughly.
+
+- The median CPU a MB was 19.1 ms against 18.1, or 6% more. 0.3.0's own runs differ by 11%, and have reached 19.1-21.1 ms in earlier benchmarks.
+- Saving one annotation took a median of 3.2 ms against 2.6, or 24% more.
+- Acknowledgments and the bursts' p99 were as fast as in 0.3.0. The top 20's p50 in the last burst had a median of 80 ms against 52, but one run of 0.3.0 took 79.
+- A top 20 reported about twice the CPU, and more in the first burst. Whether it does more work or counts more of it was not checked.
+
+The machine, builds and order were those of [plain and slowed fleets](#plain-and-slowed-fleets): three runs each, no warm-up, the later harness for both, and data on tmpfs, so fsyncs cost nothing. No run is left out, and none waited over 0.2 s for its host's CPUs.
+The plain fleet's command had `--seconds 70` in place of 90, and no `--finish-merges`, so compare these figures only with each other. The slowed fleet, and so the burst that overloads, was not run.
+
+In its place, a second cluster (`tidewrack up --nodes 3 --latency-ms 30-100 --fail-rate 0.005 --memory-limit 4GiB`) shared six other cores with its store, and had no other load.
+A Python loop on two more cores sent it 1,500 requests to `POST /v1/annotations`, one at a time, to each node in turn, over connections that stayed open. Each saved one annotation on a new trace id without spans. The times include the client's.
+
+A cell has the three runs in their order.
+
+| three plain nodes | 0.3.0 | `38d06730` |
+|---|---|---|
+| **ingest, CPU-ms a MB** | 16.7; 18.1; 18.5 | 18.7; 19.3; 19.1 |
+| acknowledgments' p50, ms | 28; 31; 28 | 29; 30; 30 |
+| their p99, ms | 58; 61; 58 | 57; 58; 58 |
+| their maximum, ms | 450; 400; 350 | 400; 300; 300 |
+| top 20's p99, ms | 176; 178; 180 | 178; 181; 179 |
+| counts' p99, ms | 183; 177; 186 | 189; 181; 181 |
+| top 20's p50 in the last burst, ms | 79; 52; 43 | 75; 84; 80 |
+| mean CPU that a top 20 reported in the first burst, ms | 0.2; 0.2; 0.3 | 0.8; 1.0; 0.9 |
+| in the last | 0.5; 0.8; 0.7 | 1.2; 1.4; 1.4 |
+| refusals of writes and searches | 0; 0; 0 | 0; 0; 0 |
+| **saving one annotation: p50, ms** | 2.33; 2.58; 2.64 | 3.31; 2.91; 3.20 |
+| its p99, ms | 9.5; 9.8; 4.8 | 9.6; 9.5; 10.3 |
+| its maximum, ms | 12.8; 14.0; 10.8 | 11.4; 10.7; 14.0 |
+
+Each run took in 45 MB/s, accounted for every acknowledged span, and checked 571-573 of its 2,529 answers. No search failed, and no checked answer was wrong.
