@@ -40,7 +40,7 @@ The command still decides everything and asks for one object at a time. A job in
 
 ## Not reading what is kept
 
-[Bug 95](bug-95-decayed-backup.md) was that a run trusted a copy that had decayed, and its fix was to read everything. Cost that follows what is new can't keep that whole. Now each run leaves a record of what it saw whole, with
+[Bug 95](bugs/bug-95-decayed-backup.md) was that a run trusted a copy that had decayed, and its fix was to read everything. Cost that follows what is new can't keep that whole. Now each run leaves a record of what it saw whole, with
 each object's ETag, length and date. One listing then finds whatever is missing or was written since. For silent decay each run reads 1 GiB again, the longest unseen first, and its report says how old the rest is.
 So a small backup behaves as before, and `--recheck all` does for any.
 

@@ -40,7 +40,7 @@ Three ways to lose data were reproduced. All came from trusting what a run had n
 | A failed run destroyed the only checkpoint | An unchanged source has the same checkpoint number, and that name was written over | A backup numbers its checkpoints itself, and creates each once |
 
 Reading every object on every run would also have mended the second, and would find later decay. It would read 70 TB a night at the
-target's size, so that was left to `restore` without `--yes`, until [a bug](bug-95-decayed-backup.md) showed the price. One record for all groups would make a run atomic, but teams stand
+target's size, so that was left to `restore` without `--yes`, until [a bug](bugs/bug-95-decayed-backup.md) showed the price. One record for all groups would make a run atomic, but teams stand
 alone, so a mix of two runs is as whole.
 
 The own numbers also settle two runs at once: only one can create the next. The loser has deleted nothing, and the winner deletes only

@@ -103,12 +103,12 @@ The rest are as strict as before, or stricter.
 | A full link on thirty nodes | Its runtime is seeded. For a time CI let it miss its limits | CI requires it again, with the same limits and the seed that missed them. Other orders of waking are no longer tried |
 | `contract/memory.rs`, `restores/copies.rs`, `gathered.rs`, `room.rs` | More cases and assertions | The old ones are among them, or implied by them |
 | `losses/folders.rs` | The file `probe` may change in a power cut | It holds no data |
-| `notes.rs` | Writers are ordered by receipts | That is the fix of [bug 149](bug-149-timed-out-version-after-a-loss.md), and the order is asserted exactly |
+| `notes.rs` | Writers are ordered by receipts | That is the fix of [bug 149](bugs/bug-149-timed-out-version-after-a-loss.md), and the order is asserted exactly |
 | `restraint` | A burst of 600 is two teams', and a flood rests only if it slows others | [Overload](../docs/overload.md#how-a-node-shares-itself) states both, and new tests assert the other cases |
 | The oracle's escapes | A call's string has one level fewer left | The [query language](../docs/query-language.md#mixed-fields) counts levels from the whole value. A test with fixed answers has eight levels and nine |
 | The oracle's `@tool` | It takes a tool span's `input` and `output` | An alias stands for the field of its own name. The oracle had copied the product's mistake |
 | The history check | Rejected spans and hidden old ones are allowed | Only for the new team with a retention, and within bounds. For the others both still fail the run |
-| `the_report_counts_the_batches_that_were_left_out_…` | 2 batches in place of 3 | Since [bug 245](bug-245-deleted-text-beside-left-out-spans.md) the third is sealed. The spans that remain are asserted as before |
+| `the_report_counts_the_batches_that_were_left_out_…` | 2 batches in place of 3 | Since [bug 245](bugs/bug-245-deleted-text-beside-left-out-spans.md) the third is sealed. The spans that remain are asserted as before |
 | `a_removal_whose_reply_is_lost_…` | Its proxy lets a 412 pass | That reply changes nothing, and the deletion's own is still cut |
 
 ## The last fixes
@@ -117,7 +117,7 @@ A model tester that wrote none of these read them.
 
 | Test | Verdict |
 |---|---|
-| `a_power_cut_takes_no_ledger_node_…` | Weaker: its case of one lost holder is now expected to fail, since [bug 270](bug-270-receipt-on-a-fill-in.md)'s fix reopened bug 193. It fails at the report's warning, before it compares the spans |
+| `a_power_cut_takes_no_ledger_node_…` | Weaker: its case of one lost holder is now expected to fail, since [bug 270](bugs/bug-270-receipt-on-a-fill-in.md)'s fix reopened bug 193. It fails at the report's warning, before it compares the spans |
 | `retention/skew.rs` | Stricter: the refusal is now required |
 | `watched` in `bucket/tests.rs`, and the helpers of `test_upgrade.py` | Only the setup changed |
 
@@ -214,8 +214,8 @@ The limit of 600 now holds for the first such stretch that no failure is in or j
 
 | Test | Why it changed | Now |
 |---|---|---|
-| `one_witness_whose_clock_runs_ahead_gets_no_update_refused` | What it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) | It asks for the opposite, as `one_witness_that_has_counted_more_…`. The refusal is open again as bug 543 |
-| `an_update_whose_writer_dies_…` | It allowed a second commit ([bug 656](bug-656-follower-gets-a-rewritten-request.md)) | It forbids that. Its demand for a 200 is now a test of its own, expected to fail as bug 407, and so is that bug's script |
+| `one_witness_whose_clock_runs_ahead_gets_no_update_refused` | What it asked for loses updates ([bug 657](bugs/bug-657-frozen-witnesses.md)) | It asks for the opposite, as `one_witness_that_has_counted_more_…`. The refusal is open again as bug 543 |
+| `an_update_whose_writer_dies_…` | It allowed a second commit ([bug 656](bugs/bug-656-follower-gets-a-rewritten-request.md)) | It forbids that. Its demand for a 200 is now a test of its own, expected to fail as bug 407, and so is that bug's script |
 
 ### Floods
 
@@ -273,7 +273,7 @@ A model that wrote none of them read the changes to existing tests, scripts and 
 
 | Test | What it no longer shows | Justified? |
 |---|---|---|
-| `one_witness_whose_clock_runs_ahead_…` | It is reversed, and requires the refusal that it forbade. Its witness is 100 ms late in place of 200, so nothing shows one that is too late to be heard. The expected failure of bug 543 moves both other clocks, not one | Yes: what it asked for loses updates ([bug 657](bug-657-frozen-witnesses.md)) |
+| `one_witness_whose_clock_runs_ahead_…` | It is reversed, and requires the refusal that it forbade. Its witness is 100 ms late in place of 200, so nothing shows one that is too late to be heard. The expected failure of bug 543 moves both other clocks, not one | Yes: what it asked for loses updates ([bug 657](bugs/bug-657-frozen-witnesses.md)) |
 | The script `lost_segment_of_format_5_blocks_its_team` | It was deleted for two unit tests, and came back after this review | Yes, as `never` |
 | `the_nodes_own_looks_do_not_keep_a_tiny_store_…` | It wanted fewer refused reads than served ones. It now wants a tenth of the store's room left, and bounds no refusals. The fix of bug 560 missed the old bound in 5 of 24 runs | Yes: 21 of 24 runs missed it without any outage, and the new bound fails without the fix |
 | `work_that_is_repeated_keeps_off_…` | A first step must stay on the event loop in one of 10,000 tries, in place of the only one. A repeated step must now keep off it 20 times | In part. It failed 3 of 200 runs by chance, but a few tries would do |

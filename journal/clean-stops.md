@@ -2,7 +2,7 @@
 
 ## The problem
 
-An old disk looks like a current one, so four of five voters waited for the fifth even after a clean stop of all ([bug 20](bug-20-four-of-five.md)). With 45 voters, and one machine in a hundred
+An old disk looks like a current one, so four of five voters waited for the fifth even after a clean stop of all ([bug 20](bugs/bug-20-four-of-five.md)). With 45 voters, and one machine in a hundred
 not coming back, some group would wait after 36% of full stops. And nothing told an operator whether a node could stop now. Two people, or a person and a script, could each see a healthy cluster and stop a node.
 
 ## Knowing that a disk is current
@@ -38,7 +38,7 @@ This is an argument and a simulation, not a proof.
 | A backup of the bucket from before the stop | It lacks the stop's record |
 | A majority whose loss was accepted starts again | The record has the last epoch that was claimed. Without that, tokens would have removed a guard: such a majority used to wait for the others |
 
-**What it can't see:** a disk from one stop together with a copy of the bucket that was made during that same stop, [unless a start on the other copy could write to both](bug-338-old-folder-after-a-move.md).
+**What it can't see:** a disk from one stop together with a copy of the bucket that was made during that same stop, [unless a start on the other copy could write to both](bugs/bug-338-old-folder-after-a-move.md).
 
 ## May it stop?
 

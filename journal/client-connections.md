@@ -75,7 +75,7 @@ any permit. The service is one unary call, so its framing is a hundred lines her
 
 HTTP/2 lets each waiting request send one window of data that nobody has reserved, and the door lets about a thousand wait. So the
 window follows the memory limit, from 64 KiB at 1 GiB. On loopback a 20 MB span then took 93 to 471 ms over gRPC and 88 to 118 ms over
-HTTP/1. On a real network a stream gets one window for each round trip, so a large body [gets a wider one](bug-75-grpc-window-too-narrow.md).
+HTTP/1. On a real network a stream gets one window for each round trip, so a large body [gets a wider one](bugs/bug-75-grpc-window-too-narrow.md).
 
 ## The limits in 0.3.0
 

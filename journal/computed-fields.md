@@ -26,13 +26,13 @@ The SDKs' sources gave the rules.
 
 - LangSmith sends a prompt template as the operation `chat`, and a retriever as `embeddings`. So a framework's own kind goes before GenAI's.
 - MLflow sends every value as JSON, so kinds and models are in quotes. It and Langfuse put both counts in one JSON text, and name a tool only in the span's name.
-- Operation names are open, and the custom ones that were found are of both sorts: `execute_task`, `agent_step` and `goto` are no calls, `acompletion` and `llm_request` are. An unlisted one is a call only if a model answered it ([bug 356](bug-356-missed-calls.md)).
+- Operation names are open, and the custom ones that were found are of both sorts: `execute_task`, `agent_step` and `goto` are no calls, `acompletion` and `llm_request` are. An unlisted one is a call only if a model answered it ([bug 356](bugs/bug-356-missed-calls.md)).
 - A model alone proves nothing, since an agent's span may be labelled with it. A failed call has no tokens, though, so a name such as `chat` also counts.
 - Nothing marks a log record once it is a span. No duration is not enough, since a sender with a coarse clock has such calls, so it also takes a record's name or keys.
 - ADK 1.18 has only `call_llm`. 1.26, and 2.17 with its first schema, repeat it on a `generate_content` inside. 2.17 by default has only the latter. The first guess was to list `call_llm` as a
   wrapper, which loses every call of 1.18, and nothing on it tells the versions apart. The inner span mostly tells: only the second schema gives it `gen_ai.provider.name`, and only 2.x the model that answered.
 
-What one span cannot tell is [left to the search](bug-358-calls-recorded-twice.md).
+What one span cannot tell is [left to the search](bugs/bug-358-calls-recorded-twice.md).
 
 ## Answering without a new format
 

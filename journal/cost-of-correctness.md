@@ -107,8 +107,8 @@ Each search gave the same total and the same hits in the same order all 36 times
 
 ## What this does and doesn't show
 
-- The likely causes are the [matcher that can pause](bug-30-pattern-steps.md), and the further searches of a page by trace, for [tied starts](bug-106-paging-stops-at-tied-starts.md) and
-  for [expiry](bug-06-expiry-repeats-traces.md). Nothing was profiled, and no commit between the two was timed.
+- The likely causes are the [matcher that can pause](bugs/bug-30-pattern-steps.md), and the further searches of a page by trace, for [tied starts](bugs/bug-106-paging-stops-at-tied-starts.md) and
+  for [expiry](bugs/bug-06-expiry-repeats-traces.md). Nothing was profiled, and no commit between the two was timed.
 - The pattern with a word and `@tool` are 8% and 13% slower by their medians, and the inner literal is 19% faster, but their ranges overlap. One commit's runs differ by up to 72% there.
 - `cpu_ms` came in whole milliseconds, and a page of every trace costs less than two. So that row's ratio means little.
 - The machine's cores waited for the host's for 1.4, 5.5 and 1.9 s *before*, and 1.5, 5.1 and 12.6 s *after*. The last of those runs has the worst acknowledgments.

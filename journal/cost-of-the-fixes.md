@@ -13,8 +13,8 @@ The last, `38d06730`, [took 6% more CPU a MB, and 24% longer to save an annotati
 - The small bursts' median p99 on those nodes was 234 ms with `bd4eb5b2` against 229, 243 ms with `0d6f730e` against 217, and 232 ms with `91f077c6` against 230. No search failed in any run, and no checked answer was wrong.
 - **Not timed:** counts by `@call`, updates with equal ends, limited teams and TLS handshakes. Flushes and freezes were timed only at `cfaa5471`.
 
-The earliest commit, `cfaa5471`, is 57 commits after the release. The sections before "Plain and slowed fleets" are about it. The fixes that might cost speed were those of bugs [301](bug-301-one-process-two-voters.md), [302](bug-302-emptied-folder.md),
-[303](bug-303-sealing-into-a-replica.md), [312](bug-312-write-from-before-a-pause.md), [413](bug-413-refused-after-the-work.md) and [417](bug-417-backlog-of-writes.md). They were not timed apart.
+The earliest commit, `cfaa5471`, is 57 commits after the release. The sections before "Plain and slowed fleets" are about it. The fixes that might cost speed were those of bugs [301](bugs/bug-301-one-process-two-voters.md), [302](bugs/bug-302-emptied-folder.md),
+[303](bugs/bug-303-sealing-into-a-replica.md), [312](bugs/bug-312-write-from-before-a-pause.md), [413](bugs/bug-413-refused-after-the-work.md) and [417](bugs/bug-417-backlog-of-writes.md). They were not timed apart.
 
 - At 135 MB/s, the writes' p99 25-35 s after a freeze fell from 34-40 s to 92-117 ms. At 100 MB/s both builds had recovered by then.
 - No cost showed in CPU, acknowledgments or bursts. One of a few percent would not: a build's CPU differed by 15-40% between its own runs, and rose with what the host took.
@@ -141,7 +141,7 @@ In the third, no write was refused in either cluster. The slowed nodes' acknowle
 
 ## Why the large burst is refused sooner
 
-**A team that is [given a door of its own](bug-416-doors-apart.md) is refused at a burst that is about a tenth smaller.** That was not mended.
+**A team that is [given a door of its own](bugs/bug-416-doors-apart.md) is refused at a burst that is about a tenth smaller.** That was not mended.
 
 Three nodes of two cores lost half of their time, and took in 45 MB/s, while compilers ran on other cores. Half of each burst was one team's. One build had a switch for each fix that touches the scheduler, and the switches
 changed between the bursts of one cluster. *Worth* is the CPU that a burst's answers report, in seconds. It grows with the corpus and varies with merges, and the p99 follows it more than any switch.
@@ -156,7 +156,7 @@ Those are two clusters with sixteen bursts of 1,100-1,150 searches each, less th
 In the first cluster, eight bursts with all fixes had a mean p99 of 2.7 s, and eight with none 2.8 s. In the second, the median p99 was 3.2 s with all, and 2.4 s without that of bug 416.
 
 By the code, a common door works out a team's wait from all teams' departures, so it expects half of what the large team will wait. It also has places for all teams' rate. A door of its own has neither, and refuses sooner.
-Refused clients then stay away for a second or more. The searchers' [lines](bug-413-refused-after-the-work.md) made under a tenth of the refusals, and none in the two bursts that had fewest.
+Refused clients then stay away for a second or more. The searchers' [lines](bugs/bug-413-refused-after-the-work.md) made under a tenth of the refusals, and none in the two bursts that had fewest.
 
 Setting no team apart beside a crowd would undo that. It would also let one team narrow the door for the others in an incident, which is bug 416 again. That was not built. `91f077c6` has no such doors, so its refusals are not explained; its three runs are within the range of 0.3.0's.
 

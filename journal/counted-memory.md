@@ -53,4 +53,4 @@ and counts its copy. That was not measured.
 ## Deleted ids
 
 A team with at least an equal share of the memory for deleted ids is refused once that is full, so its limit depends on other teams.
-A limit by its own use alone would either be that equal share at all times, which refuses more, or not bound the sum. Only [keeping the ids in the bucket](bug-88-deleted-ids.md) removes the cause, and the refusal now passes.
+A limit by its own use alone would either be that equal share at all times, which refuses more, or not bound the sum. Only [keeping the ids in the bucket](bugs/bug-88-deleted-ids.md) removes the cause, and the refusal now passes.

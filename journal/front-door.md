@@ -15,12 +15,12 @@ A node that listened off loopback without a certificate logged one line and serv
 | Chosen: refuse to start, unless told to or unless spans cross that private network in clear already | |
 
 The last is judged by `--store-url`: `http://` to another machine is something that the operator typed, and the test store has no TLS. A cluster on S3 always has to choose.
-That let keys go in clear too, so the exception was [removed](bug-382-plaintext-without-the-option.md).
+That let keys go in clear too, so the exception was [removed](bugs/bug-382-plaintext-without-the-option.md).
 
 ## A key's scope
 
 `key create` made a key that reads and deletes unless told otherwise, and most keys go to agents that only send. With `write` as the default, a script that wants to read would
-get a key that fails later and elsewhere. So the option is required, and such a script stops at the line to change. [So does the API](bug-383-unsafe-defaults.md). A team's first key has full scope.
+get a key that fails later and elsewhere. So the option is required, and such a script stops at the line to change. [So does the API](bugs/bug-383-unsafe-defaults.md). A team's first key has full scope.
 
 ## Health over gRPC
 

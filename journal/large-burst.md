@@ -79,7 +79,7 @@ So a flood's gap was mostly in the measure, and a freeze's is real. The nodes us
 
 ## Starved nodes
 
-[Bug 88's test](bug-88-starved-nodes.md) ran once with each door, side by side. Such nodes measure their own speed at 0.03-0.08.
+[Bug 88's test](bugs/bug-88-starved-nodes.md) ran once with each door, side by side. Such nodes measure their own speed at 0.03-0.08.
 
 | the door for writes | saved from 24 connections | from 200 |
 |---|---|---|

@@ -3,8 +3,8 @@
 **The problem.** A span's bytes are on one majority, and its commit on another. Once the second is lost, a failed request can look exactly like an acknowledged one. 0.2.0 kept such batches, its *strays*, in the
 journals, and gave each a verdict: save it, or drop it. The verdict took a *missing* receipt as proof of failure, if few enough holders were lost. But missing records are just what a loss makes.
 
-**How we knew.** Eighteen bugs descended from the fix of [bug 102](bug-102-holders-spans-dropped.md), most of them made by the fix before. Two could not both be closed: trusting that proof dropped an acknowledged request
-([270](bug-270-receipt-on-a-fill-in.md)), and distrusting it let a failed version stand ([193](bug-193-paused-gateways-version-after-a-loss.md)). A review then showed 193 with one machine of five lost:
+**How we knew.** Eighteen bugs descended from the fix of [bug 102](bugs/bug-102-holders-spans-dropped.md), most of them made by the fix before. Two could not both be closed: trusting that proof dropped an acknowledged request
+([270](bugs/bug-270-receipt-on-a-fill-in.md)), and distrusting it let a failed version stand ([193](bugs/bug-193-paused-gateways-version-after-a-loss.md)). A review then showed 193 with one machine of five lost:
 a version that had got a 412 replaced the acknowledged one in 3 of 4 runs, though four voters' logs said which was committed.
 
 **The design.** A wrong verdict hurt because it destroyed the other copy. Now the verdict only chooses between *saved* and *listed* (`found/sift.rs`), and both are in the bucket before any holder lets go.

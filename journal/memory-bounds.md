@@ -42,7 +42,7 @@ were three times their share, from a rule in the write path that had nothing to 
 
 Marks and deleted ids are in shared pages of 256 entries, since the ledger is cloned for each snapshot and view, and a B-tree
 was copied whole. Deleted ids can't be forgotten, or a late retry would revive a trace. So they have a bound, and near it
-they [move to the bucket](bug-88-deleted-ids.md).
+they [move to the bucket](bugs/bug-88-deleted-ids.md).
 
 ## Text of distinct words
 
@@ -163,4 +163,4 @@ fifths at 1 GiB. It waited for the merge, the tails filled, and writes crowded t
 aside, for up to 120 s, and it keeps its memory meanwhile.
 
 Merges now go on while such a seal waits. Three runs then loaded their 4 GB in 20-32 s. Smaller tails or smaller merges would also do,
-but would cost bytes stored at all times, to prevent a wait that needs both at once. Seals have since come to [borrow the memory](bug-81-seals-behind-merges.md), which `a_seal_does_not_wait_for_a_merge_…` in the simulation tests.
+but would cost bytes stored at all times, to prevent a wait that needs both at once. Seals have since come to [borrow the memory](bugs/bug-81-seals-behind-merges.md), which `a_seal_does_not_wait_for_a_merge_…` in the simulation tests.

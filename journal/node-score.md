@@ -29,7 +29,7 @@ Paths are in `crates/cluster/src`. Tests are the simulation's scenarios unless t
 | No bucket, no permission, failing uploads, short answers | `members/health.rs` | five `sickness::…_stands_aside`, `a_node_without_the_bucket_still_counts_toward_the_majority`, `a_bucket_that_fails_most_requests_of_all_makes_no_node_sick`, two `stalls::an_extent_is_sealed_though_…` | **stays** |
 | A hung disk | the same, and `health/probe.rs` | `sickness::a_node_whose_disk_hangs_stands_aside` | **stays** |
 | Links that drop large packets | the same | two `sickness::…_withdraw(s)` | **stays** |
-| A full disk, a taken name, a copy of the bucket | the same | those of bugs [39](bug-39-full-node-stays-ready.md), [98](bug-98-two-machines-of-one-name.md) and [125](bug-125-copy-of-the-bucket.md) | **stays** |
+| A full disk, a taken name, a copy of the bucket | the same | those of bugs [39](bugs/bug-39-full-node-stays-ready.md), [98](bugs/bug-98-two-machines-of-one-name.md) and [125](bugs/bug-125-copy-of-the-bucket.md) | **stays** |
 | A starved node turns unready and stops leading | `Test::Cpu` there | `sickness::a_node_that_is_starved_of_cpu_stands_aside`, `…_lucky_moments_of_starved_peers`, `a_fault_that_all_share_makes_no_node_sick` | the weight |
 | A writer that lags rests, a tenth of all at most | `members/lag.rs`, `leader.rs` | one unit test | the weight |
 | A busy writer sheds a team; leading counts as load | `members/load.rs`, `write/balance.rs` | one unit test | bounded homes |
@@ -41,7 +41,7 @@ Paths are in `crates/cluster/src`. Tests are the simulation's scenarios unless t
 | A starved node allows its peers a longer silence | `mesh/src/net/starvation.rs` | `test_starved_nodes_do_not_take_each_other_for_dead` in `faults/` | **stays** for now |
 
 What stays is about being unable to work. A node without the bucket has a short queue and a fast CPU, so any score of speed would send it *more*. `setbacks.rs` judges no node at all: it is a lane's back-off.
-The trial of starvation is needed by *idle* nodes, which have no real work to judge by ([bug 88](bug-88-starved-nodes.md#a-second-cause)). So about 420 lines can go, not 1,000. The scenarios of `placement` hold zones and roles, and none is about speed.
+The trial of starvation is needed by *idle* nodes, which have no real work to judge by ([bug 88](bugs/bug-88-starved-nodes.md#a-second-cause)). So about 420 lines can go, not 1,000. The scenarios of `placement` hold zones and roles, and none is about speed.
 
 **What a slow node costs in each role:**
 

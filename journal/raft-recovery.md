@@ -48,14 +48,14 @@ Changes of voters are followed by the same survey: a joint membership must pass 
 pointer to where the group went. A founder's first state is saved with no log file, so it counts as lost. Founding again after
 a wipe is then just the oldest possible disk, and only a group in which every founder answers with nothing more starts afresh.
 
-A previous life that still runs elsewhere is fenced off in the same round ([bug 98](bug-98-two-machines-of-one-name.md)).
+A previous life that still runs elsewhere is fenced off in the same round ([bug 98](bugs/bug-98-two-machines-of-one-name.md)).
 
 This is an argument and a simulation, not a proof.
 
 ## What it can't see
 
 A majority of a present or former voter set that forgets together, as a lone voter does by itself. The bucket now shows most such cases
-([bug 19](bug-19-old-disks-believed.md)). Four of five at first went on 10 s after a power cut, which lost spans ([bug 20](bug-20-four-of-five.md)).
+([bug 19](bugs/bug-19-old-disks-believed.md)). Four of five at first went on 10 s after a power cut, which lost spans ([bug 20](bugs/bug-20-four-of-five.md)).
 
 ## Options
 

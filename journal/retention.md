@@ -17,7 +17,7 @@ A plain median is not enough when a node is down: of two readings, neither is a 
 only to a time that most clocks have reached, and falls only to one that most have not passed. With one of three down and another
 wrong, it stands still. Setting a retention is refused then, because a cutoff that starts a day late takes a day to catch up.
 
-The limit of twice real time stays. Clocks that follow one time server go wrong together, and no vote notices that. Only [a stop](bug-93-expired-during-a-stop.md) is made up for at once.
+The limit of twice real time stays. Clocks that follow one time server go wrong together, and no vote notices that. Only [a stop](bugs/bug-93-expired-during-a-stop.md) is made up for at once.
 
 ## A cutoff that moves back
 

@@ -55,5 +55,5 @@ parts are smaller and each visits every row. The largest peak was 603 MiB, with 
 - Spans with the very same start time can't be parted by a window. Their keys are still paged, at the old cost.
 - Each part of a `TRACE(...)` visits all rows of the sources, so millions of traces still cost more than in proportion.
 - A first step is not cut up ahead of time. If a segment is merged away before a long one reaches it, that step is taken again. Searchers
-  count their smallest sources first to make this rare. A deletion together with a move starts the request again, with [some of its work kept](bug-87-count-starts-again.md).
+  count their smallest sources first to make this rare. A deletion together with a move starts the request again, with [some of its work kept](bugs/bug-87-count-starts-again.md).
 - The pace that refuses a scan early is judged for each step and for each set of windows, not over all the scans of one request.

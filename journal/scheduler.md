@@ -223,7 +223,7 @@ So are all writes while searches are rare, since only quick searches raise a lim
 | **the first cut to two** | 1.23-1.44x | 445-595 |
 
 The fault test's own two rounds then gave 1.7x and 1.4x. It had also passed before the change, at 2.0x and 1.4x.
-In a whole run of CI it then failed, with 1.8, 2.4, 1.4, 1.7 and 2.0x. So that did not cure it. [Bug 418](bug-418-floods-of-writes.md) has what followed.
+In a whole run of CI it then failed, with 1.8, 2.4, 1.4, 1.7 and 2.0x. So that did not cure it. [Bug 418](bugs/bug-418-floods-of-writes.md) has what followed.
 
 ## Starved nodes
 
@@ -235,7 +235,7 @@ Short time slices cost something here: with the kernel's usual ones they saved 1
 
 Those runs left the loop in charge for a second after each 50 ms of stall. It is now the square of the number of such ticks, since a busy loop can itself keep a thread from its core for one.
 
-From 200 connections such nodes still save next to nothing ([bug 88](bug-88-starved-nodes.md)).
+From 200 connections such nodes still save next to nothing ([bug 88](bugs/bug-88-starved-nodes.md)).
 
 ## Is the door what makes a large burst slow?
 

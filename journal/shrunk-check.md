@@ -39,4 +39,4 @@ Nothing counted how often each shrunk path ran.
 | `a_long_count_is_answered_beside_the_deletion_…` | With seed 41 | It is expected to fail, and with that seed the count was answered | Unchanged |
 | `one_call_gets_a_tails_hits_…` | With seed 53 | The hits were right, and took up to three calls. Not traced further | Unchanged |
 | `a_snapshot_from_before_the_import_…` | With seed 53 | Its import found nothing to clear, probably since the replay came first | Unchanged |
-| `test_many_clients_can_update_one_span_…` | 1 write of 143 with nodes that run a quarter of the time, and 24 of 94 at a ninth | Its 32 clients [take turns](bug-119-updates-starve.md), so a commit must take under 150 ms. A later 503 is what promise 4 asks for | It has cores of its own |
+| `test_many_clients_can_update_one_span_…` | 1 write of 143 with nodes that run a quarter of the time, and 24 of 94 at a ninth | Its 32 clients [take turns](bugs/bug-119-updates-starve.md), so a commit must take under 150 ms. A later 503 is what promise 4 asks for | It has cores of its own |

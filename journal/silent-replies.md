@@ -18,5 +18,5 @@ Scaling it was rejected, since a span comes back as it was sent. Warning of ever
 ## Deleting a trace that is not there
 
 The command said "Deleted." for a mistyped id or another team's key, and the trace stayed. A 404 would be wrong: the id is still barred, and a repeated request must succeed.
-So the reply says how many spans there were. They are counted first, by a search. A deletion [needs no bucket](bug-60-deletion-without-bucket.md), so it waits 2 s for that, or 0.5 s while the bucket is silent, and then says `null`.
+So the reply says how many spans there were. They are counted first, by a search. A deletion [needs no bucket](bugs/bug-60-deletion-without-bucket.md), so it waits 2 s for that, or 0.5 s while the bucket is silent, and then says `null`.
 Each deletion thus costs a search of one trace.

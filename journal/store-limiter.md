@@ -5,7 +5,7 @@ It is `engine/src/store/throttle/`. *Today* means 0.2.0. The results up to [the 
 ## The problem
 
 Three controllers limit a node's reads: a window for a store that refuses, a second for answers that come late, and a price for new searches. They have 745 lines and 39 constants.
-The second guesses from latency alone whether reads queue, and a wrong guess shuts the door. That is [bug 168](bug-168-slow-store-taken-for-a-full-link.md).
+The second guesses from latency alone whether reads queue, and a wrong guess shuts the door. That is [bug 168](bugs/bug-168-slow-store-taken-for-a-full-link.md).
 Three earlier attempts changed the guess, and each broke another case.
 
 ## What tells a full link from a slow store

@@ -19,7 +19,7 @@ though, so `a_part_that_was_written_twice_…` in `losses/versions.rs` stages it
 
 ## Seed 235: a node whose clock was a year ahead refused a team's requests for minutes
 
-As old as the fix of [bug 247](bug-247-bucket-clock-behind-after-a-stop.md). Of the three nodes that were left, one had the right time, one a steady clock that was 780 s ahead, and one a clock that was a year ahead.
+As old as the fix of [bug 247](bugs/bug-247-bucket-clock-behind-after-a-stop.md). Of the three nodes that were left, one had the right time, one a steady clock that was 780 s ahead, and one a clock that was a year ahead.
 
 **Cause.** The middle clock and the bucket's left the cutoff in doubt for spans that were within 13 minutes of expiring, which is as designed. But the third node's own clock made every span seem overdue.
 So it waited for the cutoff on each request, and `Views::caught_up` refused whenever that was behind, whatever the request's spans were.

@@ -37,7 +37,7 @@ Sweeps list the versions too, which finds what a crash between the two steps lef
 The team's deletions stay pending, or all teams' if the listing is refused. The status, a gauge and the log say which permission is lacking. Sweeps then repeat after 30 times their own length, and stop at a
 team's first refusal. So a small bucket notices a new permission within seconds, and a large one within the usual hour.
 
-[Bug 411](bug-411-locked-versions-keep-deletions-pending.md) has since narrowed which deletions wait, and a sweep no longer stops at a first refusal.
+[Bug 411](bugs/bug-411-locked-versions-keep-deletions-pending.md) has since narrowed which deletions wait, and a sweep no longer stops at a first refusal.
 
 ## Tests
 

@@ -125,4 +125,4 @@ A rebuild was a task that nothing stopped, on the belief that a tail can't be le
 So a hedge of a writer that was only late left a whole rebuild behind, as a search. Now it is dropped with its caller, and the next goes on from there.
 With four copies of `work_ends_with_its_caller_on_every_node` on two cores, 1 run of 20 failed before and none of 20 after, which is too few to prove the cause.
 
-It failed again later, for [another cause](bug-527-work-outlives-its-caller.md).
+It failed again later, for [another cause](bugs/bug-527-work-outlives-its-caller.md).

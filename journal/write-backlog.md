@@ -2,7 +2,7 @@
 
 ## The problem
 
-[Bug 81](bug-81-seals-behind-merges.md) left a backlog that outlasted its cause, on nodes that were not full. The write path had gathered patches for it. A refused part spilled to the next writer, a measure of *pressure* decided
+[Bug 81](bugs/bug-81-seals-behind-merges.md) left a backlog that outlasted its cause, on nodes that were not full. The write path had gathered patches for it. A refused part spilled to the next writer, a measure of *pressure* decided
 whether it might, and the same measure filtered what the door was told of the writers' waits. With the [scheduler](scheduler.md) in place, which of them still did anything?
 
 ## What a backlog looks like now

@@ -1,5 +1,5 @@
 """Promised (CONTRACT.md): a limit admits 120% "plus one request". docs/teams.md: downloads are slowed "all but one".
-journal/bug-390: "A lone download never is." An idle team with a small limit reads one trace that has a large span.
+journal/bugs/bug-390: "A lone download never is." An idle team with a small limit reads one trace that has a large span.
 
 What goes wrong: the work before the first part fills the minute, so no stream is the one that may go on. It gets a
 part each 5 s for a minute.

@@ -1,5 +1,5 @@
 """Promised (docs/sending-traces.md): a span past the retention is rejected, and the rest of its request is saved.
-journal/bug-591 names only flushes as the cost of a lost segment that has expired in a stop.
+journal/bugs/bug-591 names only flushes as the cost of a lost segment that has expired in a stop.
 
 A segment is lost, and expires while the cluster is stopped. The date is right. A client sends one of its spans again,
 beside a new one.

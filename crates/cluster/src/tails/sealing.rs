@@ -1,7 +1,7 @@
 //! Keeps writing and sealing from taking turns when the tails' memory is short.
 //!
 //! Most of a retired tail's time goes on waits for its last commits and for the store. Writes that stopped for those would leave the cores
-//! idle, and those commits may themselves wait for parts that another full writer has stopped. See `journal/bug-417-backlog-of-writes.md`.
+//! idle, and those commits may themselves wait for parts that another full writer has stopped. See `journal/bugs/bug-417-backlog-of-writes.md`.
 
 use tokio::time::sleep;
 

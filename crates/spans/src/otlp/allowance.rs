@@ -8,9 +8,9 @@ const FREE_NAMES: u64 = 16 << 20;
 pub const FREE_RESOURCE_BYTES: usize = 1024;
 /// How many bytes of names and shared resources each byte of a request pays for.
 pub const REPEATS: usize = 4;
-/// What a node of the least memory limit can spare for one request. See `journal/bug-34-names-of-one-span.md`.
+/// What a node of the least memory limit can spare for one request. See `journal/bugs/bug-34-names-of-one-span.md`.
 const MEMORY: u64 = 880 << 20;
-/// What indexing takes for each key, beside its name. See `journal/bug-376-span-that-can-never-be-indexed.md`.
+/// What indexing takes for each key, beside its name. See `journal/bugs/bug-376-span-that-can-never-be-indexed.md`.
 const KEY_BYTES: u64 = 36;
 
 /// What is left of the limits. Spans that were saved have none, nor has a file, which is sent in parts.

@@ -8,7 +8,7 @@
 //! | A page of spans that a repeat can only leave | Its hits |
 //! | Any other | The newest [`SUSPECTS`] that may match, and then the other calls that may, up to [`MOST_JUDGED`]. If there are more, only for as long as they have pairs |
 //!
-//! See `journal/bug-358-calls-recorded-twice.md`.
+//! See `journal/bugs/bug-358-calls-recorded-twice.md`.
 
 mod alone;
 mod names;

@@ -31,7 +31,7 @@ At first only a full door or a queue inside set a team apart. Six tables fill no
 
 Each new door lets in a whole burst before it has learned anything, so only three teams are apart at a time. `budget_limit` of a door's places is the sum of the doors in use.
 
-In a burst of many teams, the largest is [refused sooner](cost-of-the-fixes.md#why-the-large-burst-is-refused-sooner) than with 0.3.0.
+In a burst of many teams, the largest is [refused sooner](../cost-of-the-fixes.md#why-the-large-burst-is-refused-sooner) than with 0.3.0.
 
 ## What is left
 

@@ -15,7 +15,7 @@ It costs a copy of each such record that is read. `release::log_records_of_forma
 
 ## Records with neither body nor severity
 
-This has no fix, and [the docs](../docs/sending-traces.md#log-records) state it as a limit. Format 2 stored only ids, name, times and attributes of these: the same bytes as for a span of no duration and no kind. The id is a hash that includes the observed time, which was not stored.
+This has no fix, and [the docs](../../docs/sending-traces.md#log-records) state it as a limit. Format 2 stored only ids, name, times and attributes of these: the same bytes as for a span of no duration and no kind. The id is a hash that includes the observed time, which was not stored.
 So with an observed time of its own, nothing tells the record from a span, and any rule gives a wrong answer for one of the two.
 
 Without one the id could prove it. But a search judges the content that many spans share, without their ids or resources, so that needs the old segments rewritten, and merges have kept no mark of which those are.

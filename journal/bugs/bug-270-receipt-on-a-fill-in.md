@@ -21,4 +21,4 @@ It does not cover a node that was taken for down and still got that extent, if t
 
 **Tests.** `faults/test_fill_ins.py`, whose last is expected to fail. For the cost, `a_failed_version_yields_to_a_resend_though_one_holder_…` in the simulation's `losses/versions.rs` is expected to fail.
 
-**Closed** in 0.3.0 by the [lost and found](lost-and-found.md), which replaces all of the above.
+**Closed** in 0.3.0 by the [lost and found](../lost-and-found.md), which replaces all of the above.

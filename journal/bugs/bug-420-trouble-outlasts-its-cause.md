@@ -64,7 +64,7 @@ The test of a flood on starved nodes keeps its mark. An optimized build with all
 | saved in 20 s | from 24 connections | from 200 |
 |---|---|---|
 | as it is | 319 | 1 |
-| four places for a team and held refusals, [on a node that finds itself starved](../experiments/starved) | 76 | 1 |
+| four places for a team and held refusals, [on a node that finds itself starved](../../experiments/starved) | 76 | 1 |
 | a leader's lease of 2.5 s in place of 300 ms | 187 | 6 |
 | both | 14 | not run |
 

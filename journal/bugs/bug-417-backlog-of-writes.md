@@ -1,6 +1,6 @@
 # Bug 417: A backlog of writes outlasted its cause
 
-It is what [bug 81](bug-81-seals-behind-merges.md) left, and it made [the freeze's test](write-backlog.md#the-freezes-test-has-little-margin) fail two runs of five. A model tester showed that the store's delays kept the cores idle.
+It is what [bug 81](bug-81-seals-behind-merges.md) left, and it made [the freeze's test](../write-backlog.md#the-freezes-test-has-little-margin) fail two runs of five. A model tester showed that the store's delays kept the cores idle.
 
 ## How it showed
 

@@ -7,4 +7,4 @@
 **Cause.** 0.3.0 counts the unfinished run's checkpoints, which are of format 6.
 
 **Not changed.** Storing them under other names first would hide them from 0.3.0, but they are what keeps its `backup` from running beside this one. Nothing is lost, the refusal is clear, and after the raise there is no way back.
-[Upgrades](../docs/upgrades.md) says which backups the old release refuses.
+[Upgrades](../../docs/upgrades.md) says which backups the old release refuses.

@@ -1,6 +1,6 @@
 # Bug 88: Starved nodes took each other for dead
 
-The [journal](scaling.md#13-what-one-machine-can-show) admitted it, and a model tester listed it. A fault test then showed it.
+The [journal](../scaling.md#13-what-one-machine-can-show) admitted it, and a model tester listed it. A fault test then showed it.
 
 ## How it showed
 
@@ -37,7 +37,7 @@ A wrong guess was that a wait for the node's own lane counts as lag, and makes i
 ## Cost
 
 A node that is short of CPU, or was in the last ten seconds or so, takes up to 2.5 s to find a frozen peer dead. One that was killed still refuses connections at once.
-A trial takes 15 ms of CPU, at most once a second, and [less often](thousand-nodes.md#handshakes) while trials keep failing.
+A trial takes 15 ms of CPU, at most once a second, and [less often](../thousand-nodes.md#handshakes) while trials keep failing.
 
 ## What is left
 
@@ -84,7 +84,7 @@ when the first writes meet their deadlines. After that, a write that has waited 
 | two places, and refusals held | 143; 69 | 0; 19 |
 | all three | 53; 60 | |
 | all three, and no thread at a low priority | 183; 113 | 0; 0 |
-| [two to four places and held refusals, on a node that finds itself starved](../experiments/starved) | | 0-78; 0-36 in 14 runs |
+| [two to four places and held refusals, on a node that finds itself starved](../../experiments/starved) | | 0-78; 0-36 in 14 runs |
 
 A narrow door and held refusals help only together, and only while the ledger works. In the last column it often did not, with any door. In one such run three nodes reported delays of up to 3-17 s, and
 52 changes of voters failed for want of a leader. My reading is that Raft's own calls and elections take a voter's whole share of the core. Nothing was kept. The next thing to try is heartbeats and elections that slow down with the node.

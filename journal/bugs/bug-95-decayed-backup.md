@@ -11,7 +11,7 @@ A read that fails on a missing or corrupt segment, which the newest view still l
 
 **Not done.** Comparing sizes or ETags is cheap, but a store keeps those beside the bytes, so they miss just this.
 
-**Cost.** An update reads the whole backup, where it read nothing of it: 70 TB at the target's size. [The earlier decision](backup.md) was against that, but a backup that reports success must be restorable. A run now reads [a bounded part in turn](backup-at-scale.md#not-reading-what-is-kept).
+**Cost.** An update reads the whole backup, where it read nothing of it: 70 TB at the target's size. [The earlier decision](../backup.md) was against that, but a backup that reports success must be restorable. A run now reads [a bounded part in turn](../backup-at-scale.md#not-reading-what-is-kept).
 
 **Tests.** In the simulation's `damage.rs`: `a_backup_replaces_its_copies_that_have_decayed_and_fails_if_it_cannot` and `only_a_refusal_for_a_damaged_segment_says_that_retrying_cannot_help`.
 In `faults/test_backups.py`: `a_backup_that_succeeds_can_be_restored_though_an_earlier_copy_decayed`.

@@ -27,4 +27,4 @@ While the ledger answers reads but commits nothing, such a page gets a 503. A se
 | Lead | Outcome |
 |---|---|
 | `keeps_apart` leaves tiny segments unmerged for good | Only while a hold from before a longer retention lasts, however often the team searches: `segments_that_a_hold_keeps_apart_are_merged_though_the_team_goes_on_searching` |
-| Counts got their 503 after 5.6 s in an outage of the bucket | On three nodes with cold caches and 31,000 spans, 6 and 60 clients sent six kinds of count to a store that refused or was frozen. The slowest of 2,049 replies took 4.70 s, on a busy machine. A count that first works for over 1.7 s [may be refused later](../docs/failures.md#how-soon-a-request-is-refused). That was not tried, and may be what the tester saw |
+| Counts got their 503 after 5.6 s in an outage of the bucket | On three nodes with cold caches and 31,000 spans, 6 and 60 clients sent six kinds of count to a store that refused or was frozen. The slowest of 2,049 replies took 4.70 s, on a busy machine. A count that first works for over 1.7 s [may be refused later](../../docs/failures.md#how-soon-a-request-is-refused). That was not tried, and may be what the tester saw |

@@ -38,4 +38,4 @@ pausing the idle connection would need none, but behind a proxy it would delay a
 ## Test
 
 In `faults/test_fairness.py`: `a_flood_of_mistakes_does_not_slow_other_teams`, `a_flood_of_mcp_listings_does_not_slow_other_teams` and `searches_that_never_reach_a_door_do_not_slow_other_teams`.
-The unit test of `api/extract.rs` checks the limit on look-ups. Since [the scheduler](scheduler.md), mistakes take turns and are not held back, and the contract test `the_operator_waits_for_no_turn_…` checks the admin token's exemption.
+The unit test of `api/extract.rs` checks the limit on look-ups. Since [the scheduler](../scheduler.md), mistakes take turns and are not held back, and the contract test `the_operator_waits_for_no_turn_…` checks the admin token's exemption.

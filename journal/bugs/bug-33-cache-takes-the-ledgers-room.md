@@ -33,6 +33,6 @@ The ledger has a reserve of free space: a tenth of the node's room on the disk, 
 |---|---|
 | twice the reserve | shrinks its cache, to nothing if need be. It grows back later |
 | one and a half times | gives searches' files a quarter of the reserve in all, and nothing under half of it. A count that needs more goes to another node, or gets a 503 |
-| the reserve | confirms no more spans. Just before that it becomes [sick](../docs/failures.md#a-sick-node), unless most of its peers are full too |
+| the reserve | confirms no more spans. Just before that it becomes [sick](../../docs/failures.md#a-sick-node), unless most of its peers are full too |
 
 Logs are written past the page cache, and over zeros, so small records take twice their size in writes.

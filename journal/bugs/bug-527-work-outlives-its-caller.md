@@ -9,7 +9,7 @@ It showed at once when the threads were made to stall for 0.9 s.
 
 **Fix.** Whoever leaves a task drops its future there and then (`engine/src/cancel.rs`). One that is being polled is dropped by its worker, as before.
 
-**Failed attempts.** [Ending a rebuild with its caller](warm-second.md#a-rebuild-ends-with-its-caller) was right, but was not this cause. Moving cancelled tasks to the loops after a stall was considered: a stall takes 50-100 ms to notice, which is the whole search.
+**Failed attempts.** [Ending a rebuild with its caller](../warm-second.md#a-rebuild-ends-with-its-caller) was right, but was not this cause. Moving cancelled tasks to the loops after a stall was considered: a stall takes 50-100 ms to notice, which is the whole search.
 
 **Cost.** Two allocations for each task, and a lock that nobody else wants for each poll. An event loop may free what a large request held.
 

@@ -12,6 +12,6 @@ Idle nodes had also grown from 6 MiB to over 9, partly since each kept `/openapi
 **Result.** In twenty runs on sixteen cores, the highest figure of any request was 17 MiB.
 
 **Wrong guesses.** For `many_keys` I suspected the reading back of journals, and their erasure. Its one peak of 14 MiB never came again in 88 runs, so its cause is not known.
-It came in the seconds in which sealed tails are dropped, which [the meter could misread](changed-tests.md#the-meter-of-reservations).
+It came in the seconds in which sealed tails are dropped, which [the meter could misread](../changed-tests.md#the-meter-of-reservations).
 
 **Test.** `a_giant_map`, unchanged. It shows the bug only by chance.

@@ -50,6 +50,6 @@ A team whose searches differ much can seem slowed when it is not, and the probes
 ## Test
 
 `test_a_steady_writer_is_not_refused_for_another_teams_search` in `faults/test_fairness.py`. It sent 3,000 writes a second at first, which a busy machine refuses with no searcher at all. It now takes the highest
-rate at which the writer's own searches, for which nobody is held back, stay within 1.4x. [Changed tests](changed-tests.md#the-steady-writer) has how it tells noise.
+rate at which the writer's own searches, for which nobody is held back, stay within 1.4x. [Changed tests](../changed-tests.md#the-steady-writer) has how it tells noise.
 
 In `restraint::tests`: `small_writes_that_slow_nobody_twofold_…`, `a_writer_that_was_refused_for_a_passing_slowdown_…` and `refused_searches_keep_a_third_or_more_…`.

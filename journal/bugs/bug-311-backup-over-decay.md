@@ -4,7 +4,7 @@
 
 **How it showed.** A bit was flipped in 40 of a backup's 1,500 objects. The next run exited with 0, and `restore` found the backup corrupt. A run whose flush failed exited with 0 too, so no scheduler noticed that it lacked the newest spans.
 
-**Cause.** [To make large backups cheap](backup-at-scale.md), 0.3.0 read only 1 GiB again by default. That undid the fix of [bug 95](bug-95-decayed-backup.md).
+**Cause.** [To make large backups cheap](../backup-at-scale.md), 0.3.0 read only 1 GiB again by default. That undid the fix of [bug 95](bug-95-decayed-backup.md).
 
 **Fix.** The default is `--recheck all` again. If a cluster is named and can't be flushed, the backup is made and the status is 1.
 

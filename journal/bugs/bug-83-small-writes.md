@@ -14,12 +14,12 @@ Had it, a rest would have held back only its work on the pool, of which it has a
 ## Fix
 
 A request's *overhead* is now charged to its team (`engine/src/overhead.rs`): its handler's measured time, and fixed amounts for its socket, for each end of a call between nodes, and for a commit.
-The [restraint](restraint.md) takes a quarter of the event loop in overhead for a flood, as it does a third of the pool, or a part of each.
+The [restraint](../restraint.md) takes a quarter of the event loop in overhead for a flood, as it does a third of the pool, or a part of each.
 
 A flood's admitted requests then start in a line, spaced so that their overhead gets a quarter of the loop at the usual rest, and an eighteenth at the longest. The same probes set both. The line is inside
 the door, which sees it as queueing, and narrows, refuses and hints as for any other. A line of over 16 requests allows the longest rest, as many refusals do: clients that wait for their replies are never refused.
 
-The line has a clock of its own, and neither steps nor the bulk of bodies count toward it. A steady team of large requests was once [taken for a flood](restraint.md#a-steady-team-taken-for-a-flood) and fell behind for good. Such a team
+The line has a clock of its own, and neither steps nor the bulk of bodies count toward it. A steady team of large requests was once [taken for a flood](../restraint.md#a-steady-team-taken-for-a-flood) and fell behind for good. Such a team
 has little overhead, so its rests are as before. For the same reason overhead does not count toward the share of the loop that steps may use.
 
 ## Cost

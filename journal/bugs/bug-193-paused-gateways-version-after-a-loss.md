@@ -32,4 +32,4 @@ Since [bug 270](bug-270-receipt-on-a-fill-in.md), lost nodes without the role ca
 
 **Tests.** `a_version_that_waited_on_a_paused_gateway_…` and `a_large_request_that_waited_…` in `faults/test_accept_loss.py`, `a_version_that_began_late_…` and `a_request_of_several_parts_…` in the simulation's `losses/versions.rs`, and those of `ledger/notes.rs`.
 
-**Closed** in 0.3.0 by the [lost and found](lost-and-found.md), which replaces all of the above.
+**Closed** in 0.3.0 by the [lost and found](../lost-and-found.md), which replaces all of the above.

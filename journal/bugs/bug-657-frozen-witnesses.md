@@ -15,5 +15,5 @@ One flag for all witnesses came next, but the first freeze would set it, and the
 **Cost.** While a witness is slow, updates with an equal end wait 200 ms for it once in 5 s. Its word is missing meanwhile, which matters only if the others have both frozen: a third fault. After an `accept-loss` that leaves a minority of the root's voters, such updates are refused for about 2.5 s. The start of a slew refuses updates once, which is what is left of bug 543.
 
 **Tests.** `two_nodes_that_freeze_together_…`, `a_slow_witness_is_seldom_waited_for` and `one_witness_that_has_counted_more_…` in the simulation.
-The tester's two scripts failed without the fix, and passed with it. CI leaves them out: on a loaded machine, their nodes with faked steady clocks often hung, with or without the fix. That was [the rig's fault](changed-tests.md#tests-that-failed-by-chance-1).
+The tester's two scripts failed without the fix, and passed with it. CI leaves them out: on a loaded machine, their nodes with faked steady clocks often hung, with or without the fix. That was [the rig's fault](../changed-tests.md#tests-that-failed-by-chance-1).
 `one_witness_that_has_counted_more_is_believed_though_it_is_slow` shows what is left, and is expected to fail. It passes if the wait is longer.

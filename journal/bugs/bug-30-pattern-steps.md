@@ -26,7 +26,7 @@ with every cased letter. So `(?i)` with `[\W_]*` between 35 letters, the usual p
 can't be given a finished class, so `syntax.rs` now puts the tree together itself and has the library translate the other leaves. The limit on wide classes is gone.
 
 **Cost.** A new limit: a query with more than about 3,500 classes as large as `\w` gets a 400. One pattern could compile only about 200 of them in a row before. There is no SIMD search for sets of
-literals, and states are learnt again for each source, so a cheap pattern may read text more slowly than before: [up to 56% longer](cost-of-correctness.md#patterns-tool-calls-and-paging) in the cases that were timed.
+literals, and states are learnt again for each source, so a cheap pattern may read text more slowly than before: [up to 56% longer](../cost-of-correctness.md#patterns-tool-calls-and-paging) in the cases that were timed.
 Decoding one value, and trying one phrase on it, are still one step each, linear in the value.
 
 **Tests.** `spans/tests/patterns.rs` compares matches with the `regex` crate's for random patterns, and bounds slices. Its

@@ -33,7 +33,7 @@ The two were not measured apart.
 | A burst of 89-159 tables: failed after 30 s | 23, 44, 10 | 0, 0, 0 |
 | tries refused after over 1.5 s | 185, 204, 171 | 9, 24, 22 |
 
-The [slow fleet](slow-cores.md) ran once with each, and the fix had that of [bug 417](bug-417-backlog-of-writes.md) too. The p99 of its small bursts went from 228 ms to 223, of the large one from 1,523 to 717, and of acknowledgments during that from 104 to **169**.
+The [slow fleet](../slow-cores.md) ran once with each, and the fix had that of [bug 417](bug-417-backlog-of-writes.md) too. The p99 of its small bursts went from 228 ms to 223, of the large one from 1,523 to 717, and of acknowledgments during that from 104 to **169**.
 
 All nine scripts about overload ran again before 0.4.0, on eight cores. The surge's gave 71% once, while compilers shared those cores, and 99% and 139% on cores of its own. None of the three had a refusal after over 1.5 s.
 The others passed, though 41 tries of 81 tables were refused late beside those compilers.

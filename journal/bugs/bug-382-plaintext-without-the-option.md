@@ -2,7 +2,7 @@
 
 A model tester found it. A node on a private address, whose bucket was at an `http://` URL of another machine, took the admin token in clear.
 
-**Cause.** That was [an exception by design](front-door.md): a bucket in clear was taken for consent.
+**Cause.** That was [an exception by design](../front-door.md): a bucket in clear was taken for consent.
 
 **Fix.** The exception is gone.
 

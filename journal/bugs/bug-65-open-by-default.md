@@ -17,7 +17,7 @@ A node with the other setting says so at its start, or at `/readyz` if the seeds
 
 `up` derives its store's key from the cluster's secret, so an older folder needs no new file. `/_faults` wants that key.
 
-[The cost of correctness](cost-of-correctness.md) has what the encryption costs.
+[The cost of correctness](../cost-of-correctness.md) has what the encryption costs.
 
 ## Test
 

@@ -18,7 +18,7 @@ The last two figures after are of a build without link-time optimization.
 
 ## Causes and fixes
 
-The [limit on a flood](scheduler.md#floods-without-the-restraint) was sound, and its inputs were not. A build that logged each step showed the third and fourth. The others were read.
+The [limit on a flood](../scheduler.md#floods-without-the-restraint) was sound, and its inputs were not. A build that logged each step showed the third and fourth. The others were read.
 
 | Cause | Fix |
 |---|---|

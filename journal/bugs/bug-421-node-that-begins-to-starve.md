@@ -1,6 +1,6 @@
 # Bug 421: a node that begins to starve hurts more than a dead one
 
-It is bug 300, which [the weights](node-score.md#the-first-second) had left. **It is still open,** and no change was kept for it.
+It is bug 300, which [the weights](../node-score.md#the-first-second) had left. **It is still open,** and no change was kept for it.
 
 Its test stops one node of three for 90 ms of each 100, under 100 writes a second. Over the first 4 s the p99 was 57 ms, and it may be 1.2 times the 13 ms that it is from a second after that node's death.
 So at most four of 400 writes may take over 16 ms.
