@@ -345,6 +345,7 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [416](bug-416-doors-apart.md) | One team's tables got other teams' counts refused |
 | [417](bug-417-backlog-of-writes.md) | A backlog of writes outlasted its cause |
 | [418](bug-418-floods-of-writes.md) | A flood of writes slowed counts throughout, and all searches at its start |
+| [419](bug-419-handshakes-and-long-steps.md) | Handshakes, reads and long steps took no turns |
 | [419](bug-419-long-usage-text.md) | A long usage text held a thread |
 | [420](bug-420-trouble-outlasts-its-cause.md) | The nodes' own checks outlasted a fault |
 | [421](bug-421-node-that-begins-to-starve.md) | A node that begins to starve hurts more than a dead one |
