@@ -29,6 +29,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs |
 | [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency |
 | [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it |
+| [format-7](format-7.md) | Give positions and slots once, keep short lists in volumes, and count passages from links: the next format, on paper |
 
 ## Searching
 
