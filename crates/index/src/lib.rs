@@ -45,7 +45,7 @@ pub use notes::{ListedNote, NoteListing, NoteTable};
 pub use numbers::{Measured, NumberList, Numbers, Sortable};
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
-pub use segment::{Burial, Dead, Fingerprint, Segment, Written};
+pub use segment::{Burial, Dead, Essentials, Fingerprint, Segment, Written};
 pub use sightings::{Sighting, Sightings};
 pub use source::Source;
 pub use sum::Sum;

@@ -80,14 +80,6 @@ impl Table {
         Table::Durations,
     ];
 
-    /// Whether a search that lacks it takes a round more, or a count reads megabytes.
-    pub fn is_hottest(self) -> bool {
-        matches!(
-            self,
-            Table::RowOrigins | Table::Labels | Table::Traces | Table::RowMap | Table::Holders | Table::Fields
-        )
-    }
-
     pub fn is_hot(self) -> bool {
         !matches!(self, Table::Text | Table::Terms | Table::Fingerprints | Table::Sets)
     }
@@ -238,6 +230,11 @@ impl Index<'_> {
             return Err(corrupt("a block is outside its segment"));
         }
         Ok(place)
+    }
+
+    /// Where the whole table is. That is empty if it has no blocks, or if they are outside the object.
+    pub fn extent(&self) -> Range<u64> {
+        self.place(self.blocks().saturating_sub(1)).map_or(0..0, |last| self.offset..last.end)
     }
 
     /// The last block whose key is not above `key`, or else the first.

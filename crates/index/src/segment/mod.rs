@@ -27,6 +27,7 @@ mod alias;
 mod columns;
 mod computed;
 mod dead;
+mod essentials;
 mod fields;
 mod footer;
 mod frame;
@@ -57,6 +58,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::computed::Calls;
 pub use self::dead::{Burial, Dead};
+pub use self::essentials::Essentials;
 pub(crate) use self::fields::{FieldWriter, read_names};
 pub(crate) use self::footer::Table;
 pub(crate) use self::grid::partition_point;
@@ -176,13 +178,10 @@ impl Segment {
         let reader = SegmentReader::open(io, self).await?;
         let mut sizes = Vec::new();
         let mut tables = Table::ALL;
-        tables.sort_by_key(|&table| reader.footer.index(table).place(0).ok().map(|place| place.start));
+        tables.sort_by_key(|&table| reader.footer.index(table).extent().start);
         for table in tables {
-            let index = reader.footer.index(table);
-            let len = index
-                .place(index.blocks().saturating_sub(1))
-                .and_then(|last| Ok(last.end.saturating_sub(index.place(0)?.start)));
-            sizes.extend(len.ok().map(|len| (format!("{table:?}").to_lowercase(), len)));
+            let Range { start, end } = reader.footer.index(table).extent();
+            sizes.extend((start < end).then(|| (format!("{table:?}").to_lowercase(), end - start)));
         }
         sizes.push(("footer".to_owned(), self.layout.footer_len.into()));
         Ok(sizes)

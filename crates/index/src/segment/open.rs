@@ -24,10 +24,6 @@ const ROUND_BYTES: Threshold<u64> = Threshold::new(8 << 20, 200);
 /// A block up to this long needs no claim while it alone is looked at.
 const SHORT_BLOCK: u64 = 8 << 10;
 
-fn reuse(table: Table) -> Reuse {
-    if table.is_hottest() { Reuse::Always } else { Reuse::Maybe }
-}
-
 pub(crate) struct SegmentReader<'a, I: Io> {
     pub io: &'a I,
     pub segment: &'a Segment,
@@ -83,6 +79,10 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         })
     }
 
+    fn reuse(&self, table: Table) -> Reuse {
+        if self.footer.is_essential(table) { Reuse::Always } else { Reuse::Maybe }
+    }
+
     /// A range, if it came with the footer.
     #[inline]
     pub fn resident(&self, range: &Range<u64>) -> Option<Bytes> {
@@ -112,7 +112,8 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         let ranges: Vec<_> = neighbours().map(|places| places[0].1.start..places[places.len() - 1].1.end).collect();
         if !ranges.is_empty() {
             claim.grow(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
-            for (places, mut bytes) in neighbours().zip(self.io.read(self.segment.object, &ranges, reuse(table)).await?)
+            for (places, mut bytes) in
+                neighbours().zip(self.io.read(self.segment.object, &ranges, self.reuse(table)).await?)
             {
                 places.iter().for_each(|(at, place)| found[*at] = bytes.split_to((place.end - place.start) as usize));
             }
@@ -145,7 +146,7 @@ impl<'a, I: Io> SegmentReader<'a, I> {
             if place.end - place.start <= SHORT_BLOCK
                 && let Some(bytes) = self
                     .at_hand(table, blocks[0], &place)
-                    .or_else(|| self.io.in_memory(self.segment.object, &place, reuse(table)))
+                    .or_else(|| self.io.in_memory(self.segment.object, &place, self.reuse(table)))
             {
                 pace.spent(500 + each(blocks[0], &bytes)?).await;
                 blocks = &blocks[1..];
