@@ -16,7 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Charge, Meter, Trail,
+    Cause, Charge, Meter, Trail,
+    costs::{Costs, Vain},
     deadline::{Deadline, WAIT_LIMIT, earned_by},
     fair::{Class, Flow},
     request::Request,
@@ -50,7 +51,7 @@ const LONG_SLICE: Duration = Duration::from_millis(20);
 pub struct Stats {
     /// Time in which some of it waited for a turn while none of it was computing or reading.
     pub queued: Duration,
-    /// CPU time on the pool.
+    /// CPU time, with that of its reads and calls.
     pub cpu: Duration,
     /// Requests sent to the store, with copies, hedges and retries.
     pub store_requests: u64,
@@ -74,6 +75,16 @@ impl Stats {
         self.reads_landed += part.reads_landed;
         self.store_bytes += part.store_bytes;
         self.read_rounds = self.read_rounds.max(part.read_rounds);
+    }
+
+    /// The CPU time, requests and bytes that have been added since `earlier`.
+    fn since(self, earlier: Stats) -> Stats {
+        Stats {
+            cpu: self.cpu - earlier.cpu,
+            store_requests: self.store_requests - earlier.store_requests,
+            store_bytes: self.store_bytes - earlier.store_bytes,
+            ..Stats::default()
+        }
     }
 }
 
@@ -124,6 +135,11 @@ struct Tally {
     /// The pool's threads that are in a slice of it, and their CPU time when that last earned time.
     slices: Vec<(ThreadClock, Duration)>,
     request: Arc<Request>,
+    /// Why it will have served nobody if it ends now, and what it had cost when it last delivered something.
+    vain: Option<Vain>,
+    delivered: Stats,
+    /// Its reads that landed when nobody waited for them.
+    unused: Stats,
 }
 
 impl Tally {
@@ -149,7 +165,9 @@ impl Tally {
 pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
-    pub is_seal: AtomicBool,
+    /// What it began as, and whether it has since turned out to be a scan.
+    cause: Cause,
+    is_scan: AtomicBool,
     /// Whether it is upkeep that writes are about to wait for.
     pub is_pressing: AtomicBool,
     /// What it shares with the other parts of its request on this node.
@@ -167,6 +185,8 @@ pub(crate) struct Account {
     pub meter: OnceLock<Arc<Meter>>,
     pub trail: Trail,
     pub bill: Mutex<Option<Bill>>,
+    /// Are told what it did in vain.
+    pub costs: OnceLock<Arc<Costs>>,
 }
 
 /// Is told what a request has cost, once it has ended.
@@ -174,18 +194,26 @@ pub(crate) type Bill = Box<dyn FnOnce(Stats) + Send>;
 
 impl Drop for Account {
     fn drop(&mut self) {
+        let total = self.total();
+        let Tally { vain, delivered, unused, .. } = *self.tally.get_mut();
+        match (self.costs.get(), vain) {
+            (Some(costs), Some(reason)) => costs.lost(reason).add(total.since(delivered)),
+            (Some(costs), None) if unused.store_requests > 0 => costs.lost(Vain::Unused).add(unused),
+            _ => {}
+        }
         if let Some(bill) = self.bill.get_mut().take() {
-            bill(self.total());
+            bill(total);
         }
     }
 }
 
 impl Account {
-    pub fn new(class: Class, team: u32, number: u64) -> Arc<Self> {
-        Self::within(Request::new(number as u32, None), class, team, number)
+    pub fn new(cause: impl Into<Cause>, team: u32, number: u64) -> Arc<Self> {
+        Self::within(Request::new(number as u32, None), cause.into(), team, number)
     }
 
-    pub fn within(request: Arc<Request>, class: Class, team: u32, number: u64) -> Arc<Self> {
+    pub fn within(request: Arc<Request>, cause: Cause, team: u32, number: u64) -> Arc<Self> {
+        let class = cause.class();
         let (local, remote, outside, waiting, waiting_since, forgiven, slices) = Default::default();
         let deadline = Deadline::new(class, Instant::now());
         let tally = Mutex::new(Tally {
@@ -199,11 +227,15 @@ impl Account {
             refused_after: None,
             slices,
             request: request.clone(),
+            vain: None,
+            delivered: Stats::default(),
+            unused: Stats::default(),
         });
         Arc::new(Self {
             class,
             team,
-            is_seal: false.into(),
+            cause,
+            is_scan: false.into(),
             is_pressing: false.into(),
             request,
             number: number.into(),
@@ -215,7 +247,17 @@ impl Account {
             meter: OnceLock::new(),
             trail: Trail::new(),
             bill: Mutex::default(),
+            costs: OnceLock::new(),
         })
+    }
+
+    pub fn cause(&self) -> Cause {
+        if self.is_scan.load(Relaxed) { Cause::Scan } else { self.cause }
+    }
+
+    /// Makes a scan of a page. Anything else stays what it is.
+    pub fn become_scan(&self) {
+        self.is_scan.store(self.cause == Cause::Page, Relaxed);
     }
 
     pub fn flow(&self) -> Flow {
@@ -223,7 +265,7 @@ impl Account {
         let level = LEVELS.iter().take_while(|end| attained >= **end).count() as u8;
         let (class, team, work) = (self.class, self.team, self.number.load(Relaxed));
         let flow = Flow { class, team, work, level, price: self.price(), is_seal: false };
-        if self.is_seal.load(Relaxed) { flow.sealing() } else { flow }
+        if self.cause == Cause::Seal { flow.sealing() } else { flow }
     }
 
     /// Upkeep gets cheaper the longer it has been kept waiting, for the CPU, memory and the store alike.
@@ -275,11 +317,24 @@ impl Account {
     /// Records a slice that held a thread for `wall`. On a starved machine that is far more than its CPU time.
     pub fn spend_cpu(&self, cpu: Duration, wall: Duration) {
         self.attain(cpu);
+        self.owe_cpu(cpu);
+        self.tally.lock().deadline.earn(earned_by(cpu, 0, 0).max(2 * wall), Instant::now());
+    }
+
+    /// Records CPU time that earns nothing, since trying a read again is no progress.
+    pub fn owe_cpu(&self, cpu: Duration) {
         self.meter.get().inspect(|meter| meter.spent(cpu));
         self.request.cpu.fetch_add(cpu.as_nanos() as u64, Relaxed);
-        let mut tally = self.tally.lock();
-        tally.local.cpu += cpu;
-        tally.deadline.earn(earned_by(cpu, 0, 0).max(2 * wall), Instant::now());
+        self.tally.lock().local.cpu += cpu;
+    }
+
+    /// Says why its work is lost unless more follows, or that it is not.
+    pub fn set_vain(&self, reason: Option<Vain>) {
+        self.tally.lock().vain = reason;
+    }
+
+    pub fn note_unused_read(&self, bytes: usize) {
+        self.tally.lock().unused.add(Stats { store_requests: 1, store_bytes: bytes as u64, ..Stats::default() });
     }
 
     /// Moves the deadline for reads that have landed, or bytes that are being moved.
@@ -398,7 +453,8 @@ impl Account {
         self.number.store(number, Relaxed);
         drop(self.results.lock().take());
         self.forget_service();
-        let mut tally = self.tally.lock();
+        let (total, mut tally) = (self.total(), self.tally.lock());
+        tally.delivered = total;
         (tally.forgiven, tally.deadline) = (tally.queued(), Deadline::new(self.class, Instant::now()));
     }
 

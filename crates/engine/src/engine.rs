@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::{
-    Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
+    Cause, Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
     account::Account,
     cache::{DiskCache, MemoryCache},
     cancel,
@@ -183,7 +183,7 @@ impl Engine {
 
     /// The CPU time that a class has used so far. An inline engine measures none.
     pub fn cpu_spent(&self, class: Class) -> std::time::Duration {
-        self.0.pool.as_ref().map_or_else(Default::default, |pool| pool.usage().1[class as usize])
+        self.0.pool.as_ref().map_or_else(Default::default, |pool| pool.spent_by(class))
     }
 
     /// Adds metrics of each budget's use, queueing and refusals.
@@ -199,9 +199,9 @@ impl Engine {
         self.0.works.fetch_add(1, Relaxed)
     }
 
-    fn account(&self, team: u32, class: Class) -> Arc<Account> {
-        let account = Account::new(class, team, self.next_number());
-        if class == Class::Search {
+    fn account(&self, team: u32, cause: impl Into<Cause>) -> Arc<Account> {
+        let account = Account::new(cause, team, self.next_number());
+        if account.class == Class::Search {
             account.meter.get_or_init(|| self.0.meters.of(team));
         }
         account
@@ -212,9 +212,9 @@ impl Engine {
         &self.0.meters
     }
 
-    async fn pass(&self, door: &Arc<Doors>, team: u32, class: Class) -> Result<Work, Overloaded> {
-        let account = self.account(team, class);
-        if class == Class::Search {
+    async fn pass(&self, door: &Arc<Doors>, team: u32, cause: Cause) -> Result<Work, Overloaded> {
+        let account = self.account(team, cause);
+        if account.class == Class::Search {
             let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.usage().used < FEW_SEARCHES;
             self.0.store.throttle.admit(team, is_slight, door.requests_of(&account))?;
         }
@@ -226,14 +226,14 @@ impl Engine {
     pub async fn admit(&self, team: u32, class: Class) -> Result<Work, Overloaded> {
         match class {
             Class::Upkeep => Ok(self.work(team, class)),
-            class => self.pass(self.door(class), team, class).await,
+            class => self.pass(self.door(class), team, class.into()).await,
         }
     }
 
     /// The same for a search that can't stop early, such as a count. These have a door of their own, so that a
     /// backlog of them gets no quick search refused.
     pub async fn admit_scan(&self, team: u32) -> Result<Work, Overloaded> {
-        self.pass(&self.0.scans, team, Class::Search).await
+        self.pass(&self.0.scans, team, Cause::Scan).await
     }
 
     /// Whether any search or scan has just been refused.
@@ -249,8 +249,8 @@ impl Engine {
     }
 
     /// An account that passes no door: for upkeep, and for parts of a request that another node admitted.
-    pub fn work(&self, team: u32, class: Class) -> Work {
-        Work::new(self.clone(), self.account(team, class), None)
+    pub fn work(&self, team: u32, cause: impl Into<Cause>) -> Work {
+        Work::new(self.clone(), self.account(team, cause), None)
     }
 
     /// Runs the exchange of a client's request and its reply in a team's turns. Each poll must be as short as a
@@ -276,9 +276,7 @@ impl Engine {
 
     /// An account for a seal, which goes before the rest of upkeep.
     pub fn sealing(&self, team: u32) -> Work {
-        let account = self.account(team, Class::Upkeep);
-        account.is_seal.store(true, Relaxed);
-        Work::new(self.clone(), account, None)
+        self.work(team, Cause::Seal)
     }
 
     /// Brings ranges of an object into the caches, in the background and as upkeep: the `needed` one, and the `spare` one
@@ -290,7 +288,7 @@ impl Engine {
         needed: (Range<u64>, u64),
         spare: Range<u64>,
     ) -> Prefetching {
-        self.0.prefetch.add((&self.0.runtime, self.account(team, Class::Upkeep)), object, needed, spare)
+        self.0.prefetch.add((&self.0.runtime, self.account(team, Cause::Prefetch)), object, needed, spare)
     }
 
     /// The longest range that searches can do without, and that a cache has room for.

@@ -10,6 +10,8 @@ mod account;
 mod budget;
 mod cache;
 mod cancel;
+mod cause;
+mod costs;
 mod deadline;
 mod demand;
 mod departures;
@@ -36,6 +38,7 @@ mod work;
 
 pub use account::{Past, Stats};
 pub use budget::Permit;
+pub use cause::Cause;
 pub use deadline::{LAST_TURN, LONGEST_READ, Late};
 pub use demand::{Demand, Meter, Meters};
 pub use door::Overloaded;

@@ -10,7 +10,7 @@ use std::{
 
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{Share, budget::Usage, engine::Parts};
+use crate::{Cause, Class, Share, budget::Usage, costs::Vain, engine::Parts};
 
 const CLASSES: [&str; 3] = ["search", "ingest", "upkeep"];
 
@@ -45,7 +45,7 @@ impl Writer<'_> {
     }
 
     fn budgets(&mut self, parts: &Parts) -> fmt::Result {
-        let (cpu, spent) = parts.pool.as_ref().map(|pool| pool.usage()).unwrap_or_default();
+        let cpu = parts.pool.as_ref().map(|pool| pool.usage()).unwrap_or_default();
         let budgets = [
             ("search_places", parts.searches.usage()),
             ("scan_places", parts.scans.usage()),
@@ -63,7 +63,8 @@ impl Writer<'_> {
         family(MetricType::Gauge, ("budget_waiting", "How many wait for it."), |usage| usage.waiting as f64)?;
         let about = ("budget_wait_seconds", "The sum of all waits for it.");
         family(MetricType::Counter, about, |usage| usage.waited.as_secs_f64())?;
-        let spent = CLASSES.into_iter().zip(spent.map(|spent| spent.as_secs_f64()));
+        let spent = |class| parts.pool.as_ref().map_or(0.0, |pool| pool.spent_by(class).as_secs_f64());
+        let spent = CLASSES.into_iter().zip(Class::ALL.map(spent));
         self.family(MetricType::Counter, ("pool_cpu_seconds", "CPU time charged to teams."), "class", spent)?;
         let turns = parts.pool.as_ref().map(|pool| pool.turns()).unwrap_or_default().map(|turns| turns as f64);
         let about = ("pool_slices", "Slices of teams' work that have been run.");
@@ -81,6 +82,32 @@ impl Writer<'_> {
             "class",
             &overdue,
         )
+    }
+
+    fn causes(&mut self, parts: &Parts) -> fmt::Result {
+        let (spent, outside) = parts.pool.as_ref().map(|pool| (pool.spent(), pool.spent_outside())).unwrap_or_default();
+        let cpu = Cause::ALL.map(Cause::name).into_iter().zip(spent).chain([("other", outside)]);
+        let about = ("cause_cpu_seconds", "All CPU time of the process, by what it was for.");
+        self.family(MetricType::Counter, about, "cause", cpu.map(|(name, cpu)| (name, cpu.as_secs_f64())))?;
+        let (requests, bytes): (Vec<_>, Vec<_>) =
+            parts.store.costs.traffic().map(|(name, it)| ((name, &it.requests), (name, &it.bytes))).unzip();
+        self.counters(
+            ("cause_store_requests", "All reads of pages from the store, by what they were for."),
+            "cause",
+            &requests,
+        )?;
+        self.counters(("cause_store_bytes", "The bytes that those reads brought."), "cause", &bytes)
+    }
+
+    fn losses(&mut self, parts: &Parts) -> fmt::Result {
+        let losses = Vain::ALL.map(|reason| (reason.name(), parts.store.costs.lost(reason)));
+        let about =
+            ("vain_cpu_seconds", "CPU time of requests that served nobody, with their finished parts on other nodes.");
+        self.family(MetricType::Counter, about, "reason", losses.map(|(name, loss)| (name, loss.cpu().as_secs_f64())))?;
+        let requests = losses.map(|(name, loss)| (name, &loss.traffic.requests));
+        self.counters(("vain_store_requests", "Reads of the store that served nobody."), "reason", &requests)?;
+        let bytes = losses.map(|(name, loss)| (name, &loss.traffic.bytes));
+        self.counters(("vain_store_bytes", "The bytes that those reads brought."), "reason", &bytes)
     }
 
     fn reads(&mut self, parts: &Parts) -> fmt::Result {
@@ -102,7 +129,8 @@ impl Writer<'_> {
             "event",
             &reads,
         )?;
-        self.counters(("store_bytes", "Bytes of pages moved."), "direction", &[("read", &store.bytes)])?;
+        let bytes = parts.store.costs.traffic().map(|(_, traffic)| traffic.bytes.load(Relaxed) as f64).sum();
+        self.family(MetricType::Counter, ("store_bytes", "Bytes of pages moved."), "direction", [("read", bytes)])?;
         let (disk, disk_limit) = reader.disk.as_ref().map_or((0, 0), |disk| (disk.bytes(), disk.capacity()));
         let used = [("memory", reader.memory.bytes() as f64), ("disk", disk as f64)];
         self.family(MetricType::Gauge, ("cache_bytes", "What each cache holds."), "cache", used)?;
@@ -116,6 +144,8 @@ impl Collector for Metrics {
         let Some(parts) = self.0.upgrade() else { return Ok(()) };
         let mut writer = Writer(encoder);
         writer.budgets(&parts)?;
+        writer.causes(&parts)?;
+        writer.losses(&parts)?;
         writer.reads(&parts)
     }
 }

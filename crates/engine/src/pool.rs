@@ -32,6 +32,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
+    Cause,
     account::{Account, InPhase, Phase},
     budget::Usage,
     door::Doors,
@@ -115,7 +116,8 @@ struct State {
     /// The moving mean of how long the steps of searches wait, and when the last began.
     delay: Option<(Duration, Instant)>,
     waited: Duration,
-    spent: [Duration; 3],
+    spent: [Duration; Cause::ALL.len()],
+    outside: Duration,
     turns: [u64; 3],
     closed: bool,
 }
@@ -276,23 +278,28 @@ impl Pool {
         None
     }
 
-    /// Polls a future out of turn, such as a read that must be timed, and charges a search's team for it once it ends.
-    pub async fn charging<T>(pool: Option<Arc<Self>>, account: Arc<Account>, mut future: BoxFuture<'static, T>) -> T {
-        let pool = pool.filter(|_| account.class == Class::Search);
-        let mut bill = scopeguard::guard(Duration::ZERO, |cpu| {
-            let Some(pool) = &pool else { return };
-            account.request.cpu.fetch_add(cpu.as_nanos() as u64, Relaxed);
-            let (flow, mut state) = (account.flow(), pool.shared.state.lock());
-            state.spent[flow.class as usize] += cpu;
-            state.queue.charge(flow, cpu.as_nanos());
-        });
-        poll_fn(|context| {
-            let before = pool.is_some().then(thread_cpu);
+    /// Polls a future out of turn, such as a read that must be timed. Its account is charged after each poll, unless that
+    /// is in a slice, which is charged whole. Only searches pay with their later turns.
+    pub fn charging<F: Future>(
+        pool: Option<Arc<Self>>,
+        account: Arc<Account>,
+        mut future: Pin<Box<F>>,
+    ) -> impl Future<Output = F::Output> {
+        poll_fn(move |context| {
+            let Some(pool) = pool.as_ref().filter(|_| TURN.get().is_none()) else {
+                return future.as_mut().poll(context);
+            };
+            let before = thread_cpu();
             let polled = future.as_mut().poll(context);
-            *bill += before.map_or(Duration::ZERO, |before| thread_cpu().saturating_sub(before));
+            let cpu = thread_cpu().saturating_sub(before);
+            account.owe_cpu(cpu);
+            let (flow, mut state) = (account.flow(), pool.shared.state.lock());
+            state.spent[account.cause() as usize] += cpu;
+            if flow.class == Class::Search {
+                state.queue.charge(flow, cpu.as_nanos());
+            }
             polled
         })
-        .await
     }
 
     pub fn after_each_slice(&self, chore: fn()) {
@@ -315,10 +322,27 @@ impl Pool {
         self.searches.has_backlog() || self.shared.state.lock().delay(Instant::now()) > LATE
     }
 
-    /// The pool's use now, and the CPU time that each class has had.
-    pub fn usage(&self) -> (Usage, [Duration; 3]) {
+    pub fn usage(&self) -> Usage {
         let state = self.shared.state.lock();
-        (Usage { limit: self.cores, used: state.busy(), waiting: state.queue.len(), waited: state.waited }, state.spent)
+        Usage { limit: self.cores, used: state.busy(), waiting: state.queue.len(), waited: state.waited }
+    }
+
+    /// The CPU time that each cause has had.
+    pub fn spent(&self) -> [Duration; Cause::ALL.len()] {
+        self.shared.state.lock().spent
+    }
+
+    /// The same for all causes of a class.
+    pub fn spent_by(&self, class: Class) -> Duration {
+        Cause::ALL.into_iter().zip(self.spent()).filter(|(cause, _)| cause.class() == class).map(|(_, cpu)| cpu).sum()
+    }
+
+    /// The process's CPU time that no cause has had. Slices that are under way seem part of it, so the greatest so far stands.
+    pub fn spent_outside(&self) -> Duration {
+        let all = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let mut state = self.shared.state.lock();
+        state.outside = state.outside.max(all.saturating_sub(state.spent.iter().sum()));
+        state.outside
     }
 
     /// How many slices the threads and the loops have run.
@@ -463,7 +487,7 @@ impl Shared {
         }
         drop(served);
         // The account goes before the lock is taken: dropping it may free memory, and so wake a task.
-        let (flow, team) = (account.flow(), account.team);
+        let (flow, team, cause) = (account.flow(), account.team, account.cause());
         let awake = awake.map(move |task| Job::new(task, number, length, account));
 
         let mut state = self.state.lock();
@@ -475,7 +499,7 @@ impl Shared {
         }
         state.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
         state.on_upkeep -= usize::from(flow.class == Class::Upkeep);
-        state.spent[flow.class as usize] += cpu;
+        state.spent[cause as usize] += cpu;
         state.queue.charge(flow, cpu.as_nanos());
         if let Some(job) = awake {
             state.push(job);

@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Class, Engine, Map, Share, Work, account::Account};
+use crate::{Cause, Engine, Map, Share, Work, account::Account};
 
 type Listed = Mutex<Map<(u32, u32), Weak<Request>>>;
 
@@ -109,7 +109,7 @@ impl Requests {
         let request = known.upgrade().unwrap_or_else(|| Request::new(name, Some((self.0.clone(), team))));
         *known = Arc::downgrade(&request);
         drop(listed);
-        let account = Account::within(request, Class::Search, team, engine.next_number());
+        let account = Account::within(request, Cause::Page, team, engine.next_number());
         account.meter.get_or_init(|| engine.meters().of(team));
         Work::new(engine.clone(), account, None)
     }

@@ -13,10 +13,11 @@ use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats, StoreError,
-    Trail, Upload,
+    Cause, Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats,
+    StoreError, Trail, Upload,
     account::{Account, Phase},
     cancel,
+    costs::Vain,
     deadline::{LONGEST_READ, TO_FINISH, WAIT_LIMIT},
     door::Place,
     pool::{Length, Pool},
@@ -41,6 +42,7 @@ pub struct Work {
 
 impl Work {
     pub(crate) fn new(engine: Engine, account: Arc<Account>, place: Option<Place>) -> Self {
+        account.costs.get_or_init(|| engine.store().costs.clone());
         Self { engine, team: account.team, account, _place: place.map(Arc::new), is_urgent: false, is_repeated: false }
     }
 
@@ -58,6 +60,11 @@ impl Work {
     /// none of its [steps](Self::step) runs on an event loop, here or on a node that is given a part of it.
     pub fn repeated(&self) -> Self {
         Self { is_repeated: true, ..self.clone() }
+    }
+
+    /// Makes a [scan](Cause::Scan) of a search from now on, with all its clones.
+    pub fn become_scan(&self) {
+        self.account.become_scan();
     }
 
     /// Gives upkeep the same share as ingest from now on, since writes are about to wait for it.
@@ -86,6 +93,11 @@ impl Work {
     }
 
     /// What it is for.
+    pub fn cause(&self) -> Cause {
+        self.account.cause()
+    }
+
+    /// Whose memory and share of the node it uses.
     pub fn class(&self) -> Class {
         self.account.class
     }
@@ -181,7 +193,8 @@ impl Work {
     /// Runs a request, or another node's part of one, and drops it with all its waits and steps once it is late: at its
     /// deadline, when it is stopped, or for a search when it is overdue. It belongs outside [`Self::run`], where it needs no turn itself.
     pub async fn within<T>(&self, request: impl Future<Output = T>) -> Result<T, Late> {
-        tokio::select! {
+        let mut vain = scopeguard::guard(Some(Vain::Dropped), |vain| self.account.set_vain(vain));
+        let outcome = tokio::select! {
             biased;
             outcome = self.counted(request) => Ok(outcome),
             cause = self.stopped() => Err(cause),
@@ -190,7 +203,19 @@ impl Work {
                 self.promote();
                 Err(cause)
             }
-        }
+        };
+        *vain = outcome.is_err().then_some(Vain::Refused);
+        outcome
+    }
+
+    /// Counts its work as done in vain, since it has ended with an error. [`Self::within`] sees only those of lateness.
+    pub fn failed(&self) {
+        self.account.set_vain(Some(Vain::Refused));
+    }
+
+    /// Charges the request for the CPU time of something that is polled on an event loop, out of turn.
+    pub fn charging<F: Future>(&self, future: Pin<Box<F>>) -> impl Future<Output = F::Output> + use<F> {
+        Pool::charging(self.engine.0.pool.clone(), self.account.clone(), future)
     }
 
     async fn past_deadline(&self) -> Late {
@@ -344,7 +369,7 @@ impl Work {
     /// The work of reads that this write needs first. It has the same deadline, and needs none of the memory that the write holds.
     pub fn reads_beside(&self) -> Work {
         let Past { age, earned, .. } = self.past();
-        self.engine.work(self.team, Class::Search).inherit(Past { earned, ..Past::aged(age) })
+        self.engine.work(self.team, Cause::Lookup).inherit(Past { earned, ..Past::aged(age) })
     }
 
     /// To be sent with any part of the request that goes to another node.

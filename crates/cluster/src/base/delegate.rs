@@ -108,6 +108,6 @@ impl Context {
     ) -> Outcome<T> {
         self.delegated.0.lock().insert(id, work.clone());
         let _listed = scopeguard::guard((), |()| drop(self.delegated.0.lock().remove(&id)));
-        work.within(part).await?
+        work.charging(Box::pin(work.within(part))).await?.inspect_err(|_| work.failed())
     }
 }

@@ -18,7 +18,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tidewrack_engine::{Class, Past, Share, Work};
+use tidewrack_engine::{Cause, Past, Share, Work};
 use tidewrack_index::{Fingerprint, Io, Object, Reuse, Saved, pause};
 use tidewrack_spans::{SpanKey, note};
 use tokio::time::Instant;
@@ -165,7 +165,7 @@ impl Checkers {
     pub async fn find_sealed(self: &Arc<Self>, part: &Work, advice: &Advice, keys: Arc<[SpanKey]>) -> Outcome<Part> {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
-        let work = &self.cx.engine.work(team, Class::Search).inherit(past);
+        let work = &self.cx.engine.work(team, Cause::Lookup).inherit(past);
         if let Some(checker) = self.for_write(team).filter(|checker| checker.through >= advice.floor) {
             if checker.layout < advice.layout {
                 self.refresh(team);
@@ -281,7 +281,7 @@ impl Checkers {
 
     async fn load_ahead(self: &Arc<Self>, view: &View, known: Arc<Checker>) -> Outcome<()> {
         let (checkers, segments, work) =
-            (self.clone(), view.segments.clone(), self.cx.engine.work(view.team, Class::Search));
+            (self.clone(), view.segments.clone(), self.cx.engine.work(view.team, Cause::Lookup));
         let missing = work.run(async move { checkers.missing(&segments, &known) }).await;
         let load = async |(object, ranges): (Object, Vec<Range<u64>>)| {
             let read = |io| {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Charge, Class, Permit, Share, Work};
+use tidewrack_engine::{Cause, Charge, Permit, Share, Work};
 use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
@@ -124,7 +124,7 @@ impl Worker {
             inputs: inputs.clone(),
             work: match inputs {
                 Inputs::Extent(_) => self.cx.engine.sealing(team),
-                _ => self.cx.engine.work(team, Class::Upkeep),
+                _ => self.cx.engine.work(team, Cause::Merge),
             },
             leftovers: Arc::default(),
         };

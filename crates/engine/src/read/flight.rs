@@ -72,7 +72,6 @@ pub struct Suspect {
 #[derive(Default)]
 pub(crate) struct Counters {
     pub requests: AtomicU64,
-    pub bytes: AtomicU64,
     pub copies: AtomicU64,
     pub hedges: AtomicU64,
     pub failures: AtomicU64,
@@ -240,12 +239,17 @@ impl Flights {
         let payer = account.clone();
         let flight = async move {
             let first_turn = Mutex::new(Some(turn));
-            let attempt = |patience| flights.attempt(&account, &run, first_turn.lock().take(), patience, is_urgent);
+            let attempt = |patience, is_copy| {
+                flights.attempt(&account, &run, first_turn.lock().take(), patience, (is_urgent, is_copy))
+            };
             let mut copies = FuturesUnordered::new();
             tokio::select! {
                 biased;
                 outcome = flights.race(&run, &mut copies, attempt, for_copy.is_some()) => {
                     flights.airborne.lock().remove(&key);
+                    if outcome.is_ok() && sender.is_closed() {
+                        account.note_unused_read(run.stored_len());
+                    }
                     sender.send_replace(Some(outcome.map(|stored| (run.pages.start, stored))));
                     // The copies that lost land too, since a new connection costs a slow store more than an answer.
                     let _slots = for_copy.into_iter().chain([slots]).next();
@@ -290,14 +294,14 @@ impl Flights {
         &self,
         run: &Run,
         copies: &mut FuturesUnordered<F>,
-        attempt: impl Fn(Duration) -> F,
+        attempt: impl Fn(Duration, bool) -> F,
         is_copied: bool,
     ) -> Result<Bytes, StoreError> {
         self.allowance.lock().earn();
         let delay = self.hedging.lock().delay(run.stored_len());
         let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
         let (mut failures, mut damaged) = (0, 0);
-        copies.extend((0..=u8::from(is_copied)).map(|_| attempt(2 * stalled)));
+        copies.extend((0..=u8::from(is_copied)).map(|copy| attempt(2 * stalled, copy > 0)));
         let mut sent = Instant::now();
         let mut next = sent + delay;
         loop {
@@ -334,7 +338,7 @@ impl Flights {
                     self.counters.hedges.fetch_add(1, Relaxed);
                 }
             }
-            copies.push(attempt(stalled * (2 + failures.min(8))));
+            copies.push(attempt(stalled * (2 + failures.min(8)), !copies.is_empty()));
             sent = Instant::now();
             next = sent + delay;
         }
@@ -360,7 +364,7 @@ impl Flights {
         run: &Run,
         turn: Option<Turn>,
         patience: Duration,
-        is_urgent: bool,
+        (is_urgent, is_copy): (bool, bool),
     ) -> Result<Bytes, StoreError> {
         let _turn = match turn {
             Some(turn) => turn,
@@ -369,10 +373,10 @@ impl Flights {
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
         let start = Instant::now();
-        let reply = timeout(patience, self.store.get(run.id, run.stored())).await;
+        let traffic = if is_copy { &self.store.costs.copies } else { self.store.costs.of(account.cause()) };
+        let reply = timeout(patience, self.store.get(run.id, run.stored(), traffic)).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
         self.hedging.lock().observe(stored.len(), start.elapsed());
-        self.counters.bytes.fetch_add(stored.len() as u64, Relaxed);
         account.record(|stats| stats.store_bytes += stored.len() as u64);
         account.attain(Duration::from_nanos(stored.len() as u64));
         if !run.verify(&stored) {

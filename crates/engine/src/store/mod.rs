@@ -58,7 +58,11 @@ pub use unfinished::{Unfinished, UploadListing};
 pub use upload::{Upload, Uploaded};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::page::{Run, pages_of};
+use crate::{
+    Cause,
+    costs::{Costs, Traffic},
+    page::{Run, pages_of},
+};
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
@@ -262,11 +266,12 @@ pub struct Store {
     endpoints: Arc<[Endpoint]>,
     /// One for all endpoints, since a search needs them all.
     pub(crate) throttle: Arc<Throttle>,
+    pub(crate) costs: Arc<Costs>,
 }
 
 impl Store {
     fn on(endpoints: Vec<Endpoint>) -> Store {
-        Store { endpoints: endpoints.into(), throttle: Throttle::new() }
+        Store { endpoints: endpoints.into(), throttle: Throttle::new(), costs: Arc::default() }
     }
 
     /// A store over the given backends, such as those in memory. Each object is written in one request, however large.
@@ -345,8 +350,9 @@ impl Store {
         self.throttle.window().is_some()
     }
 
-    /// One request for stored bytes, neither retried nor verified.
-    pub(crate) async fn get(&self, id: u128, range: Range<u64>) -> Result<Bytes, StoreError> {
+    /// One request for stored bytes, neither retried nor verified. It is counted in `traffic`.
+    pub(crate) async fn get(&self, id: u128, range: Range<u64>, traffic: &Traffic) -> Result<Bytes, StoreError> {
+        traffic.requests.fetch_add(1, Relaxed);
         let (index, name) = self.name(id);
         let (endpoint, asked) = (&self.endpoints[index], Unanswered::new(id, &range));
         let flying = self.throttle.send((range.end - range.start) as usize);
@@ -369,7 +375,10 @@ impl Store {
             contact.unreadable.judge(id, &range, read)
         };
         match &read {
-            Ok((_, queued)) => flying.answered(*queued),
+            Ok((bytes, queued)) => {
+                traffic.bytes.fetch_add(bytes.len() as u64, Relaxed);
+                flying.answered(*queued);
+            }
             Err(StoreError::Unavailable(cause)) if cause.contains(SLOW_DOWN) => {
                 Box::pin(flying.refused()).await;
             }
@@ -382,7 +391,7 @@ impl Store {
     /// The error is fit for anyone to read.
     pub async fn ping(&self, name: &str, read: Option<Unanswered>) -> Result<(), StoreError> {
         if let Some(Unanswered { id, range }) = read
-            && self.get(id, range).await.is_ok()
+            && self.get(id, range, self.costs.of(Cause::Upkeep)).await.is_ok()
         {
             return Ok(());
         }
@@ -426,7 +435,7 @@ impl Store {
 
     async fn read_run(&self, run: Run) -> Result<Bytes, StoreError> {
         let get = || async {
-            match self.get(run.id, run.stored()).await {
+            match self.get(run.id, run.stored(), self.costs.of(Cause::Upkeep)).await {
                 Err(StoreError::Unavailable(cause)) => {
                     Err(object_store::Error::Generic { store: "read", source: cause.into() })
                 }

@@ -111,7 +111,7 @@ impl Team {
         if outcome.as_ref().is_err_and(|error| error.status == StatusCode::TOO_MANY_REQUESTS) {
             self.node().engine().meters().of(self.caller.account()).refused();
         }
-        outcome
+        outcome.inspect_err(|_| work.failed())
     }
 }
 
