@@ -58,6 +58,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [keys-across-teams](keys-across-teams.md) | Search each team as usual, probe for its share of the page, and pool the groups |
 | [front-door](front-door.md) | Plaintext and a key's scope are chosen, not defaults; health over gRPC; alerts for small clusters |
 | [page](page.md) | The web page shows every member of a message, so that a match is in sight, and marks the spans that made a query match |
+| [page-follows-the-store](page-follows-the-store.md) | The web page asks again in place of keeping track: of annotations, of its key and of live matches |
 
 ## The object store and the caches
 

@@ -14,7 +14,7 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 31] = [
+const FILES: [(&str, &str, &str); 34] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
@@ -25,6 +25,7 @@ const FILES: [(&str, &str, &str); 31] = [
     script!("evidence.js"),
     script!("highlight.js"),
     script!("histogram.js"),
+    script!("history.js"),
     script!("json.js"),
     script!("key.js"),
     script!("lines.js"),
@@ -35,8 +36,10 @@ const FILES: [(&str, &str, &str); 31] = [
     script!("measures.js"),
     script!("messages.js"),
     script!("needles.js"),
+    script!("note-form.js"),
     script!("notes.js"),
     script!("query.js"),
+    script!("repeat.js"),
     script!("route.js"),
     script!("search.js"),
     script!("span.js"),

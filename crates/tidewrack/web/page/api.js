@@ -1,6 +1,6 @@
 /** Calls to the node that served the page. */
 
-import { keySignal, savedKey } from "./key.js";
+import { keyInUse, keySignal } from "./key.js";
 import { currentRoute } from "./route.js";
 
 /**
@@ -25,6 +25,14 @@ import { currentRoute } from "./route.js";
  * @typedef {{by: (string | null)[], start_time_unix_nano?: string, values: (number | string | null)[]}} TableRow
  * @typedef {{groups: number, rows: TableRow[]}} Table
  *
+ * @typedef {object} Annotation
+ * @property {string | null} span_id
+ * @property {string} name
+ * @property {string | number | boolean | null} value A number is raw JSON, where the browser has that.
+ * @property {string | null} [comment]
+ * @property {string} [key_id]
+ * @property {string} [time_unix_nano]
+ *
  * @typedef {object} Results
  * @property {Hit[]} hits
  * @property {number} [total]
@@ -37,7 +45,7 @@ import { currentRoute } from "./route.js";
  * @property {Record<string, Counts>} [counts]
  * @property {Record<string, unknown>} [sums]
  * @property {Table} [aggregate]
- * @property {{took_ms: number}} stats
+ * @property {{took_ms: number, cpu_ms: number, store_requests: number}} stats
  */
 
 /** @type {WeakMap<object, Set<string>>} */
@@ -60,22 +68,44 @@ function parse(text) {
   return JSON.parse(text, /[:,[]-?\d{16}/.test(text) ? keepDigits : undefined);
 }
 
+/**
+ * Every number keeps its spelling, so that 1.0 is saved again as a double.
+ * @param {string} text
+ */
+function parseExactly(text) {
+  const { rawJSON } = /** @type {JSON & {rawJSON: (text: string) => unknown}} */ (JSON);
+  /** @type {(key: string, item: unknown, context?: {source?: string}) => unknown} */
+  const spelt = (_, item, context) => (typeof item === "number" && context?.source ? rawJSON(context.source) : item);
+  return JSON.parse(text, spelt);
+}
+
 /** In milliseconds: when a node that has not answered is asked how it is, and the waits between tries. */
 const SLOW = 1000;
 /** A node that does not say how it is within this time is taken to be frozen. */
 const SILENT = 2000;
 const FIRST_WAIT = 250;
 const LONGEST_WAIT = 5000;
+/** Between two checks of the key. */
+const KEY_REST = 5000;
 const UNREACHABLE = "The node that served this page can't be reached.";
 const FROZEN = "The node that served this page does not answer.";
 const UNAVAILABLE = "The cluster is unavailable just now";
 const OVERLOADED = "The cluster is busy just now.";
 
-export const ANNOTATE = "v1/annotations";
+const ANNOTATE = "v1/annotations";
 const REVISION = "tidewrack-revision";
 
 /** The snapshot that a cursor leads to is gone. */
 export class Expired extends Error {}
+
+/** A change was refused, since what it would replace may have been saved after the revision that it named. */
+export class Stale extends Error {
+  /** @param {string} revision the present one */
+  constructor(revision) {
+    super("stale");
+    this.revision = revision;
+  }
+}
 
 /**
  * Fires `accepted` or `refused` as the node judges the key, and `trouble` with the reason why calls are waiting, which is
@@ -123,33 +153,66 @@ export class Work extends AbortController {
   }
 }
 
+/** @type {WeakMap<AbortSignal, {spent: number}>} */
+const meters = new WeakMap();
+
+/**
+ * A signal that stands for another, and adds up what its calls have cost the cluster, in milliseconds of CPU. Each read
+ * from the bucket counts as one more, and so does a reply that doesn't say.
+ * @param {AbortSignal} whole
+ */
+export function metered(whole) {
+  const [meter, work] = [{ signal: AbortSignal.any([whole]), spent: 0 }, works.get(whole)];
+  if (work) works.set(meter.signal, work);
+  meters.set(meter.signal, meter);
+  return meter;
+}
+
+/**
+ * @typedef {object} Options
+ * @property {object} [body]
+ * @property {string} [team] which a key across teams must name for anything about a trace
+ * @property {Record<string, string>} [headers]
+ * @property {(text: string) => ReturnType<typeof JSON.parse>} [read]
+ */
+
 /**
  * Sends a request and returns the reply's JSON. After a failure that may pass it tries again, until `signal` aborts.
  * @param {string} path
  * @param {AbortSignal} signal
- * @param {object} [body]
- * @param {string} team which a key across teams must name for anything about a trace
+ * @param {Options} options
  * @returns {Promise<unknown>}
  */
-export async function call(path, signal, body, team = currentRoute().team) {
+export async function call(path, signal, options = {}) {
+  const { team = currentRoute().team } = options;
   if (team && (path.startsWith("v1/traces/") || path === ANNOTATE))
     path += `${path.includes("?") ? "&" : "?"}${new URLSearchParams({ team })}`;
   for (;;) {
     const turn = (await works.get(signal)?.turn()) ?? signal;
     try {
-      return await persist(path, turn, body);
+      const [reply, meter] = [await persist(path, turn, options), meters.get(signal)];
+      if (meter) meter.spent += reply.stats ? reply.stats.cpu_ms + reply.stats.store_requests : 1;
+      return reply;
     } catch (error) {
       if (signal.aborted || !turn.aborted) throw error;
     }
   }
 }
 
-/** @type {(path: string, signal: AbortSignal, body?: object) => Promise<unknown>} */
-async function persist(path, signal, body) {
-  /** @type {Record<string, string>} */
-  const headers = { authorization: `Bearer ${savedKey()}`, "content-type": "application/json" };
-  // So that a try which the network delivers late can't undo a later change.
-  if (path.startsWith(ANNOTATE)) headers[REVISION] = "0";
+const authorization = () => ({ authorization: `Bearer ${keyInUse()}` });
+
+/**
+ * Tells what a reply says of the key. The node judges that before the rest of a request.
+ * @type {(status: number, message?: string) => void}
+ */
+function judgeKey(status, message) {
+  if (status === 401) apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
+  else if (status <= 400) apiEvents.dispatchEvent(new Event("accepted"));
+}
+
+/** @type {(path: string, signal: AbortSignal, options: Options) => Promise<Partial<Results>>} */
+async function persist(path, signal, { body, headers: own, read = parse }) {
+  const headers = { ...authorization(), "content-type": "application/json", ...own };
   const request = { signal, headers, ...(body && { method: "POST", body: JSON.stringify(body) }) };
   const ended = new AbortController();
   const watched = {};
@@ -159,24 +222,16 @@ async function persist(path, signal, body) {
       const response = await fetch(path, request).catch(() => null);
       const reply = await response
         ?.text()
-        .then(parse)
+        .then((text) => (response.ok ? read : parse)(text))
         .catch(() => null);
       signal.throwIfAborted();
-      if (response?.ok && reply) {
-        apiEvents.dispatchEvent(new Event("accepted"));
-        return reply;
-      }
-      const revision = response?.status === 412 && response.headers.get(REVISION);
-      if (revision) {
-        if (headers[REVISION] !== "0") await pause(wait, signal);
-        headers[REVISION] = revision;
-        continue;
-      }
-      const reason = passingTrouble(response, reply?.error);
       const { message = `The request failed (HTTP ${response?.status}).`, retry_after_ms = 0 } = reply?.error ?? {};
       // A key that may not annotate is good for all the rest.
-      if (response?.status === 401 && !path.startsWith(ANNOTATE))
-        apiEvents.dispatchEvent(new CustomEvent("refused", { detail: message }));
+      if (response && !path.startsWith(ANNOTATE)) judgeKey(response.status, message);
+      if (response?.ok && reply) return reply;
+      const revision = response?.status === 412 && response.headers.get(REVISION);
+      if (revision) throw new Stale(revision);
+      const reason = passingTrouble(response, reply?.error);
       if (response?.status === 410) throw new Expired(message);
       if (!reason) throw new Error(message);
       report(request, reason);
@@ -228,11 +283,38 @@ export const pause = (millis, signal) =>
   });
 
 /** @type {(request: object, signal: AbortSignal) => Promise<Results>} */
-export const search = async (request, signal) => /** @type {Results} */ (await call("v1/search", signal, request));
+export const search = async (request, signal) =>
+  /** @type {Results} */ (await call("v1/search", signal, { body: request }));
 
-/** Has the node judge the key, by a read that finds nothing. */
-export const checkKey = () =>
-  call(`${tracePath("f".repeat(32))}/annotations`, keySignal(), undefined, "").catch(() => {});
+/** Has the node judge the key, by a read that finds nothing. It is tried once, and troubles nobody if it fails. */
+export async function checkKey() {
+  const key = keySignal();
+  const request = { headers: authorization(), signal: AbortSignal.any([key, AbortSignal.timeout(6 * KEY_REST)]) };
+  const response = await fetch(`${tracePath("f".repeat(32))}/annotations`, request).catch(() => null);
+  const reply = await response?.json().catch(() => null);
+  if (response && !key.aborted) judgeKey(response.status, reply?.error?.message);
+}
+
+/** Checks the key for as long as it is in use, so that an idle tab learns of its end too. */
+export async function watchKey() {
+  const key = keySignal();
+  for (await pause(KEY_REST, key); !key.aborted; await pause(KEY_REST, key)) await checkKey();
+}
+
+/** @type {(trace: string, team: string, signal: AbortSignal) => Promise<Annotation[]>} */
+export async function annotationsOf(trace, team, signal) {
+  const reply = await call(`${tracePath(trace)}/annotations`, signal, { team, read: parseExactly });
+  return /** @type {{annotations: Annotation[]}} */ (reply).annotations;
+}
+
+/**
+ * Saves an annotation, or throws `Stale`. The revision 0 lets it replace nothing.
+ * @type {(annotation: Annotation & {trace_id: string}, revision: string, team: string, signal: AbortSignal) => Promise<{dropped: number}>}
+ */
+export async function annotate(annotation, revision, team, signal) {
+  const options = { body: { annotations: [annotation] }, team, headers: { [REVISION]: revision } };
+  return /** @type {{dropped: number}} */ (await call(ANNOTATE, signal, options));
+}
 
 /**
  * Where a span matches each condition of a query.
@@ -242,7 +324,7 @@ export const checkKey = () =>
  */
 export async function matchesIn({ team, trace_id, span_id, start_time_unix_nano }, request, signal) {
   const body = { ...request, start_time_unix_nano };
-  const reply = await call(`${tracePath(trace_id, span_id)}/matches`, signal, body, team);
+  const reply = await call(`${tracePath(trace_id, span_id)}/matches`, signal, { body, team });
   return /** @type {{matches: Match[], is_cut: boolean}} */ (reply);
 }
 

@@ -89,6 +89,9 @@ export function moveFocus(event, elements, back, forth) {
   return next;
 }
 
+/** @param {Error} error */
+export const failure = (error) => make("p", { className: "error", role: "alert" }, String(error.message));
+
 /**
  * Runs `work`, and shows its failure in `place`, unless the reader has moved on.
  * @param {Element} place
@@ -98,8 +101,7 @@ export function moveFocus(event, elements, back, forth) {
  */
 export function attempt(place, signal, work, ...remedies) {
   work().catch((error) => {
-    if (!signal.aborted)
-      place.replaceChildren(make("p", { className: "error", role: "alert" }, String(error.message)), ...remedies);
+    if (!signal.aborted) place.replaceChildren(failure(error), ...remedies);
   });
 }
 

@@ -32,9 +32,9 @@ function lines(hits) {
 
 /**
  * A download goes on when the reader leaves its search.
- * @param {object} request
+ * @param {() => object} requestNow
  */
-export function downloadForm(request) {
+export function downloadForm(requestNow) {
   const [state, signal] = [div("faint"), keySignal()];
   const download = async () => {
     /** @type {import("./api.js").Hit[]} */
@@ -42,6 +42,7 @@ export function downloadForm(request) {
     /** @type {string | null} */
     let cursor = null;
     let doubt = "";
+    const request = requestNow();
     if (isQueryTyped()) throw new Error("These are not the results of the query in the box. Search for it first.");
     do {
       state.replaceChildren(`${count(hits.length, "row")} so far…`);

@@ -6,23 +6,23 @@ const KEY = "tidewrack-key";
  * also reaches tabs that are asleep or showing another site just then.
  */
 const FORGOTTEN = "tidewrack-forgotten";
-/** When this tab last lost a key that had worked. */
-const REVOKED = "tidewrack-revoked";
 
+/** @type {string | null} */
+let inUse = null;
 let lifetime = new AbortController();
 
-/** Lasts for as long as the page has its present key. */
+/** The key of all that is on screen or under way. Another tab may have saved a different one since. */
+export const keyInUse = () => inUse;
+
+/** Lasts for as long as that key is in use. */
 export const keySignal = () => lifetime.signal;
 
-export function endKeySignal() {
+/** Goes over to the key that is saved, and ends all work of the last one. */
+export function useSavedKey() {
+  inUse = savedKey();
   lifetime.abort();
   lifetime = new AbortController();
 }
-
-/** Changes when a key is forgotten or has been revoked. Addresses from an earlier era may hold its team's values. */
-export const era = () => `${localStorage.getItem(FORGOTTEN)} ${sessionStorage.getItem(REVOKED)}`;
-
-export const endEra = () => sessionStorage.setItem(REVOKED, String(Date.now()));
 
 export function savedKey() {
   if (sessionStorage.getItem(FORGOTTEN) !== localStorage.getItem(FORGOTTEN)) sessionStorage.removeItem(KEY);
@@ -40,7 +40,7 @@ export function saveKey(key, remember) {
 
 /** Drops the key that this tab uses. An empty one keeps the browser's, which may be another team's, from taking its place. */
 export function dropKey() {
-  if (localStorage.getItem(KEY) === savedKey()) localStorage.removeItem(KEY);
+  if (localStorage.getItem(KEY) === inUse) localStorage.removeItem(KEY);
   sessionStorage.removeItem(KEY);
   if (savedKey() !== null) saveKey("", false);
 }

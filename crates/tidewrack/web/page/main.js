@@ -1,8 +1,9 @@
 /** Shows what the address names, once there is a key. */
 
-import { apiEvents, checkKey, Work } from "./api.js";
+import { apiEvents, checkKey, Work, watchKey } from "./api.js";
 import { clip, find, moveFocus } from "./dom.js";
-import { dropKey, endEra, endKeySignal, era, forgetKeys, savedKey, saveKey } from "./key.js";
+import { addEntry, claimEntry, clearHistory, isNewEntry, isOfOtherKey, noteEntry } from "./history.js";
+import { dropKey, forgetKeys, keyInUse, savedKey, saveKey, useSavedKey } from "./key.js";
 import { currentRoute, isQueryTyped, linkTo, routeOf, withClause } from "./route.js";
 import { searchResults } from "./search.js";
 import { dropUnsaved } from "./unsaved.js";
@@ -29,9 +30,7 @@ let tracing;
 const searches = new Map();
 /** @type {Results | undefined} the one that is on screen, or whose trace is */
 let results;
-/** @type {string | null} */
-let keyInUse = null;
-let hasKeyWorked = false;
+let isClearing = false;
 /** @type {[string, string][]} each kind of line break in the query, and the sign for it in the box, which would drop it */
 let standIns = [];
 
@@ -84,19 +83,33 @@ function showSearch(route, link) {
   results.focused?.focus({ preventScroll: true });
 }
 
-/** Leaves nothing of the last key's team. A link that it never opened stays, for the next key. */
-function leaveKey() {
-  if (hasKeyWorked) endEra();
-  hasKeyWorked = false;
-  dropUnsaved();
-  endKeySignal();
+/** Leaves nothing of the last key's team, and then shows the page afresh. */
+async function clear() {
+  isClearing = true;
   [...searches.keys()].forEach(dropSearch);
+  results = undefined;
+  view.replaceChildren();
+  fillForm(routeOf("#"));
+  document.title = "Tidewrack";
+  // If the reader goes elsewhere meanwhile, the entries are cleared when they are shown.
+  await clearHistory().catch(() => {});
+  isClearing = false;
+  show();
 }
 
 function show() {
+  if (isClearing) return;
   tracing?.abort();
-  if (keyInUse !== null && keyInUse !== savedKey()) leaveKey();
-  if (history.state?.era && history.state.era !== era()) history.replaceState(null, "", "#");
+  const hasLostKey = keyInUse() !== null && keyInUse() !== savedKey();
+  if (hasLostKey) {
+    noteEntry();
+    dropUnsaved();
+  }
+  if (keyInUse() !== savedKey()) {
+    useSavedKey();
+    if (keyInUse() !== null) watchKey();
+  }
+  if (hasLostKey || isOfOtherKey()) return void clear();
   const route = currentRoute();
   fillForm(route);
   const subject = route.trace ? `Trace ${route.trace}` : route.q;
@@ -109,15 +122,13 @@ function show() {
   if (results?.link !== link) {
     results?.work.suspend();
     results = undefined;
-    // Only an entry of the history that was shown before has a state. Any other is a new search.
-    if (!history.state) dropSearch(link);
+    if (isNewEntry()) dropSearch(link);
   }
-  keyInUse = savedKey();
-  if (!history.state && keyInUse !== null) history.replaceState({ era: era() }, "");
-  signIn.hidden = keyInUse !== null;
-  forget.hidden = keyInUse === null;
+  noteEntry();
+  signIn.hidden = keyInUse() !== null;
+  forget.hidden = keyInUse() === null;
   view.replaceChildren();
-  if (keyInUse === null) {
+  if (keyInUse() === null) {
     signIn.key.focus();
   } else if (route.trace) {
     tracing = new AbortController();
@@ -130,7 +141,7 @@ function show() {
 /** @param {Partial<import("./route.js").Route>} changes */
 function submit(changes) {
   const link = linkTo({ ...formValues(), trace: "", span: "", ...changes });
-  if (link !== (location.hash || "#")) history.pushState(null, "", link);
+  if (link !== (location.hash || "#")) addEntry(link);
   dropSearch(linkTo({}));
   show();
 }
@@ -170,9 +181,7 @@ forget.onclick = () => {
   refusal.textContent = "";
   show();
 };
-apiEvents.addEventListener("accepted", () => {
-  hasKeyWorked = true;
-});
+apiEvents.addEventListener("accepted", claimEntry);
 apiEvents.addEventListener("refused", (event) => {
   dropKey();
   refusal.textContent = detailOf(event);
@@ -181,8 +190,8 @@ apiEvents.addEventListener("refused", (event) => {
 apiEvents.addEventListener("trouble", (event) => {
   trouble.textContent = detailOf(event) && `${detailOf(event)} The page keeps trying.`;
 });
-for (const change of ["storage", "pageshow"]) addEventListener(change, () => keyInUse !== savedKey() && show());
-addEventListener("pageshow", ({ persisted }) => persisted && keyInUse !== null && checkKey());
+for (const change of ["storage", "pageshow"]) addEventListener(change, () => keyInUse() !== savedKey() && show());
+document.addEventListener("visibilitychange", () => !document.hidden && keyInUse() !== null && checkKey());
 addEventListener("search-with", (event) => submit(/** @type {CustomEvent} */ (event).detail));
 addEventListener("hashchange", show);
 show();

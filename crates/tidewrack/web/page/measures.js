@@ -1,8 +1,9 @@
 /** A table of measures for groups of the matching spans, and a chart of its first measure over time. */
 
-import { attempt, clip, count, div, make, span } from "./dom.js";
+import { clip, count, div, failure, make, span } from "./dom.js";
 import { lineChart, SERIES } from "./lines.js";
 import { INEXACT, inQuery, LONGEST_VALUE, quoted } from "./query.js";
+import { changes } from "./repeat.js";
 import { linkTo, searchWith } from "./route.js";
 
 /** @import { Results, Table } from "./api.js" */
@@ -46,37 +47,39 @@ export function measuresForm(route) {
 
 /**
  * @param {Route} route
- * @param {(more: object) => Promise<Results>} ask searches with further members
- * @param {() => Promise<number>} interval the chart's, in milliseconds
+ * @param {import("./search.js").Tally} tally
  * @param {(results: Results) => Node[]} doubts what to show of a reply's hint and unknown fields
- * @param {AbortSignal} signal
  */
-export function measuresView(route, ask, interval, doubts, signal) {
+export function measuresView(route, tally, doubts) {
   const [view, chart] = [div("", "Measuring…"), div("")];
   const [by, measures] = [listOf(route.by), listOf(route.measures || "spans")];
   const request = { limit: 0, fields: [], group_by: undefined };
-  attempt(view, signal, async () => {
-    const results = await ask({ ...request, hint: true, aggregate: { by, measures, limit: ROWS } });
+  const [isNewTable, isNewChart] = [changes(), changes()];
+  /** @type {(rows: Table["rows"], matches: import("./search.js").Matches) => Promise<void>} */
+  const drawChart = async (rows, { ask, interval }) => {
+    const aggregate = { by, measures: measures.slice(0, 1), interval_ms: await interval(), limit: MAX_POINTS };
+    const points = async (filters = {}) => (await ask({ ...request, ...filters, hint: false, aggregate })).aggregate;
+    const all = (await points()) ?? { groups: 0, rows: [] };
+    // Groups that get no line may have taken the rows.
+    const ofRow = async (/** @type {Table["rows"][0]} */ row) => {
+      const own = isCut(all) && (await points(narrowed(route.q, by, row.by)).catch(() => undefined));
+      return { by: row.by, points: own || all };
+    };
+    const series = await Promise.all(rows.slice(0, SERIES).map(ofRow));
+    if (!isNewChart([series, aggregate])) return;
+    chart.replaceChildren(all.rows.length ? overTime(series, aggregate.interval_ms, measures[0] ?? "") : "");
+  };
+  tally(view, async (matches) => {
+    const results = await matches.ask({ ...request, hint: true, aggregate: { by, measures, limit: ROWS } });
     const { groups = 0, rows = [] } = results.aggregate ?? {};
     const shown = `${groups > rows.length ? `The first ${rows.length} of ` : ""}${count(groups, "group")}`;
-    view.replaceChildren(
-      chart,
-      table([...by, ...measures], rows),
-      div("doubts", span("faint", shown), ...doubts(results)),
-    );
-    attempt(chart, signal, async () => {
-      const aggregate = { by, measures: measures.slice(0, 1), interval_ms: await interval(), limit: MAX_POINTS };
-      const points = async (filters = {}) => (await ask({ ...request, ...filters, hint: false, aggregate })).aggregate;
-      const all = await points();
-      if (!all?.rows.length) return;
-      // Groups that get no line may have taken the rows.
-      const ofRow = async (/** @type {Table["rows"][0]} */ row) => {
-        const own = isCut(all) && (await points(narrowed(route.q, by, row.by)).catch(() => undefined));
-        return { by: row.by, points: own || all };
-      };
-      const series = await Promise.all(rows.slice(0, SERIES).map(ofRow));
-      chart.append(overTime(series, aggregate.interval_ms, measures[0] ?? ""));
-    });
+    if (isNewTable([groups, rows, results.hint, results.unknown_fields]))
+      view.replaceChildren(
+        chart,
+        table([...by, ...measures], rows),
+        div("doubts", span("faint", shown), ...doubts(results)),
+      );
+    await drawChart(rows, matches).catch((error) => isNewChart(error.message) && chart.replaceChildren(failure(error)));
   });
   const href = linkTo({ by: "", measures: "" }, route);
   return div("measures", make("a", { className: "chip", href, title: "Remove this table" }, "Table ×"), view);

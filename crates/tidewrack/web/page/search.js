@@ -7,15 +7,28 @@ import { downloadForm } from "./download.js";
 import { reasons } from "./evidence.js";
 import { highlighted, highlighter } from "./highlight.js";
 import { histogram, intervalFor } from "./histogram.js";
-import { liveSwitch, liveView } from "./live.js";
+import { liveHits, liveSwitch } from "./live.js";
 import { measuresForm, measuresView } from "./measures.js";
 import { INEXACT, inQuery, LONGEST_VALUE, parse, quoted } from "./query.js";
+import { changes, repeat } from "./repeat.js";
 import { filtersOf, linkTo, rfc3339, searchWith, withClause } from "./route.js";
 
-/** @import { Counts, Hit } from "./api.js" */
+/** @import { Counts, Hit, Results } from "./api.js" */
 /** @import { Route } from "./route.js" */
 
+/**
+ * @typedef {object} Matches what counts, tables and charts are made of
+ * @property {Hit | undefined} top the first hit
+ * @property {(more: object) => Promise<Results>} ask searches with further members
+ * @property {() => Promise<number>} interval the charts', in milliseconds
+ *
+ * @typedef {(place: HTMLElement, round: (matches: Matches) => Promise<void>) => void} Tally Runs a round once, or in the live
+ *   mode again and again, and shows its failure.
+ */
+
 const PAGE = 30;
+/** The fewest milliseconds between two counts in the live mode. */
+const COUNT_REST = 2000;
 const FACET_ROWS = 8;
 /** The most matches of its own, and the most spans of its trace, that a hit shows. */
 const MAX_MATCHES = 3;
@@ -37,80 +50,103 @@ export function searchResults(route, signal) {
   const [summary, chart, hits, facets] = [div("summary", "Searching…"), div("chart"), div("hits"), div("facets")];
   const fill = async () => {
     const request = requestOf(route);
-    const lastMatch = findLast(request, signal);
-    const first = await search({ ...request, limit: PAGE, hint: true }, signal);
-    const total = make("strong", {}, first.hits.length ? "Counting…" : "No spans");
-    summary.replaceChildren(...describe(route, first, total));
-    const evidence = evidenceFor(first.query, signal, request.q);
-    const card = async (/** @type {Hit} */ hit) => hitCard(hit, await evidence(hit), route);
-    const live = route.live ? liveView(request, first.snapshot, card, signal) : undefined;
-    if (live) hits.append(live.element);
-    /** @type {(more: object) => Promise<import("./api.js").Results>} In live mode, it leaves out what counts as new. */
-    const ask = (more) =>
-      search({ ...request, ...more, at: live && first.snapshot }, signal).catch((error) => {
-        throw error instanceof Expired ? new Error("These results are too old to count. Search again.") : error;
-      });
-    /** @param {import("./api.js").Results} page */
-    const append = async (page) => {
-      /** @type {Map<Hit, HTMLElement>} */
-      const cards = new Map();
-      for (const { hit, shown } of page.hits.map((hit) => ({ hit, shown: evidence(hit) }))) {
-        const card = hitCard(hit, await shown, route);
-        if (live && !live.admit(hit, card)) continue;
-        cards.set(hit, card);
-        hits.append(card);
-      }
+    const lastMatch = route.live ? undefined : findLast(request, signal);
+    const first = await search({ ...request, limit: route.live ? 1 : PAGE, hint: true }, signal);
+    const [top] = first.hits;
+    const total = make("strong", {}, top ? "Counting…" : "No spans");
+    summary.replaceChildren(...describe(route, first, Boolean(top), total));
+    /** @type {import("./live.js").Carder} */
+    const cardsOf = async (hits, signal) => {
+      const evidence = evidenceFor(first.query, signal, request.q);
+      const made = hits.map(async (hit) => /** @type {const} */ ([hit, hitCard(hit, await evidence(hit), route)]));
+      const cards = new Map(await Promise.all(made));
       // The hits are right without it, so its failure is not worth the reader's attention.
       showConditions(cards, parse(request.q), route, signal).catch(() => {});
-      if (!page.next_cursor) return;
-      const next = async () => {
-        more.replaceChildren("Loading…");
-        try {
-          await append(await search({ ...request, limit: PAGE, cursor: page.next_cursor }, signal));
-        } catch (error) {
-          if (!(error instanceof Expired)) throw error;
-          const anew = button("Search again", () => find("search", HTMLFormElement).requestSubmit());
-          return more.replaceChildren(make("p", { role: "alert" }, "These results are too old to go on with."), anew);
-        }
-        if (document.activeElement === document.body)
-          more.nextElementSibling?.querySelector("a")?.focus({ preventScroll: true });
-        more.remove();
-      };
-      const again = button("Show more", () => attempt(more, signal, next, again));
-      const more = div("more", again);
-      hits.append(more);
+      return cards;
     };
-    await append(first);
-    live?.follow();
-    const top = first.hits[0];
+    if (route.live) hits.append(...liveHits(() => requestOf(route), first.snapshot, cardsOf, signal));
+    else await appendPage(hits, first, request, cardsOf, signal);
     facets.append(liveSwitch(route));
-    if (top || route.field) facets.append(fieldForm(route));
-    if (first.unknown_fields.includes(route.field)) facets.append(unknownField(route.field));
-    if (!top) return chart.remove();
-    const interval = () => intervalBetween(top, lastMatch);
-    facets.append(measuresForm(route), downloadForm(request));
-    /** @param {import("./api.js").Results} measured */
+    if (top || route.live || route.field) facets.append(fieldForm(route));
+    const [counts, isNew] = [div(""), changes()];
+    if (first.unknown_fields.includes(route.field)) counts.append(unknownField(route.field));
+    if (top || route.live)
+      facets.append(
+        measuresForm(route),
+        downloadForm(() => (route.live ? requestOf(route) : request)),
+      );
+    facets.append(counts);
+    if (!top && !route.live) return chart.remove();
+
+    /** @type {Tally} */
+    const tally = (place, round) =>
+      attempt(place, signal, () =>
+        lastMatch
+          ? round(matchesOf(request, top, lastMatch, signal))
+          : repeat(place, COUNT_REST, signal, async (signal) => round(await matchesNow(route, signal))),
+      );
+    /** @param {Results} measured */
     const doubts = ({ hint, unknown_fields }) => [
       ...unknown_fields.filter((field) => !first.unknown_fields.includes(field)).map(unknownField),
       hintView(hint?.message === first.hint?.message ? undefined : hint, route),
     ];
-    if (route.by || route.measures) chart.after(measuresView(route, ask, interval, doubts, signal));
-    attempt(chart, signal, async () => {
-      const counted = await countAll(request, top, interval, ask).finally(() => total.replaceChildren("Spans"));
-      total.textContent = count(counted.total ?? 0, route.group ? "trace" : "span");
-      if (counted.histogram?.length) chart.append(histogram(counted.histogram, counted.interval, route));
-      const { [`@${route.field}`]: chosen, ...usual } = counted.counts ?? {};
-      if (chosen) facets.append(facet(`@${route.field}`, chosen, route));
-      const sum = String(counted.sums?.[`@${route.field}`] ?? 0);
-      if (sum !== "0" || chosen?.values.some(({ value }) => /^-?\d[\d.e+-]*$/.test(value))) {
-        const doubt = counted.hint?.message !== first.hint?.message && hintView(counted.hint, route);
-        facets.append(div("facet sum", make("h2", {}, `Sum of @${clip(route.field)}`), sum, doubt));
+    if (route.by || route.measures) chart.after(measuresView(route, tally, doubts));
+    tally(chart, async (matches) => {
+      const counted = await countAll(route, matches).catch((error) => {
+        isNew(error);
+        total.replaceChildren("Spans");
+        counts.replaceChildren();
+        throw error;
+      });
+      if (!isNew({ ...counted, stats: undefined, snapshot: undefined })) return;
+      total.textContent = counted.total ? count(counted.total, route.group ? "trace" : "span") : "No spans";
+      if (route.live) {
+        // A hint of why nothing matched ends with the first match.
+        const now = {
+          ...first,
+          unknown_fields: counted.unknown_fields,
+          hint: top || !counted.total ? first.hint : undefined,
+        };
+        summary.replaceChildren(...describe(route, now, Boolean(counted.total), total));
       }
-      facets.append(...Object.entries(usual).map(([by, counts]) => facet(by, counts, route)));
+      chart.replaceChildren(
+        ...(counted.histogram?.length ? [histogram(counted.histogram, counted.interval, route)] : []),
+      );
+      counts.replaceChildren(...facetsOf(counted, first, route));
     });
   };
   attempt(summary, signal, fill, ...advice(route), ...(route.field ? [fieldForm(route)] : []));
   return div("results", summary, chart, hits, facets);
+}
+
+/**
+ * Adds a page's cards to the list, and a button for the next page.
+ * @param {HTMLElement} list
+ * @param {Results} page
+ * @param {object} request
+ * @param {import("./live.js").Carder} cardsOf
+ * @param {AbortSignal} signal
+ */
+async function appendPage(list, page, request, cardsOf, signal) {
+  list.append(...(await cardsOf(page.hits, signal)).values());
+  if (!page.next_cursor) return;
+  const next = async () => {
+    more.replaceChildren("Loading…");
+    try {
+      const following = await search({ ...request, limit: PAGE, cursor: page.next_cursor }, signal);
+      await appendPage(list, following, request, cardsOf, signal);
+    } catch (error) {
+      if (!(error instanceof Expired)) throw error;
+      const anew = button("Search again", () => find("search", HTMLFormElement).requestSubmit());
+      return more.replaceChildren(make("p", { role: "alert" }, "These results are too old to go on with."), anew);
+    }
+    if (document.activeElement === document.body)
+      more.nextElementSibling?.querySelector("a")?.focus({ preventScroll: true });
+    more.remove();
+  };
+  const again = button("Show more", () => attempt(more, signal, next, again));
+  const more = div("more", again);
+  list.append(more);
 }
 
 /** @param {Route} route */
@@ -154,36 +190,71 @@ function findLast(request, signal) {
 }
 
 /**
- * The charts' interval comes from the first and the last match.
- * @param {Hit} top
+ * @param {ReturnType<typeof requestOf>} request
+ * @param {Hit | undefined} top
  * @param {ReturnType<typeof findLast>} lastMatch
+ * @param {AbortSignal} signal
+ * @returns {Matches}
  */
-async function intervalBetween(top, lastMatch) {
-  const bottom = (await lastMatch()) ?? top;
-  const [a, b] = [BigInt(top.start_time_unix_nano), BigInt(bottom.start_time_unix_nano)];
-  return a < b ? intervalFor(a, b) : intervalFor(b, a);
+function matchesOf(request, top, lastMatch, signal) {
+  const interval = async () => {
+    const bottom = (await lastMatch()) ?? top;
+    const [a, b] = [BigInt(top?.start_time_unix_nano ?? 0), BigInt(bottom?.start_time_unix_nano ?? 0)];
+    return a < b ? intervalFor(a, b) : intervalFor(b, a);
+  };
+  return { top, interval, ask: (more) => search({ ...request, ...more }, signal) };
 }
 
 /**
- * @param {ReturnType<typeof requestOf>} request
- * @param {Hit} top
- * @param {() => Promise<number>} findInterval
- * @param {(more: object) => Promise<import("./api.js").Results>} ask
+ * The matches in the newest snapshot.
+ * @param {Route} route
+ * @param {AbortSignal} signal
  */
-async function countAll(request, top, findInterval, ask) {
-  const interval = await findInterval();
-  const sum = request.fields.map((field) => `@${field}`);
-  const count_by = [...(top.team ? ["@span.team"] : []), "service", "name", "status", ...sum];
-  const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum, hint: sum.length > 0 };
-  return { ...(await ask(counting)), interval };
+async function matchesNow(route, signal) {
+  const now = requestOf(route);
+  const { hits, snapshot } = await search({ ...now, fields: [], limit: 1, snippets: false }, signal);
+  const request = { ...now, at: snapshot };
+  return matchesOf(request, hits[0], findLast(request, signal), signal);
 }
 
 /**
  * @param {Route} route
- * @param {import("./api.js").Results} results
+ * @param {Matches} matches
+ */
+async function countAll(route, matches) {
+  const interval = await matches.interval();
+  const sum = route.field ? [`@${route.field}`] : [];
+  const count_by = [...(matches.top?.team ? ["@span.team"] : []), "service", "name", "status", ...sum];
+  const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum, hint: sum.length > 0 };
+  return { ...(await matches.ask(counting)), interval };
+}
+
+/**
+ * The counts by the chosen field, its sum, and the usual counts.
+ * @param {Results} counted
+ * @param {Results} first
+ * @param {Route} route
+ */
+function facetsOf(counted, first, route) {
+  const parts = counted.unknown_fields.includes(route.field) ? [unknownField(route.field)] : [];
+  if (!counted.total) return parts;
+  const { [`@${route.field}`]: chosen, ...usual } = counted.counts ?? {};
+  if (chosen) parts.push(facet(`@${route.field}`, chosen, route));
+  const sum = String(counted.sums?.[`@${route.field}`] ?? 0);
+  if (sum !== "0" || chosen?.values.some(({ value }) => /^-?\d[\d.e+-]*$/.test(value))) {
+    const doubt = counted.hint?.message !== first.hint?.message && hintView(counted.hint, route);
+    parts.push(div("facet sum", make("h2", {}, `Sum of @${clip(route.field)}`), sum, doubt));
+  }
+  return [...parts, ...Object.entries(usual).map(([by, counts]) => facet(by, counts, route))];
+}
+
+/**
+ * @param {Route} route
+ * @param {Results} results
+ * @param {boolean} hasHits
  * @param {Node} total
  */
-function describe(route, results, total) {
+function describe(route, results, hasHits, total) {
   const parts = [total];
   if (results.query) parts.push(span("", "matching ", make("code", {}, clip(results.query))));
   parts.push(...filterChips(route));
@@ -192,7 +263,7 @@ function describe(route, results, total) {
   const isInQuery = (/** @type {string} */ field) =>
     [field, quoted(field)].some((name) => results.query.includes(`@${name}:`));
   parts.push(...results.unknown_fields.filter((field) => field !== route.field || isInQuery(field)).map(unknownField));
-  if (!results.hits.length && route.q.trim()) parts.push(...advice(route));
+  if (!hasHits && route.q.trim()) parts.push(...advice(route));
   return [...parts, span("faint", `${results.stats.took_ms} ms`)];
 }
 
@@ -219,7 +290,7 @@ export function filterChips(route) {
 }
 
 /**
- * @param {import("./api.js").Results["hint"]} hint
+ * @param {Results["hint"]} hint
  * @param {Route} route
  */
 function hintView(hint, route) {

@@ -35,6 +35,17 @@ export function typedValue(text, chosen) {
   throw new Error(`This browser would round ${text}. Save it as text.`);
 }
 
+/**
+ * The text and the choice of a type that give a value.
+ * @param {unknown} value
+ * @returns {[string, string]}
+ */
+export function asTyped(value) {
+  const isPlain = typeof value === "string" && usualType(value) === "text" && /^[^\s"](.*\S)?$/.test(value);
+  const text = isPlain ? value : JSON.stringify(value);
+  return [text, usualType(text) ? "" : "number"];
+}
+
 /** @param {string} text */
 function unquoted(text) {
   try {

@@ -3,13 +3,13 @@
 import { call, tracePath } from "./api.js";
 import { attempt, button, clip, count, div, duration, instant, make, span, throttled } from "./dom.js";
 import { matchingSpans } from "./evidence.js";
+import { replaceEntry } from "./history.js";
 import { annotations } from "./notes.js";
 import { linkTo } from "./route.js";
 import { filterChips } from "./search.js";
 import { showSpan } from "./span.js";
 import { showTranscript } from "./transcript.js";
 import { treeOrder } from "./tree.js";
-import { saves } from "./unsaved.js";
 
 /** @import { Hit } from "./api.js" */
 /** @import { Row } from "./tree.js" */
@@ -42,7 +42,7 @@ export function showTrace(view, route, signal) {
   };
   let isTranscript = false;
   const open = throttled(OPEN_EVERY, signal, () => {
-    history.replaceState(history.state, "", linkTo({ span: waterfall.chosen }, route));
+    replaceEntry(linkTo({ span: waterfall.chosen }, route));
     if (queriesOf && !isTranscript) showSpan(detail, route.trace, waterfall.chosen, queriesOf, afresh());
   });
   /** @type {Waterfall} */
@@ -62,7 +62,8 @@ export function showTrace(view, route, signal) {
     isTranscript = true;
     showTranscript(detail, route.trace, (id) => waterfall.go(id), afresh());
   });
-  const notes = annotations(route, waterfall, signal);
+  const onAnnotated = () => route.q.includes("@note.") && attempt(matches, signal, mark);
+  const notes = annotations(route, waterfall, onAnnotated, signal);
   const bar = div(
     "summary",
     back,
@@ -93,7 +94,6 @@ export function showTrace(view, route, signal) {
     }
   };
   attempt(matches, signal, mark);
-  if (route.q.includes("@note.")) saves.addEventListener("saved", () => attempt(matches, signal, mark), { signal });
   attempt(about, signal, async () => {
     for await (const { hits, state } of outline(route.trace, signal)) {
       waterfall.show(treeOrder(hits));
@@ -188,7 +188,7 @@ class Waterfall {
 
   /** @param {KeyboardEvent} event */
   press(event) {
-    const isForControl = event.target instanceof HTMLInputElement || event.target instanceof HTMLSelectElement;
+    const isForControl = event.target instanceof Element && event.target.matches("input, select, textarea");
     if (isForControl || event.altKey || event.ctrlKey || event.metaKey || event.shiftKey) return;
     const at = this.#placeIn(this.#listed);
     const row = this.#listed[at];

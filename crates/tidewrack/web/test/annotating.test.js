@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { setTimeout } from "node:timers/promises";
-import { demo, hex, pageTest, span } from "./browser.js";
+import { demo, hex, pageTest, signIn, span, until } from "./browser.js";
 
 /** @import { Page, Request } from "playwright-core" */
 
@@ -26,11 +26,14 @@ async function openNew(open, trace) {
 }
 
 /** @param {number} trace */
-async function stored(trace) {
+async function list(trace) {
   const headers = { authorization: `Bearer ${demo.key}` };
-  const reply = await fetch(`${demo.url}v1/traces/${hex(trace, 32)}/annotations`, { headers });
-  return /** @type {{annotations: {value: unknown}[]}} */ (await reply.json()).annotations.map(({ value }) => value);
+  return (await fetch(`${demo.url}v1/traces/${hex(trace, 32)}/annotations`, { headers })).text();
 }
+
+/** @type {(trace: number) => Promise<unknown[]>} */
+const stored = async (trace) =>
+  /** @type {{value: unknown}[]} */ (JSON.parse(await list(trace)).annotations).map(({ value }) => value);
 
 pageTest("of two saves in an outage the later stands, even if a try arrives late", async (page, open) => {
   await openNew(open, 1);
@@ -143,4 +146,98 @@ pageTest("a span is no longer marked once its annotation is removed", async (pag
   await page.locator(".row.matched").waitFor();
   await press(page, "Remove");
   await page.locator(".row.matched").waitFor({ state: "detached" });
+});
+
+/** @type {(page: Page, right: string[]) => Promise<void>} */
+const lists = (page, right) => until(() => page.locator(".note .chip").allTextContents(), right);
+
+pageTest("a tab that was cut off does not overwrite what another has saved since", async (page, open) => {
+  await openNew(open, 9);
+  const other = await page.context().newPage();
+  await other.goto(page.url());
+  await signIn(other, demo.key);
+  await page.route(SAVING, (route) => route.abort());
+  await save(page, "z", "older");
+  await save(other, "z", "newer");
+  await lists(other, ["z = newer"]);
+  await page.unroute(SAVING);
+  assert.match((await page.locator(".conflict").textContent()) ?? "", /^z = "older" was not saved.* z = "newer"/);
+  assert.deepEqual(await stored(9), ["newer"]);
+  await lists(page, ["z = newer"]);
+  assert.ok(await page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true }))));
+  await press(page, "Replace it");
+  for (const tab of [page, other]) await lists(tab, ["z = older"]);
+  assert.deepEqual(await stored(9), ["older"]);
+});
+
+pageTest("an edit or a removal of what has changed since is left to the user", async (page, open) => {
+  const about = { trace_id: hex(10, 32), name: "z" };
+  await demo.annotate({ ...about, value: "first" });
+  await openNew(open, 10);
+  for (const [action, seen, meanwhile, right] of /** @type {const} */ ([
+    ["Edit", "first", "second", ["second"]],
+    ["Remove", "second", "third", ["third"]],
+    ["Edit", "third", null, []],
+  ])) {
+    await lists(page, [`z = ${seen}`]);
+    await page.route(SAVING, (route) => route.abort());
+    await press(page, action);
+    if (action === "Edit") await page.getByLabel("Value").fill("mine");
+    if (action === "Edit") await press(page, "Save");
+    await demo.annotate({ ...about, value: meanwhile });
+    await page.unroute(SAVING);
+    await press(page, "Leave it as it is");
+    assert.deepEqual(await stored(10), right);
+  }
+});
+
+pageTest("a change between the look and the save is not overwritten either", async (page, open) => {
+  const about = { trace_id: hex(11, 32), name: "z" };
+  await demo.annotate({ ...about, value: "first" });
+  await openNew(open, 11);
+  await page.route(SAVING, async (route) => {
+    if (route.request().headers()["tidewrack-revision"] !== "0") await demo.annotate({ ...about, value: "between" });
+    await route.continue();
+  });
+  await press(page, "Remove");
+  await page.locator(".conflict", { hasText: "between" }).waitFor();
+  assert.deepEqual(await stored(11), ["between"]);
+});
+
+pageTest("a save whose reply was lost is no conflict with itself", async (page, open) => {
+  await openNew(open, 12);
+  await page.route(SAVING, (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await save(page, "score", "2.5e+3");
+  await page.getByLabel("Value").waitFor({ state: "detached" });
+  assert.deepEqual([await page.locator("#unsaved .conflict").count(), await stored(12)], [0, [2500]]);
+});
+
+pageTest("a comment outlasts a new value, and a value outlasts a new comment", async (page, open) => {
+  const values = ['" two\\nlines "', '"7"', '"\\"x\\""', '""', "1.0", "1e21", "9007199254740993", "false"];
+  const about = `"trace_id":"${hex(13, 32)}","span_id":"${hex(2, 16)}","comment":"why\\nnot"`;
+  await demo.annotate(...values.map((value, n) => `{${about},"name":"n${n}","value":${value}}`));
+  const listed = async () => (await list(13)).replaceAll(/,"key_id":"\w+","time_unix_nano":"\d+"/g, "");
+  const before = await listed();
+  await openNew(open, 13);
+  for (const n of values.keys()) {
+    await page.getByRole("button", { name: "Edit" }).nth(n).click();
+    await page.getByLabel("Comment").fill(`${await page.getByLabel("Comment").inputValue()}?`);
+    await page.keyboard.press("Enter");
+    await page.locator(".note .text", { hasText: "?" }).nth(n).waitFor();
+  }
+  const commented = before.replaceAll('not"', 'not?"');
+  assert.equal(await listed(), commented);
+  await page.getByRole("button", { name: "Edit" }).last().click();
+  await page.getByLabel("Value").fill("true");
+  await press(page, "Save");
+  await until(listed, commented.replace("false", "true"));
+});
+
+pageTest("a new annotation of the same name does not erase a comment unasked", async (page, open) => {
+  await demo.annotate({ trace_id: hex(14, 32), name: "verdict", value: "bad", comment: "It paid twice" });
+  await openNew(open, 14);
+  await save(page, "verdict", "worse");
+  await press(page, "Replace only the value");
+  await lists(page, ["verdict = worse"]);
+  assert.match(await list(14), /"worse","comment":"It paid twice"/);
 });

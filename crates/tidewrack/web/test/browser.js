@@ -2,10 +2,15 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import { chromium } from "playwright-core";
 import { chromiumPath, startDemo } from "./cluster.js";
 
 /** @import { Page } from "playwright-core" */
+
+/** How many milliseconds a test waits for a condition. Only one that fails takes so long. */
+const PATIENCE = 120_000;
 
 // Playwright lifts the limit on changes of the address, which users' browsers have.
 const browser = await chromium.launch({
@@ -38,6 +43,7 @@ export const span = (trace, id, parent, name, values = {}) => ({
 export function pageTest(name, body, options = {}) {
   test(name, options, async () => {
     const profile = await browser.newContext({ viewport: { width: 1360, height: 820 } });
+    profile.setDefaultTimeout(PATIENCE);
     const page = await profile.newPage();
     /** @type {string[]} */
     const problems = [];
@@ -51,8 +57,7 @@ export function pageTest(name, body, options = {}) {
     try {
       await body(page, async (link) => {
         await page.goto(demo.url + link);
-        await page.getByLabel("API key").fill(demo.key);
-        await page.getByRole("button", { name: "Open" }).click();
+        await signIn(page, demo.key);
       });
       assert.deepEqual(problems, []);
     } finally {
@@ -61,6 +66,28 @@ export function pageTest(name, body, options = {}) {
       await profile.close();
     }
   });
+}
+
+/** @type {(page: Page, key: string, remember?: boolean) => Promise<void>} */
+export async function signIn(page, key, remember = false) {
+  await page.getByLabel("API key").fill(key);
+  await page.getByLabel("Remember").setChecked(remember);
+  await page.getByRole("button", { name: "Open" }).click();
+}
+
+/** @type {(observe: () => Promise<unknown>, right: unknown) => Promise<void>} Waits until it sees what is right. */
+export async function until(observe, right) {
+  const end = Date.now() + PATIENCE;
+  for (let seen = await observe(); !isDeepStrictEqual(seen, right); seen = await setTimeout(50).then(observe))
+    if (Date.now() > end) assert.deepEqual(seen, right);
+}
+
+/**
+ * A verdict on speed. It counts only if JUDGE_SPEED is set, since a busy machine can fail it.
+ * @type {(kept: boolean, figure: string) => void}
+ */
+export function inTime(kept, figure) {
+  if (process.env.JUDGE_SPEED) assert.ok(kept, figure);
 }
 
 /** @type {(page: Page, selector: string) => Promise<string[]>} */

@@ -1,6 +1,7 @@
 /** Runs the real binary's demo for the browser tests. */
 
 import { spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -58,6 +59,15 @@ export async function startDemo() {
         await setTimeout(1000 * Number(reply.headers.get("retry-after")));
       }
     },
+    /** @param {(object | string)[]} annotations A string is JSON. */
+    async annotate(...annotations) {
+      const body = `{"annotations":[${annotations.map((one) => (typeof one === "string" ? one : JSON.stringify(one)))}]}`;
+      for (const headers = { authorization: `Bearer ${key}` }; ; await setTimeout(500)) {
+        const reply = await fetch(`${url}v1/annotations`, { method: "POST", headers, body });
+        if (reply.ok) return;
+        if (reply.status !== 503) throw new Error(await reply.text());
+      }
+    },
     /**
      * @param {(number | "store")[]} processes nodes by their number
      * @param {NodeJS.Signals} signal
@@ -69,7 +79,7 @@ export async function startDemo() {
     /** @type {(path: string, body: object, method?: string) => Promise<{api_key: string}>} */
     async admin(path, body, method = "POST") {
       const { admin_token } = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8"));
-      const headers = { authorization: `Bearer ${admin_token}`, "idempotency-key": path };
+      const headers = { authorization: `Bearer ${admin_token}`, "idempotency-key": randomUUID() };
       for (;;) {
         const reply = await fetch(`${url}v1/admin/${path}`, { method, headers, body: JSON.stringify(body) });
         if (reply.status !== 503 || path === "flush") return /** @type {Promise<{api_key: string}>} */ (reply.json());

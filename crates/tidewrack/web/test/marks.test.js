@@ -1,7 +1,7 @@
 /** What the page shows and marks is what the search matched. */
 
 import assert from "node:assert/strict";
-import { demo, hex, pageTest, span, texts } from "./browser.js";
+import { demo, hex, inTime, pageTest, span, texts } from "./browser.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -65,7 +65,7 @@ pageTest("a pattern that starts with .* does not freeze the tab", async (page, o
     return Math.round(performance.now() - began);
   };
   const [plain, starred] = [await millisToOpen('REGEX("Timeout")'), await millisToOpen('REGEX(".*Timeout.*")')];
-  assert.ok(starred < plain + 1000, `the span opened in ${starred} ms, and without the stars in ${plain}`);
+  inTime(starred < plain + 1000, `the span opened in ${starred} ms, and without the stars in ${plain}`);
 });
 
 for (const [trace, pattern, match] of /** @type {const} */ ([
@@ -475,7 +475,7 @@ pageTest("the node lists the matches of a giant value in about the time of one",
     return least;
   };
   const [one, all] = [await fastest(1), await fastest(200)];
-  assert.ok(all < 5 * one + 300, `200 matches took ${all} ms, and one ${one} ms`);
+  inTime(all < 5 * one + 300, `200 matches took ${all} ms, and one ${one} ms`);
 });
 
 /**
@@ -510,7 +510,7 @@ for (const [i, [shape, values]] of Object.entries({
     await open("");
     const one = await secondsToOpen(page, 40 + i, "module7");
     const all = await secondsToOpen(page, 40 + i, WORDS.join(" "));
-    assert.ok(all < 2 * one + 1, `the span took ${all} s to open, and with one match ${one} s`);
+    inTime(all < 2 * one + 1, `the span took ${all} s to open, and with one match ${one} s`);
   });
 }
 
@@ -527,7 +527,7 @@ for (const [i, [kind, text, query, marked]] of /** @type {[string, string, (ones
         await secondsToOpen(page, 50 + i, query(2)),
         await secondsToOpen(page, 50 + i, query(190)),
       ];
-      assert.ok(long < 2 * short + 1, `the span took ${long} s to open, and with a short match ${short} s`);
+      inTime(long < 2 * short + 1, `the span took ${long} s to open, and with a short match ${short} s`);
       assert.match((await marks(page)).join("").replaceAll(/\s-\s|[\s,]/g, ""), marked);
     },
   );

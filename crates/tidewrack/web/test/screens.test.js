@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { demo, hex, pageTest, span, texts } from "./browser.js";
+import { demo, hex, inTime, pageTest, span, texts, until } from "./browser.js";
 
 /** @import { Page } from "playwright-core" */
 
@@ -115,16 +115,15 @@ shows("the live mode shows each trace once", 2, async (page, open) => {
   return page.locator(".hit").count();
 });
 
-shows("the total and the new spans add up", ["1 span", "1 new span"], async (page, open) => {
+pageTest("a span that arrives during the count is in the total, and is new", async (page, open) => {
   await demo.send([span(10, 1, 0, "ruff")]);
   await page.route("**/v1/search", async (route) => {
     if (route.request().postDataJSON().count_by) await demo.send([span(10, 2, 0, "ruff")]);
     await route.continue();
   });
   await open("#q=ruff&live=on");
-  await page.getByText("Spans by name").waitFor();
-  await page.locator(".news strong").waitFor();
-  return texts(page, ".summary > strong, .news strong");
+  await until(() => texts(page, ".summary > strong, .news strong"), ["2 spans", "1 new span"]);
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 shows("the live mode is for all that is typed", ["snipe", "name"], async (page, open) => {
@@ -137,7 +136,7 @@ shows("the live mode is for all that is typed", ["snipe", "name"], async (page, 
   return [...(await texts(page, ".hit .head a")), await page.getByLabel("Group by").inputValue()];
 });
 
-shows("six live tabs leave connections for a seventh", true, async (page, open) => {
+pageTest("six live tabs leave connections for a seventh", async (page, open) => {
   await demo.send([span(12, 1, 0, "dotterel")]);
   for (let n = 0; n < 6; n++) {
     const tab = await page.context().newPage();
@@ -149,7 +148,7 @@ shows("six live tabs leave connections for a seventh", true, async (page, open) 
   const began = Date.now();
   await open("#q=dotterel");
   await page.locator(".hit").waitFor();
-  return Date.now() - began < 10000;
+  inTime(Date.now() - began < 10000, `it took ${Date.now() - began} ms`);
 });
 
 shows("going back shows nothing of a revoked key", [0, ""], async (page) => {
