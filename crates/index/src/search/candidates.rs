@@ -8,6 +8,7 @@ use std::ops::Range;
 use super::plan::PhrasePlan;
 use super::probes::Probe;
 use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
+use super::snippets::surroundings;
 use super::{Blocks, Evidence, Reader, union};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
@@ -116,9 +117,35 @@ impl<'a> Judge<'a> {
         (self.exact && self.phrase.is_one_window() && self.phrase.fields.is_none()).then_some(self.whole)
     }
 
+    /// The anchors around which no token that was looked up disagrees.
+    pub fn whole(&self) -> &'a [u32] {
+        self.whole
+    }
+
+    /// The others, in order.
+    pub fn partial_anchors(&self) -> impl Iterator<Item = u32> + use<'a> {
+        self.partial.iter().map(|partial| partial.anchor)
+    }
+
     /// Every anchor, in no order.
     pub fn anchors(&self) -> impl Iterator<Item = u32> {
-        self.whole.iter().copied().chain(self.partial.iter().map(|partial| partial.anchor))
+        self.whole.iter().copied().chain(self.partial_anchors())
+    }
+
+    /// Those of which an owner's run may say more than that it is a candidate, in no order.
+    pub fn anchors_that_runs_decide(&self) -> impl Iterator<Item = u32> {
+        self.anchors().skip(if self.exact || self.phrase.fields.is_some() { 0 } else { self.whole.len() })
+    }
+
+    /// Where a match with this anchor ends.
+    pub fn last_of(&self, anchor: u32) -> u32 {
+        anchor.saturating_add(self.phrase.after)
+    }
+
+    /// The text around the whole candidates, if some of their tokens have not been looked up.
+    pub(super) fn unproved_text(&self) -> impl ExactSizeIterator<Item = Range<u32>> {
+        let anchors = if self.exact { &[] } else { self.whole };
+        anchors.iter().map(|&anchor| surroundings(self.last_of(anchor), self.phrase.terms.len()))
     }
 
     /// The same judge with only the candidates in a range, if there are any.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::bits::WIDE;
-use super::candidates::{self, Candidates, Proof};
+use super::candidates::{self, Candidates, Judge, Proof};
 use super::first_rows::Page;
 use super::narrowing::Clues;
 use super::plan::{Leaf, Node, PhrasePlan, Plan, Truth};
@@ -60,6 +60,8 @@ pub(crate) struct Findings<'a, I: Io> {
     pub scope: Vec<Range<u32>>,
     /// The rows that it has room for.
     pub rows: Range<u32>,
+    /// Whether all its matches are needed.
+    pub is_exhaustive: bool,
     origins: u32,
     pub(super) leaves: Vec<Owners>,
     /// One more than the index of each slot's last link, or 0.
@@ -74,7 +76,7 @@ pub(crate) struct Findings<'a, I: Io> {
 
 impl<'a, I: Io> Findings<'a, I> {
     /// An empty set with room for all its slots.
-    pub fn no_slots(&self) -> Slots {
+    pub(super) fn no_slots(&self) -> Slots {
         Slots::empty(&self.rows, self.origins)
     }
 
@@ -108,9 +110,15 @@ impl<'a, I: Io> Findings<'a, I> {
         }
     }
 
-    /// Notes that some slots' owners match a leaf that is not shown.
-    pub fn note_all(&mut self, leaf: usize, slots: &Slots) {
-        self.leaves[leaf].sure.unite(slots);
+    /// Notes that some owners match a leaf that is not shown. They are a set of all the source's `rows`, and then its origins.
+    pub fn note_all(&mut self, leaf: usize, owners: &Bits, rows: u32) {
+        self.leaves[leaf].sure.add_owners(owners, rows);
+    }
+
+    /// The text that [`Findings::gather`] will read next for a judge's candidates, if that is known without their owners.
+    pub fn text_to_confirm(&self, judge: &Judge) -> Vec<Range<u32>> {
+        let text = judge.unproved_text();
+        if self.is_exhaustive && text.len() <= CONFIRMED.get() { text.collect() } else { Vec::new() }
     }
 
     /// Notes that a slot's owner matches a leaf, and where.
@@ -262,6 +270,7 @@ impl<'a, I: Io> Findings<'a, I> {
         let mut findings = Findings {
             scope: scope.to_vec(),
             rows,
+            is_exhaustive: effort == Effort::Exhaustive,
             origins,
             leaves: Vec::with_capacity(plan.leaves.len()),
             heads: BySlot::default(),

@@ -44,7 +44,8 @@ impl<I: Io> Findings<'_, I> {
             .max(enough as u64);
         let mut is_filled = false;
         // Otherwise each step would take a round.
-        let is_cached = size < rows / 2 && !reader.lacks_holders(&reader.zones(&self.scope));
+        let are_plain = found.iter().all(|((leaf, phrase), own)| own.judge(*leaf, phrase).plain_matches().is_some());
+        let is_cached = size < rows / 2 && !reader.lacks_holders(&reader.zones(&self.scope), are_plain);
         while is_cached && !is_filled && size < rows / 2 {
             let (first, _) = split(&self.scope, size, order);
             let zones = reader.zones(&first);

@@ -262,8 +262,8 @@ pub(crate) trait Reader: Sync {
     /// Shows each judge the runs that may hold its candidates, and notes what it says for their owners.
     fn holders(&self, judges: &[Judge], findings: &mut Findings<Self::Io>) -> impl Future<Output = Result<()>> + Send;
 
-    /// Whether looking up the holders of some of these positions would take a round.
-    fn lacks_holders(&self, _zones: &[Range<u32>]) -> bool {
+    /// Whether looking up the holders of some of these positions would take a round, for [plain matches](Judge::plain_matches) or for others.
+    fn lacks_holders(&self, _zones: &[Range<u32>], _are_plain: bool) -> bool {
         false
     }
 

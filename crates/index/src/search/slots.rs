@@ -200,11 +200,6 @@ impl Slots {
         self.origins.keep(&other.origins);
     }
 
-    pub fn unite(&mut self, other: &Slots) {
-        self.rows.unite(|word| other.rows.word(word));
-        self.origins.unite(&other.origins);
-    }
-
     /// How many of them another set lacks.
     pub fn count_outside(&self, other: &Slots) -> usize {
         let origins = self.origins.0.iter().enumerate().map(|(word, own)| own & !other.origins.word(word));

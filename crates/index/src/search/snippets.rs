@@ -177,13 +177,22 @@ fn excerpt(
     phrase: &Phrase,
     allows: impl Fn(u32) -> bool,
 ) -> Option<Excerpt> {
-    let (last, before) = (witness.last, phrase.tokens.len().checked_sub(1)? as u32);
-    let holds = |run: &Run| (run.start..run.end()).contains(&last);
-    let run = match witness.run {
-        Some(run) => (run as usize).checked_sub(first).filter(|&run| runs.get(run).is_some_and(holds))?,
-        None => runs
-            .iter()
-            .position(|run| holds(run) && last - run.start + reader.context() >= before && allows(run.field))?,
+    let before = phrase.tokens.len().checked_sub(1)? as u32;
+    let shows = |run: &Run, last: u32| last.saturating_add(reader.context()) >= run.start + before && allows(run.field);
+    let holds = |run: &Run, last: u32| (run.start..run.end()).contains(&last);
+    let own = |last| runs.iter().position(|run| holds(run, last) && shows(run, last)).map(|run| (run, last));
+    // The row map may have named a match in a run's lead, which repeats the end of the runs before it in its value.
+    let led = |(at, run): (usize, &Run)| {
+        let back = run.start.checked_sub(witness.last).filter(|_| run.len > 0 && shows(run, witness.last))?;
+        let path = |tokens| Path::around(runs, at, run.start, tokens, 0);
+        path(back + before).whole.then(|| own(path(back).parts[0].start))?
+    };
+    let (run, last) = match witness.run {
+        Some(run) => {
+            let run = (run as usize).checked_sub(first)?;
+            runs.get(run).filter(|run| holds(run, witness.last)).map(|_| (run, witness.last))?
+        }
+        None => own(witness.last).or_else(|| runs.iter().enumerate().find_map(led))?,
     };
 
     let first = run + 1 - Path::around(runs, run, last, before, 0).parts.len();

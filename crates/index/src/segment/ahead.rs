@@ -75,12 +75,17 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(())
     }
 
-    /// If some blocks of holders must come from the store, reads with them the row origins of those of `rows` that they
-    /// reach. A cache that has lost the one has lost the other, and the hits' recipes would wait a round more for it.
-    pub(super) async fn read_with_row_origins(&self, holders: &[u32], rows: &Range<u32>) -> Result<()> {
-        if holders.len() > MOST_BLOCKS.get() || !self.lacks(Table::Holders, holders)? {
-            return Ok(());
+    /// Brings some blocks into the cache, unless they are many.
+    pub(super) async fn fetch(&self, table: Table, blocks: &[u32]) -> Result<()> {
+        if blocks.len() <= MOST_BLOCKS.get() {
+            self.blocks(table, blocks, &mut Claim::empty(self.io)).await?;
         }
+        Ok(())
+    }
+
+    /// Reads the row origins of those of `rows` that some blocks of holders reach, if they are few. A cache that has lost
+    /// the owners of positions has lost those too, and the hits' recipes would wait a round more for them.
+    pub(super) async fn keep_row_origins(&self, holders: &[u32], rows: &Range<u32>) -> Result<()> {
         let index = self.footer.index(Table::Holders);
         let reach = |&block: &u32| {
             rows.start.max(index.first_extra(block) as u32)
@@ -90,11 +95,7 @@ impl<I: Io> SegmentReader<'_, I> {
         coalesce(&mut reached, 0);
         let origins = self.footer.index(Table::RowOrigins).covering(&reached);
         if origins.len() <= MOST_ORIGIN_BLOCKS && self.lacks(Table::RowOrigins, &origins)? {
-            let mut claim = Claim::empty(self.io);
-            futures::try_join!(
-                self.blocks(Table::Holders, holders, &mut claim),
-                self.keep(Table::RowOrigins, origins)
-            )?;
+            self.keep(Table::RowOrigins, origins).await?;
         }
         Ok(())
     }

@@ -56,8 +56,8 @@ impl Essentials {
     }
 }
 
-/// What is held of a segment whose map stands in for its holders. A page needs the first three, and a filter the others.
-const BESIDE_MAP: [Table; 5] = [Table::RowMap, Table::RowOrigins, Table::Fields, Table::Traces, Table::Labels];
+/// What is held of a segment whose map stands in for its holders. A page needs the first three, and a count with a filter the last.
+const BESIDE_MAP: [Table; 4] = [Table::RowMap, Table::RowOrigins, Table::Fields, Table::Labels];
 
 impl Footer {
     /// Whether the row map is held in place of the holders. Distinct short values can make it the longer of the two.
@@ -70,7 +70,7 @@ impl Footer {
     pub(super) fn is_essential(&self, table: Table) -> bool {
         match table {
             Table::RowMap => self.is_led_by_map(),
-            Table::Holders => !self.is_led_by_map(),
+            Table::Holders | Table::Traces => !self.is_led_by_map(),
             _ => BESIDE_MAP.contains(&table),
         }
     }

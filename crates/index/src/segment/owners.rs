@@ -1,4 +1,9 @@
 //! Finds the owners of a search's candidates, in the holders or in the row map.
+//!
+//! The map knows who holds a position, but not in which field or run. That is all that a plain match needs. For a page of
+//! anything else, its owners are the rows that may match, and their recipes tell the rest. So a searcher need not hold the holders.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -6,15 +11,19 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Findings, Judge, Reader, Slot};
+use crate::search::{Bits, Evidence, Findings, Judge, Reader, Slot};
+use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// After so many nanoseconds in one block of holders, the other phrases wait for another turn.
 const TURN: Threshold = Threshold::new(2 << 20, 100);
 
-/// So few candidates are looked up in the holders, which takes no longer.
+/// The owners of more matches than this are gathered in a bitmap, and then noted together.
 const FEW: Threshold = Threshold::new(8, 0);
+
+/// A page settles so many candidates, of so many rows, by their recipes, in place of a round for the holders.
+const MOST_DOUBTS: (Threshold, Threshold) = (Threshold::new(64, 1), Threshold::new(128, 4));
 
 /// The slot of an owner as the holders number them, in a segment of so many rows.
 #[inline]
@@ -49,42 +58,119 @@ fn note_holders<I: Io>(
 
 impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn note_owners(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        if !self.has_row_map() || judges.iter().all(|judge| findings.is_shown(judge.leaf)) {
+        if !self.has_row_map() {
+            self.ready_owners(judges, (&[], judges), findings).await?;
             return self.judge_holders(judges, findings).await;
         }
         Box::pin(self.map_or_judge(judges, findings)).await
     }
 
+    /// Whether finding the owners of plain matches, or of others, in some zones would take a round.
+    pub(super) fn lacks_owners_in(&self, zones: &[Range<u32>], are_plain: bool) -> bool {
+        let table = if are_plain && self.footer.is_led_by_map() { Table::RowMap } else { Table::Holders };
+        self.lacks(table, &self.footer.index(table).covering(zones)).unwrap_or(false)
+    }
+
     async fn map_or_judge(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        let (mut mapped, mut others) = (Vec::new(), Vec::new());
+        let (mut gathered, mut mapped, mut judged) = (Vec::new(), Vec::new(), Vec::new());
         for judge in judges {
-            match judge.plain_matches().filter(|matches| matches.len() > FEW.get() && !findings.is_shown(judge.leaf)) {
-                // A search for a page reads none of the map from the store, since the holders are likelier to be cached.
-                Some(matches) if !findings.are_shown() || !self.lacks(Table::RowMap, &self.map_blocks(matches))? => {
-                    mapped.push((judge.leaf, matches))
+            let lacks_holders = || self.lacks(Table::Holders, &self.holder_blocks(std::slice::from_ref(judge)));
+            match judge.plain_matches() {
+                Some(_) if !self.footer.is_led_by_map() && !lacks_holders()? => judged.push(*judge),
+                Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => {
+                    gathered.push((judge.leaf, matches))
                 }
-                _ => others.push(*judge),
+                Some(_) => mapped.push(*judge),
+                None if !findings.is_exhaustive && lacks_holders()? && self.map_will_do(judge, findings).await? => {
+                    mapped.push(*judge)
+                }
+                None => judged.push(*judge),
             }
         }
-        let _claim =
-            Claim::new(self.io, (mapped.len() + 1) * (findings.slots() + (self.rows() + self.origins()) as usize) / 8)?;
-        let (none, rows) = (findings.no_slots(), self.rows());
-        let map = async |(leaf, matches)| {
-            let (mut found, mut owners) = (none.clone(), Bits::with_size(rows + self.origins()));
-            self.visit_owners(matches, |owner| _ = owners.insert(owner)).await?;
-            found.add_owners(&owners, rows);
+        let (rows, owners) = (self.rows(), self.rows() + self.origins());
+        let _claim = Claim::new(self.io, gathered.len() * owners as usize / 8)?;
+        let gather = async |(leaf, matches)| {
+            let mut found = Bits::with_size(owners);
+            self.visit_shares(matches, |share, _| share.owners().for_each(|owner| _ = found.insert(owner))).await?;
             Ok((leaf, found))
         };
-        let mapping = together(self.io, mapped.into_iter().map(map));
-        for (leaf, found) in futures::try_join!(mapping, self.judge_holders(&others, findings))?.0 {
-            findings.note_all(leaf, &found);
+        let rest = async {
+            self.ready_owners(judges, (&mapped, &judged), findings).await?;
+            for judge in &mapped {
+                self.note_from_map(judge, findings).await?;
+            }
+            self.judge_holders(&judged, findings).await
+        };
+        for (leaf, found) in futures::try_join!(together(self.io, gathered.into_iter().map(gather)), rest)?.0 {
+            findings.note_all(leaf, &found, rows);
         }
         Ok(())
     }
 
-    async fn judge_holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
-        let index = self.footer.index(Table::Holders);
-        let mut blocks = Vec::new();
+    /// Whether the map is at hand, and the holders could settle or rule out only a few of the rows that it names.
+    async fn map_will_do(&self, judge: &Judge<'_>, findings: &Findings<'_, I>) -> Result<bool> {
+        let mut doubts = Vec::from_iter(judge.anchors_that_runs_decide().take(MOST_DOUBTS.0.get() + 1));
+        doubts.sort_unstable();
+        let lacks = |anchors| self.lacks(Table::RowMap, &self.map_blocks(anchors));
+        if doubts.len() > MOST_DOUBTS.0.get() || lacks(&doubts)? || lacks(judge.whole())? {
+            return Ok(false);
+        }
+        let (mut rows, mut has_origins) = (0, false);
+        self.visit_shares(&doubts, |share, _| {
+            for owner in share.owners() {
+                rows += usize::from(findings.rows.contains(&owner));
+                has_origins |= owner >= self.rows();
+            }
+        })
+        .await?;
+        Ok(rows <= MOST_DOUBTS.1.get() && !has_origins)
+    }
+
+    /// Notes each owner of a judge's candidates with the first of them that it holds.
+    async fn note_from_map(&self, judge: &Judge<'_>, findings: &mut Findings<'_, I>) -> Result<()> {
+        let (rows, is_plain) = (self.rows(), judge.plain_matches().is_some());
+        let partial = Vec::from_iter(judge.partial_anchors().filter(|_| !is_plain));
+        for anchors in [judge.whole(), &partial] {
+            self.visit_shares(anchors, |share, held| {
+                let anchor = held.first();
+                let evidence =
+                    if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } };
+                findings.note(judge.leaf, share.owners().map(|owner| slot(owner, rows)), evidence);
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// If the owners of some judges' candidates must come from the store, reads them together with what would take the next round.
+    async fn ready_owners(
+        &self,
+        all: &[Judge<'_>],
+        (mapped, judged): (&[Judge<'_>], &[Judge<'_>]),
+        findings: &Findings<'_, I>,
+    ) -> Result<()> {
+        let mut map = Vec::from_iter(mapped.iter().flat_map(|judge| self.map_blocks(judge.whole())));
+        map.sort_unstable();
+        map.dedup();
+        let holders = self.holder_blocks(judged);
+        if !self.lacks(Table::RowMap, &map)? && !self.lacks(Table::Holders, &holders)? {
+            return Ok(());
+        }
+        let mut text = Vec::from_iter(judged.iter().flat_map(|judge| findings.text_to_confirm(judge)));
+        coalesce(&mut text, 0);
+        let reaching = if findings.are_shown() { self.holder_blocks(all) } else { Vec::new() };
+        futures::try_join!(
+            self.fetch(Table::RowMap, &map),
+            self.fetch(Table::Holders, &holders),
+            self.keep_row_origins(&reaching, &findings.rows),
+            self.warm(&text)
+        )
+        .map(drop)
+    }
+
+    /// The blocks of holders that have some judges' candidates.
+    fn holder_blocks(&self, judges: &[Judge<'_>]) -> Vec<u32> {
+        let (index, mut blocks) = (self.footer.index(Table::Holders), Vec::new());
         for judge in judges {
             let (mut judge, mut from) = (*judge, 0);
             while let Some(anchor) = judge.skip_to(from).filter(|&anchor| anchor < self.positions()) {
@@ -95,9 +181,11 @@ impl<I: Io> SegmentReader<'_, I> {
         }
         blocks.sort_unstable();
         blocks.dedup();
-        if findings.are_shown() {
-            self.read_with_row_origins(&blocks, &findings.rows).await?;
-        }
+        blocks
+    }
+
+    async fn judge_holders(&self, judges: &[Judge<'_>], findings: &mut Findings<'_, I>) -> Result<()> {
+        let (index, mut blocks) = (self.footer.index(Table::Holders), self.holder_blocks(judges));
         let (mut raw, mut claim) = (Vec::new(), Claim::empty(self.io));
         // Runs with one start share a block, so a value in a million fields makes a long one, which takes several turns.
         let mut judged = vec![0; blocks.len()];

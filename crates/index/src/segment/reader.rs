@@ -293,8 +293,8 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.note_owners(judges, findings).await
     }
 
-    fn lacks_holders(&self, zones: &[Range<u32>]) -> bool {
-        self.lacks(Table::Holders, &self.footer.index(Table::Holders).covering(zones)).unwrap_or(false)
+    fn lacks_holders(&self, zones: &[Range<u32>], are_plain: bool) -> bool {
+        self.lacks_owners_in(zones, are_plain)
     }
 
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {

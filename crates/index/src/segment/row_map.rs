@@ -1,7 +1,7 @@
 //! The row map of a large segment, which takes a position to the rows and origins that hold it in any field.
 //!
-//! It says less than the holders, so it is smaller, and it is searched without being decompressed. That is what a count needs for a term
-//! that is too rare to have a set. The stream is cut into *cells* wherever the owners change, and 32 cells make a *group*.
+//! It says less than the holders, so it is mostly smaller, and it is searched without being decompressed. That is all that most
+//! searches need. The stream is cut into *cells* wherever the owners change, and 32 cells make a *group*.
 //!
 //! ```text
 //! block = grid of (a group's first position, where its bytes end)  group*
@@ -62,23 +62,17 @@ impl<'a> Group<'a> {
         Ok(Group { cells: rest.array()?, least: rest.u32()?, shares: rest })
     }
 
-    /// A bit for each cell that has one of some sorted positions, if the group starts at `first`.
+    /// Where each cell starts and ends, from the group's first position. A group is far shorter than two to the 31, and
+    /// signed numbers compare in SIMD lanes.
     #[inline]
-    fn cells_of(&self, first: u32, positions: &[u32]) -> u32 {
-        // A group is far shorter than two to the 31, and signed numbers compare in SIMD lanes.
+    fn bounds(&self) -> [[i32; GROUP_CELLS]; 2] {
         let (mut starts, mut ends, mut end) = ([0; GROUP_CELLS], [0; GROUP_CELLS], 0);
         for (at, cell) in self.cells.as_chunks().0.iter().map(|&cell| u32::from(u16::from_le_bytes(cell))).enumerate() {
             starts[at] = end + (cell % (LONGEST_GAP + 1)) as i32;
             end = starts[at] + (cell / (LONGEST_GAP + 1)) as i32;
             ends[at] = end;
         }
-        positions.iter().map(|position| position.wrapping_sub(first).min(i32::MAX as u32) as i32).fold(
-            0,
-            |cells, offset| {
-                let cell = ends.iter().map(|&end| u32::from(end <= offset)).sum::<u32>();
-                cells | u32::from(starts[cell as usize % GROUP_CELLS] <= offset).unbounded_shl(cell)
-            },
-        )
+        [starts, ends]
     }
 
     /// Calls `each` with the cells and the owners of each share.
@@ -89,6 +83,27 @@ impl<'a> Group<'a> {
             each(cells, Share { least: self.least, deltas: self.shares.bytes()? });
         }
         Ok(())
+    }
+}
+
+/// A bit for each cell that has one of some positions, if their group starts at `first`.
+#[inline]
+fn cells_of([starts, ends]: &[[i32; GROUP_CELLS]; 2], first: u32, positions: &[u32]) -> u32 {
+    let offsets = positions.iter().map(|position| position.wrapping_sub(first).min(i32::MAX as u32) as i32);
+    offsets.fold(0, |cells, offset| {
+        let cell = ends.iter().map(|&end| u32::from(end <= offset)).sum::<u32>();
+        cells | u32::from(starts[cell as usize % GROUP_CELLS] <= offset).unbounded_shl(cell)
+    })
+}
+
+/// The sorted positions that were looked up in a group, and where a share's first cell with one of them starts.
+pub(super) struct Held<'a>(&'a [u32], u32);
+
+impl Held<'_> {
+    /// The first of them that the share's owners hold. It may be in a lead.
+    #[inline]
+    pub fn first(&self) -> u32 {
+        self.0.get(before(self.0, self.1)).copied().unwrap_or(self.1)
     }
 }
 
@@ -150,8 +165,12 @@ impl<I: Io> SegmentReader<'_, I> {
         blocks
     }
 
-    /// Calls `each` with every owner of those, perhaps several times.
-    pub(super) async fn visit_owners(&self, mut positions: &[u32], mut each: impl FnMut(u32) + Send) -> Result<()> {
+    /// Calls `each` with every share that holds one of those. An owner comes once for each group.
+    pub(super) async fn visit_shares(
+        &self,
+        mut positions: &[u32],
+        mut each: impl FnMut(Share, Held) + Send,
+    ) -> Result<()> {
         let (index, blocks) = (self.footer.index(Table::RowMap), self.map_blocks(positions));
         let open = |block, bytes: &Bytes| {
             let mut here =
@@ -166,10 +185,12 @@ impl<I: Io> SegmentReader<'_, I> {
                 let stored = stored.ok_or_else(|| corrupt("a group is outside its block"))?;
                 let count = if at + 1 < grid.rows() { before(here, first_of(at + 1)).max(1) } else { here.len() };
                 let group = Group::read(stored)?;
-                let hit = group.cells_of(first_of(at), here.split_off(..count).unwrap_or_default());
+                let (inside, bounds) = (here.split_off(..count).unwrap_or_default(), group.bounds());
+                let hit = cells_of(&bounds, first_of(at), inside);
                 group.shares(|cells, share| {
                     if cells & hit != 0 {
-                        share.owners().for_each(&mut each);
+                        let start = bounds[0][(cells & hit).trailing_zeros() as usize % GROUP_CELLS];
+                        each(share, Held(inside, first_of(at).wrapping_add_signed(start)));
                     }
                 })?;
                 nanos += stored.len() + 10 * count;

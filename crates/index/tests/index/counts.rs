@@ -276,21 +276,6 @@ fn distinct_short_values_and_long_gaps_leave_room_for_the_map() {
 }
 
 #[test]
-fn a_footer_says_where_the_row_map_is() {
-    let Case { shelf, segment, .. } = Case::new(1, 100, |_| "span".into());
-    let row_map = |segment: &Segment| {
-        let footer =
-            shelf.bytes(segment.object).slice((segment.object.len - u64::from(segment.footer_len())) as usize..);
-        Segment::row_map(segment.object, footer).unwrap()
-    };
-    let sizes = shelf.run(segment.table_sizes(&shelf)).unwrap();
-    let from_map = &sizes[sizes.iter().position(|(table, _)| table == "rowmap").unwrap()..];
-    let start = segment.object.len - from_map.iter().map(|(_, len)| len).sum::<u64>();
-    assert_eq!(row_map(&segment), Some(start..start + from_map[0].1));
-    assert_eq!(row_map(&sealed(&shelf, spans(vec![draft(1, 1, Vec::new())]), 1)), None);
-}
-
-#[test]
 fn passages_are_counted_exactly_without_guards() {
     let mut case = Case::new(2, 100, |_| "span".into());
     for seed in 0..40 {

@@ -7,6 +7,7 @@ mod corpus;
 mod corruption;
 mod counts;
 mod deletions;
+mod essentials;
 mod exact;
 mod fingerprints;
 mod grams;

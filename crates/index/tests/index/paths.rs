@@ -294,8 +294,10 @@ impl Case {
                 copies.windows(2).all(|two| two[0].span.key != two[1].span.key || two[0].replaced.is_some());
             let visible =
                 if knows_all && rng.bool() { Visible { marks: Vec::new(), ..all.clone() } } else { all.clone() };
-            let cached = [0..0, segment.hot(), 0..segment.object.len, 0..segment.object.len];
-            shelf.cache_only(Some((segment.object, cached[rng.usize(..4)].clone())));
+            match [0..0, segment.hot(), 0..segment.object.len, 0..segment.object.len].get(rng.usize(..6)) {
+                Some(cached) => shelf.cache_only(Some((segment.object, cached.clone()))),
+                None => drop(shelf.cache_essentials(segment)),
+            }
             if check_as_cached(shelf, Source::Segment(segment), copies, search, &visible) > 0
                 && let Some(lookup) = Lookup::new(&search.query, search.filter.trace)
             {

@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewrack_index::{Error, Io, Object, Output, Result, Reuse};
+use tidewrack_index::{Error, Io, Object, Output, Result, Reuse, Segment};
 
 /// What one operation cost.
 #[derive(Debug, Clone, Copy, Default)]
@@ -30,6 +30,7 @@ struct State {
     objects: Vec<Bytes>,
     open: Vec<u8>,
     cached: Vec<(u128, Range<u64>)>,
+    tables: Vec<Range<u64>>,
     cost: Cost,
     claimed: usize,
     memory_limit: Option<usize>,
@@ -102,6 +103,24 @@ impl Shelf {
         self.state().cached = cached.into_iter().map(|(object, range)| (object.id, range)).collect();
     }
 
+    /// The same with what is worth holding of a segment. Returns those ranges.
+    pub fn cache_essentials(&self, segment: &Segment) -> Vec<Range<u64>> {
+        let (object, essentials) = (segment.object, segment.essentials());
+        let mut held = essentials.tables(&self.bytes(object).slice(essentials.opening().start as usize..)).unwrap();
+        held.push(essentials.opening());
+        self.state().cached = held.iter().map(|range| (object.id, range.clone())).collect();
+        held
+    }
+
+    pub fn cache_too(&self, object: Object, range: Range<u64>) {
+        self.state().cached.push((object.id, range));
+    }
+
+    /// The ranges that have been read as tables since this was last called.
+    pub fn take_tables(&self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.state().tables)
+    }
+
     pub fn limit_memory(&self, bytes: usize) {
         self.state().memory_limit = Some(bytes);
     }
@@ -128,6 +147,7 @@ impl Io for Shelf {
         let (due, missing) = {
             let mut state = self.state();
             let missing: Vec<_> = ranges.iter().filter(|range| state.lacks(object, range)).cloned().collect();
+            state.tables.extend(missing.iter().filter(|_| matches!(reuse, Reuse::Whole | Reuse::Always)).cloned());
             state.cost.requests += missing.len();
             state.cost.bytes += missing.iter().map(|range| range.end - range.start).sum::<u64>();
             (state.cost.rounds + usize::from(!missing.is_empty()), missing)
