@@ -90,6 +90,7 @@ pub fn reads(team: &Team, one: &Record, rng: &mut Rng) -> Vec<Named> {
         ("a transcript", get("/transcript?text_bytes=1048576".into())),
         ("an export", Call::post("/v1/export", key, &json!({"trace_ids": [trace]}))),
         ("a span", get(format!("/spans/{span}"))),
+        ("messages", get(format!("/spans/{span}/messages"))),
         ("values", get(format!("/spans/{span}/values?skip={}", rng.below(50_000)))),
         ("a value", get(format!("/spans/{span}/value?field=output.value&decode=true&find=odd"))),
         ("search tool", tool("search", json!({"q": q, "limit": 100}))),

@@ -82,6 +82,7 @@ fn reads() -> Vec<(&'static str, Value)> {
         ("GET /v1/traces/{trace_id}", json!({"url": {"view": "outline", "limit": 10}})),
         ("GET /v1/traces/{trace_id}/transcript", json!({"url": {"text_bytes": 1_000}})),
         ("GET /v1/traces/{trace_id}/spans/{span_id}", json!({})),
+        ("GET /v1/traces/{trace_id}/spans/{span_id}/messages", json!({})),
         ("GET /v1/traces/{trace_id}/spans/{span_id}/values", json!({"url": {"skip": 1, "limit": 1}})),
         (
             "GET /v1/traces/{trace_id}/spans/{span_id}/value",

@@ -155,15 +155,8 @@ impl History {
         self.undecided.memory() + self.shown.memory() + self.turns.memory() + 3 * self.held_bytes
     }
 
-    fn said(&self, span: &Span, Piece { kind, name, .. }: &Piece, text: &str) -> Said {
-        let entry = Entry {
-            span_id: span.key.span.to_string(),
-            kind: *kind,
-            name: name.clone(),
-            text: text[..text.floor_char_boundary(self.text_bytes)].to_owned(),
-            size_bytes: Some(text.len()).filter(|&len| len > self.text_bytes),
-        };
-        Said::new(entry, text)
+    fn said(&self, span: &Span, piece: &Piece) -> Said {
+        Said::new(Entry::new(span, piece, self.text_bytes), &piece.text)
     }
 
     async fn all_said(&self, span: &Span, pieces: Vec<Piece>) -> Vec<Said> {
@@ -172,7 +165,7 @@ impl History {
             if piece.text.len() > 4096 || all.len() % 64 == 63 {
                 pause().await;
             }
-            all.push(self.said(span, &piece, &piece.text));
+            all.push(self.said(span, &piece));
         }
         all
     }
@@ -191,9 +184,7 @@ impl History {
         self.turns.enter(span);
         let is_inside = span.parent.is_some_and(|parent| self.inside.contains(&parent));
         self.inside.extend((is_inside && self.inside.len() < MAX_INSIDE).then_some(span.key.span));
-        let own = |kind, text| self.said(span, &Piece::new(kind, "").named(span.name()), text);
-        let unread = own(Kind::Unread, "This span is too large for a transcript.");
-        let error = (span.status == Status::Error).then(|| own(Kind::Error, span.status_message()));
+        let error = (span.status == Status::Error).then(|| Said::error(span, self.text_bytes));
         let is_of_failed =
             matches!(sides, Some((Actor::Record(_), _))) && self.failed.is_some_and(|it| span.parent == Some(it));
         if !is_inside && !is_of_failed && has_messages {
@@ -207,7 +198,7 @@ impl History {
             Some((actor, both)) => self.wrapper(span, actor == Actor::Step, both).await,
             None => {
                 self.flush().await;
-                self.shown.show(unread);
+                self.shown.show(self.said(span, &Piece::unread(span)));
             }
         }
         match error {

@@ -4,7 +4,10 @@
 
 use std::collections::HashSet;
 
-use tidewrack_spans::query::json::{items, text};
+use tidewrack_spans::{
+    otlp::Span,
+    query::json::{items, text},
+};
 
 use super::{Kind, gist, object::Object};
 
@@ -64,6 +67,11 @@ pub struct Piece {
 impl Piece {
     pub fn new(kind: Kind, text: impl Into<String>) -> Piece {
         Piece { kind, name: String::new(), text: text.into() }
+    }
+
+    /// What stands for a span that is too large to read.
+    pub fn unread(span: &Span) -> Piece {
+        Piece::new(Kind::Unread, "This span is too large for a transcript.").named(span.name())
     }
 
     pub fn named(self, name: &str) -> Piece {

@@ -8,6 +8,7 @@ mod object;
 mod order;
 mod shown;
 mod sides;
+mod span;
 mod texts;
 mod turns;
 mod typed;
@@ -16,6 +17,7 @@ use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::TraceReader;
 use tidewrack_engine::{LONGEST_READ, Work};
+use tidewrack_spans::otlp::Span;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -27,6 +29,7 @@ use super::{
     reply::{self, json_len},
 };
 use history::History;
+use messages::Piece;
 use order::Ties;
 
 /// About the most bytes of a page.
@@ -94,7 +97,7 @@ pub enum Kind {
 }
 
 pub(super) fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(read_transcript))
+    OpenApiRouter::new().routes(routes!(read_transcript)).merge(span::routes())
 }
 
 /// Reads a trace as one conversation, without the history that each call repeats.
@@ -114,6 +117,16 @@ async fn read_transcript(
 }
 
 impl Entry {
+    fn new(span: &Span, Piece { kind, name, text }: &Piece, text_bytes: usize) -> Entry {
+        Entry {
+            span_id: span.key.span.to_string(),
+            kind: *kind,
+            name: name.clone(),
+            text: text[..text.floor_char_boundary(text_bytes)].to_owned(),
+            size_bytes: Some(text.len()).filter(|&len| len > text_bytes),
+        }
+    }
+
     fn memory(&self) -> usize {
         2 * size_of::<Entry>() + self.name.len() + self.text.len()
     }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use tidewrack_index::pause;
+use tidewrack_spans::otlp::Span;
 
-use super::{Entry, Kind, MAX_TEXT, gist};
+use super::{Entry, Kind, MAX_TEXT, gist, messages::Piece};
 
 /// Past so many different messages it starts afresh, and so shows the history once more.
 const MAX_REMEMBERED: usize = 200_000;
@@ -26,8 +27,6 @@ pub struct Said {
 
 impl Said {
     pub fn new(entry: Entry, whole: &str) -> Said {
-        // Only an error can be longer, and those are never compared.
-        let whole = &whole[..whole.floor_char_boundary(if entry.kind == Kind::Error { MAX_TEXT } else { usize::MAX })];
         let as_result = (entry.kind == Kind::User && whole != "null").then(|| gist::of(Kind::ToolResult, "", whole));
         Said {
             gist: gist::of(entry.kind, &entry.name, whole),
@@ -36,6 +35,14 @@ impl Said {
             as_bare: (entry.kind == Kind::ToolCall).then(|| gist::of_bare_call(&entry.name, whole)).flatten(),
             entry,
         }
+    }
+
+    /// A failed span's status message. It may be far longer than any entry, so only its start is copied.
+    pub fn error(span: &Span, text_bytes: usize) -> Said {
+        let whole = span.status_message();
+        let piece = Piece::new(Kind::Error, &whole[..whole.floor_char_boundary(MAX_TEXT)]).named(span.name());
+        let size_bytes = Some(whole.len()).filter(|&len| len > text_bytes);
+        Said::new(Entry { size_bytes, ..Entry::new(span, &piece, text_bytes) }, &piece.text)
     }
 
     pub fn kind(&self) -> Kind {

@@ -95,15 +95,20 @@ struct Side<'a> {
     /// The fullest version so far.
     best: Version,
     versions: usize,
-    extras: Vec<Piece>,
-    /// Each list by the first part of its keys.
+    extras: Version,
+    /// Each list by what stands before the numbers in its keys.
     numbered: BTreeMap<&'a str, BTreeMap<u32, Numbered>>,
     /// What its events say.
     events: Version,
 }
 
 impl<'a> Side<'a> {
-    fn offer(&mut self, version: Version) {
+    fn offer(&mut self, field: &str, mut version: Version) {
+        version.add_field(field);
+        self.consider(version);
+    }
+
+    fn consider(&mut self, version: Version) {
         self.versions += 1;
         // Messages that are inside one of another version were typed.
         let is_inside = |inner: &Version, outer: &Version| {
@@ -120,7 +125,8 @@ impl<'a> Side<'a> {
     fn add_numbered(&mut self, key: &'a str, text: &str) -> Option<()> {
         let mut numbers = key.split('.').filter_map(|part| part.parse().ok());
         let number = numbers.next()?;
-        let message = self.numbered.entry(key.split('.').next()?).or_default().entry(number).or_default();
+        let len: usize = key.split('.').take_while(|part| part.parse::<u32>().is_err()).map(|it| it.len() + 1).sum();
+        let message = self.numbered.entry(&key[..len.saturating_sub(1)]).or_default().entry(number).or_default();
         let (is_call, call) =
             (key.contains("tool_calls") || key.contains("function_call"), numbers.next().unwrap_or(0));
         let part = key.contains(".message_content.").then_some(call);
@@ -140,7 +146,7 @@ impl<'a> Side<'a> {
     async fn finish(mut self, kind: Kind, pace: &mut Pace) -> Option<Version> {
         for (list, messages) in std::mem::take(&mut self.numbered) {
             // OpenInference has keys for parts.
-            let (form, mut pieces) = (if list == "llm" { Form::Plain } else { Form::Content }, Vec::new());
+            let (form, mut pieces) = (if list.starts_with("llm.") { Form::Plain } else { Form::Content }, Vec::new());
             for mut message in messages.into_values() {
                 message.drop_whole();
                 let Numbered { role, texts, thoughts, calls } = message;
@@ -153,20 +159,17 @@ impl<'a> Side<'a> {
                 }
                 pieces.extend(calls.into_values().map(|[name, text]| Piece::new(Kind::ToolCall, text).named(&name)));
             }
-            self.offer(Version { is_chat: !pieces.is_empty(), pieces, typed: None });
+            self.offer(list, Version { is_chat: !pieces.is_empty(), pieces, ..Version::default() });
         }
         let events = std::mem::take(&mut self.events);
-        self.offer(Version { is_chat: !events.pieces.is_empty(), ..events });
+        self.consider(Version { is_chat: !events.pieces.is_empty(), ..events });
+        let Version { pieces: extras, fields, .. } = self.extras;
+        fields.iter().for_each(|field| self.best.add_field(field));
         let at = if kind == Kind::User { 0 } else { self.best.pieces.len() };
         // The messages may have the instructions or the calls too.
-        let near = if kind == Kind::User { 0 } else { at.saturating_sub(self.extras.len()) };
-        if !self.best.pieces[near..]
-            .iter()
-            .take(self.extras.len())
-            .map(Piece::gist)
-            .eq(self.extras.iter().map(Piece::gist))
-        {
-            self.best.pieces.splice(at..at, self.extras);
+        let near = if kind == Kind::User { 0 } else { at.saturating_sub(extras.len()) };
+        if !self.best.pieces[near..].iter().take(extras.len()).map(Piece::gist).eq(extras.iter().map(Piece::gist)) {
+            self.best.pieces.splice(at..at, extras);
         }
         let is_said = |it: &Piece| !it.text.is_empty() || matches!(it.kind, Kind::ToolCall | Kind::ToolResult);
         self.best.pieces.retain(is_said);
@@ -233,6 +236,7 @@ impl<'a> Sides<'a> {
             let events = &mut self.both[side].events;
             events.typed = (side == 1 && version.is_chat && events.pieces.is_empty()).then(|| text.to_string());
             events.pieces.extend(version.pieces);
+            events.add_field(key);
         }
         Some(())
     }
@@ -243,7 +247,8 @@ impl<'a> Sides<'a> {
         if let Some(&(_, side, kind)) = EXTRAS.iter().find(|(extra, ..)| *extra == key) {
             let form = if text.starts_with('[') { Form::Message } else { Form::Plain };
             let pieces = self.pace.read(text, kind, form).await?.pieces;
-            self.both[side].extras.extend(pieces.into_iter().filter(|_| text != "[]"));
+            self.both[side].extras.pieces.extend(pieces.into_iter().filter(|_| text != "[]"));
+            self.both[side].extras.add_field(key);
             return Some(());
         }
         let side = match key {
@@ -275,14 +280,14 @@ impl<'a> Sides<'a> {
             && self.both[0].versions > 0
             && version.pieces.iter().all(|piece| piece.kind == Kind::ToolResult)
         {
-            self.both[1].offer(version);
+            self.both[1].offer(key, version);
             return Some(());
         }
         let may_be_data = version.is_chat && !key.ends_with("messages");
         let is_answer =
             side == 1 && version.pieces.iter().all(|it| matches!(it.kind, Kind::Assistant | Kind::Thinking));
         if may_be_data && is_answer && (is_root || self.actor != Actor::Step) && has_own_members(text) {
-            self.both[side].offer(Version::plain(kind, text));
+            self.both[side].offer(key, Version::plain(kind, text));
             return Some(());
         }
         if may_be_data && matches!(sent, Cow::Borrowed(_)) {
@@ -295,7 +300,7 @@ impl<'a> Sides<'a> {
         let is_state = matches!(self.actor, Actor::Step | Actor::Other) && !version.is_chat;
         // A framework's steps pass their state along.
         if !(is_state && form != Form::Plain && (text == "{}" || !is_root && is_json(text))) {
-            self.both[side].offer(version);
+            self.both[side].offer(key, version);
         }
         Some(())
     }

@@ -11,6 +11,9 @@ use super::{
 
 /// A span with more attributes, events and parts of messages is not read.
 pub const MAX_STEPS: usize = 100_000;
+/// No more attributes are named as the source of a version, and none with a longer name.
+const MAX_FIELDS: usize = 16;
+const MAX_FIELD: usize = 256;
 /// The members of the message in which LangChain wraps a tool's result.
 const TOOL_MESSAGE: &[&str] = &["role", "type", "content", "name", "id", "tool_call_id", "status"];
 
@@ -34,6 +37,8 @@ pub struct Version {
     pub pieces: Vec<Piece>,
     /// The text that the messages were read from, if someone may have typed it.
     pub typed: Option<String>,
+    /// The attributes that it was read from.
+    pub fields: Vec<String>,
 }
 
 impl Version {
@@ -42,7 +47,14 @@ impl Version {
     }
 
     pub fn chat(pieces: Vec<Piece>) -> Version {
-        Version { is_chat: true, pieces, typed: None }
+        Version { is_chat: true, pieces, ..Version::default() }
+    }
+
+    /// Notes an attribute that it was read from.
+    pub fn add_field(&mut self, field: &str) {
+        if self.fields.len() < MAX_FIELDS && field.len() <= MAX_FIELD && !self.fields.iter().any(|own| own == field) {
+            self.fields.push(field.to_owned());
+        }
     }
 }
 
