@@ -92,6 +92,11 @@ impl Clock {
     pub fn at(&self, instant: Instant) -> u64 {
         (self.1 + (instant - self.0)).as_nanos() as u64
     }
+
+    /// The instant of such a time.
+    pub fn instant(&self, nanos: u64) -> Instant {
+        self.0 + Duration::from_nanos(nanos) - self.1
+    }
 }
 
 type Log = Arc<Mutex<Vec<Sent>>>;
@@ -218,9 +223,25 @@ impl Feed {
 
     /// The same, each with which of its requests had which spans.
     pub async fn finish_with_manifests(self) -> anyhow::Result<Vec<(Vec<Sent>, Manifest)>> {
-        let shared = self.shared.clone();
-        let manifests = shared.manifests.iter().map(|manifest| std::mem::take(&mut *manifest.lock()));
-        Ok(self.finish().await?.into_iter().zip(manifests).collect())
+        let (streams, failures) = self.settle(std::future::pending()).await;
+        failures.into_iter().next().map_or(Ok(streams), Err)
+    }
+
+    /// Waits for every stream to end, and drops those that have not once `end` is ready. It returns all requests, whether
+    /// acknowledged or not, and why streams failed.
+    pub async fn settle(mut self, end: impl Future<Output = ()>) -> (Vec<(Vec<Sent>, Manifest)>, Vec<anyhow::Error>) {
+        let (mut end, mut failures) = (std::pin::pin!(futures::future::maybe_done(end)), Vec::new());
+        for task in &mut self.tasks {
+            let outcome = tokio::select! {
+                biased;
+                ended = &mut *task => ended.unwrap_or_else(|panic| Err(panic.into())),
+                () = &mut end => Err(anyhow::anyhow!("its last requests were not acknowledged in time")),
+            };
+            task.abort();
+            failures.extend(outcome.err());
+        }
+        let manifests = self.shared.manifests.iter().map(|manifest| std::mem::take(&mut *manifest.lock()));
+        (self.logs.iter().map(|log| log.lock().clone()).zip(manifests).collect(), failures)
     }
 
     /// Ends every stream at a time, without waiting for the requests in flight.

@@ -62,7 +62,7 @@ pub struct Sample {
     pub refusals: u32,
     /// The first of those, and the search.
     pub first_refusal: Option<String>,
-    /// The cost of the attempt that was answered.
+    /// The cost of the attempt that was answered, with what that took over from earlier ones.
     pub stats: Stats,
     /// How many spans match, if the oracle has checked it.
     pub matches: Option<u64>,

@@ -54,7 +54,7 @@ impl Shot {
             attempts: self.tried.attempts,
             refusals: self.tried.refusals,
             first_refusal: self.tried.first_refusal.as_ref().map(|refusal| self.describe(refusal)),
-            stats: self.tried.result.as_ref().map(|reply| reply.stats).unwrap_or_default(),
+            stats: self.tried.result.as_ref().map(|reply| reply.stats.with_reused()).unwrap_or_default(),
             matches: None,
             failed: self.tried.result.as_ref().err().map(|failure| self.describe(&failure.to_string())),
             wrong: None,

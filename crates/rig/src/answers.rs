@@ -124,20 +124,15 @@ impl Answers {
         self.searches.iter().map(ask)
     }
 
-    /// Judges searches of teams with these aliases, and these spans on top. Those start after every alias, so each answer
-    /// falls into their part, which goes to the harness's oracle, and the rest.
-    pub fn judge(
-        &self,
-        (originals, layouts): (&Originals, &[Layout]),
-        live: &[Option<History>],
-        shots: &[Shot],
-    ) -> anyhow::Result<Vec<Sample>> {
+    /// Judges the part of each answer that is from its team's aliases. Spans on top start after every alias, so what is
+    /// left is an answer about them alone. With it come the matches among the aliases, and what is wrong with their part.
+    pub fn peel(&self, (originals, layouts): (&Originals, &[Layout]), shots: &[Shot]) -> (Vec<Shot>, Vec<Peeled>) {
         let split = |shot: &Shot| {
             let (mut shot, mut verdict) = (shot.clone(), (0, None));
             if let (Ask { team, search, .. }, Ok(reply)) = (&shot.ask, &mut shot.tried.result) {
                 let (layout, matches) = (&layouts[*team], &self.matches[&search.q]);
                 let count: u64 = layout.aliases.iter().map(|alias| matches[alias.original].count).sum();
-                let on_top = reply.hits.iter().take_while(|hit| hit.start_time_unix_nano > originals.end).count();
+                let on_top = reply.hits.iter().take_while(|hit| hit.start_time_unix_nano > layout.end).count();
                 let (hits, room) = (reply.hits.split_off(on_top), search.limit.saturating_sub(on_top));
                 let too_low = reply.total.filter(|&total| total < count);
                 let too_low = too_low.map(|total| format!("the total is {total}, and {count} match in aliases"));
@@ -146,7 +141,17 @@ impl Answers {
             }
             (shot, verdict)
         };
-        let (on_top, verdicts): (Vec<_>, Vec<_>) = shots.par_iter().map(split).unzip();
+        shots.par_iter().map(split).unzip()
+    }
+
+    /// Judges searches of teams with these aliases, and these spans on top.
+    pub fn judge(
+        &self,
+        aliases: (&Originals, &[Layout]),
+        live: &[Option<History>],
+        shots: &[Shot],
+    ) -> anyhow::Result<Vec<Sample>> {
+        let (on_top, verdicts) = self.peel(aliases, shots);
         let mut samples = volley::judge(live, &on_top)?;
         for ((sample, shot), (count, wrong)) in samples.iter_mut().zip(shots).zip(verdicts) {
             sample.matches = sample.matches.map(|on_top| on_top + count);
@@ -155,6 +160,9 @@ impl Answers {
         Ok(samples)
     }
 }
+
+/// How many spans of the aliases match a search, and what is wrong with that part of its answer.
+pub type Peeled = (u64, Option<String>);
 
 /// A span of an alias: its key there, the number of its trace, and its shift.
 type Shifted = (Key, usize, i64);

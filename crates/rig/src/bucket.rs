@@ -43,14 +43,78 @@ fn url(server: &Server) -> String {
 
 /// A client of a store that takes any keys.
 pub fn client(server: &Server) -> anyhow::Result<Store> {
-    let credentials = Credentials::keys("rig", "rig");
-    Ok(Store::s3(&StoreConfig { urls: vec![url(server)], credentials, region: "us-east-1".into() })?)
+    client_of(vec![url(server)])
+}
+
+/// The same, of the buckets of several.
+pub fn client_of(urls: Vec<String>) -> anyhow::Result<Store> {
+    Ok(Store::s3(&StoreConfig { urls, credentials: Credentials::keys("rig", "rig"), region: "us-east-1".into() })?)
 }
 
 /// A folder, and the originals in it.
 pub struct Rig {
     pub folder: Folder,
     pub originals: Originals,
+}
+
+impl Rig {
+    pub fn open(path: &Path) -> anyhow::Result<Arc<Rig>> {
+        let folder = Folder::new(path.into());
+        Ok(Arc::new(Rig { originals: folder.built(Originals::NAME)?, folder }))
+    }
+
+    /// The most spans that nodes may put in a segment. No two aliases may fit in one, or they would merge them all.
+    pub fn segment_max_spans(&self) -> u64 {
+        2 * self.originals.full().map(|original| u64::from(original.segment.spans)).min().unwrap_or(1) - 1
+    }
+
+    /// The input that some teams address.
+    pub fn addressed(&self, layouts: &[Layout]) -> u64 {
+        let aliases = layouts.iter().flat_map(|layout| &layout.aliases);
+        aliases.map(|alias| self.originals.all[alias.original].segment.input_bytes).sum()
+    }
+
+    /// The backup of a cluster with these teams, and its objects. Directories that have no plan yet get one.
+    pub fn backup(
+        self: &Arc<Rig>,
+        layouts: &[Layout],
+        groups: u32,
+    ) -> anyhow::Result<(MadeUp, Vec<(Object, Content)>)> {
+        let plans = directories::plan(&self.folder, &self.originals, layouts)?;
+        let (mut backup, mut objects) = (MadeUp::new(groups), Vec::new());
+        for (team, layout) in layouts.iter().enumerate() {
+            backup.add_team(team_name(team), |first_id| stock(self, &plans, layout, first_id, &mut objects));
+        }
+        Ok((backup, objects))
+    }
+}
+
+/// Puts objects into the folder of a store, which must then be started with the result.
+pub fn shelve(store: &Path, objects: impl IntoIterator<Item = (Object, Content)>) -> io::Result<Contents> {
+    fs::create_dir_all(store.join(BUCKET))?;
+    let put = |(Object { id, len }, content)| {
+        File::create(files::object_path(store, id))?.set_len(len).map(|()| (files::key(id), content))
+    };
+    objects.into_iter().map(put).collect()
+}
+
+/// Has the nodes' own program restore a bucket.
+pub async fn restore(program: &Path, store_url: &str, secret: &str) -> anyhow::Result<()> {
+    let mut restore = tokio::process::Command::new(program);
+    restore.args(["restore", "--yes", "--quick", "--store-url", store_url]).envs(environment(secret));
+    let output = restore.kill_on_drop(true).output().await?;
+    ensure!(output.status.success(), "`tidewrack restore` failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+pub fn new_secret() -> anyhow::Result<String> {
+    Ok(format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?))
+}
+
+/// The variables of a node, in which one secret serves for all.
+pub fn environment(secret: &str) -> impl Iterator<Item = (String, String)> {
+    let names = ["TIDEWRACK_SECRET", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+    names.map(|name| (name.to_owned(), secret.to_owned())).into_iter().chain([("AWS_SESSION_TOKEN".into(), "".into())])
 }
 
 /// A cluster on a rig. The store runs in this process.
@@ -66,25 +130,23 @@ pub struct Running {
 
 impl Running {
     pub async fn start(options: &Options) -> anyhow::Result<Running> {
-        let (given, began, folder) = (&options.setup, Instant::now(), Folder::new(options.rig.clone()));
+        let (given, began) = (&options.setup, Instant::now());
         let is_own = given.urls.is_empty() && !given.attach;
         ensure!(is_own, "the rig starts its own nodes, so it takes neither --urls nor --attach");
         ensure!(given.store_cores.is_none(), "the rig's store runs in this process, on --load-cores");
-        let rig = Arc::new(Rig { originals: folder.built(Originals::NAME)?, folder });
-        let layouts = options.shape.lay_out(&rig.originals)?;
+        let rig = Rig::open(&options.rig)?;
+        let layouts = options.shape.lay_out(&rig.originals, rig.originals.end)?;
         let parent = given.dir.clone().unwrap_or_else(std::env::temp_dir);
         let data = fs::create_dir_all(&parent).and_then(|()| tempfile::TempDir::with_prefix_in("rig-", &parent))?;
         let server = serve(options, &rig, &layouts, &data.path().join("store")).await?;
         let planned = began.elapsed();
 
         let mut setup = Setup { dir: Some(data.path().into()), store_url: Some(url(&server)), ..given.clone() };
-        // No two aliases may fit in one segment, or the nodes would merge them all.
-        let fewest = rig.originals.full().map(|original| u64::from(original.segment.spans)).min().unwrap_or(1);
-        setup.segment_max_spans.get_or_insert(2 * fewest - 1);
+        setup.segment_max_spans.get_or_insert(rig.segment_max_spans());
         if !setup.up_arg.iter().any(|argument| argument.starts_with("--cores")) {
             setup.up_arg.push("--cores=2".into());
         }
-        restore(&mut setup, data.path(), &server).await?;
+        found(&mut setup, data.path(), &server).await?;
         let restored = began.elapsed();
         let latency_ms = setup.latency_ms.parse().map_err(|cause| anyhow!("--latency-ms: {cause}"))?;
         server.set_faults(Faults { latency_ms, fail_rate: setup.fail_rate, ..Faults::default() });
@@ -93,8 +155,7 @@ impl Running {
         let due = status.compactions_pending;
         ensure!(due == 0, "these nodes have {due} merges of aliases due, which could fill the disk; see --levels");
 
-        let aliases = layouts.iter().flat_map(|layout| &layout.aliases);
-        let addressed: u64 = aliases.map(|alias| rig.originals.all[alias.original].segment.input_bytes).sum();
+        let addressed = rig.addressed(&layouts);
         println!(
             "{:.3} TB addressed, in {} segments; the largest team has {}, in directories of {:?}",
             addressed as f64 / 1e12,
@@ -122,16 +183,8 @@ async fn serve(options: &Options, rig: &Arc<Rig>, layouts: &[Layout], store: &Pa
         }
         return Server::start(Args::local(store)).await;
     }
-    let plans = block_in_place(|| directories::plan(&rig.folder, &rig.originals, layouts))?;
-    let (mut backup, mut objects, mut contents) = (MadeUp::new(options.ledger_groups), Vec::new(), Contents::new());
-    for (team, layout) in layouts.iter().enumerate() {
-        backup.add_team(team_name(team), |first_id| stock(rig, &plans, layout, first_id, &mut objects));
-    }
-    for (Object { id, len }, content) in objects {
-        File::create(files::object_path(store, id))?.set_len(len)?;
-        contents.insert(files::key(id), content);
-    }
-    let server = Server::start_with(Args::local(store), contents).await?;
+    let (backup, objects) = block_in_place(|| rig.backup(layouts, options.ledger_groups))?;
+    let server = Server::start_with(Args::local(store), shelve(store, objects)?).await?;
     backup.write(&client(&server)?).await?;
     Ok(server)
 }
@@ -188,16 +241,11 @@ fn paged(
     (Object { id, len }, Arc::new(content))
 }
 
-/// Has the nodes' own program restore the bucket, and readies the folder and the setup for `tidewrack up` on it.
-async fn restore(setup: &mut Setup, dir: &Path, server: &Server) -> anyhow::Result<()> {
-    let secret = format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
-    let names = ["TIDEWRACK_SECRET", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
-    setup.up_env.extend(names.map(|name| (name.to_owned(), secret.clone())));
-    setup.up_env.push(("AWS_SESSION_TOKEN".into(), String::new()));
-    let mut restore = tokio::process::Command::new(setup.program()?);
-    restore.args(["restore", "--yes", "--quick", "--store-url", &url(server)]).envs(setup.up_env.clone());
-    let output = restore.output().await?;
-    ensure!(output.status.success(), "`tidewrack restore` failed: {}", String::from_utf8_lossy(&output.stderr));
+/// Restores the bucket, and readies the folder and the setup for `tidewrack up` on it.
+async fn found(setup: &mut Setup, dir: &Path, server: &Server) -> anyhow::Result<()> {
+    let secret = new_secret()?;
+    setup.up_env.extend(environment(&secret));
+    restore(&setup.program()?, &url(server), &secret).await?;
     let founding = serde_json::json!({
         "secret": secret,
         "admin_token": secret,

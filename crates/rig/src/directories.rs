@@ -18,7 +18,8 @@ pub const PART: u64 = 1 << 30;
 /// By their columns.
 pub type Plans = HashMap<Vec<usize>, Arc<Aliased>>;
 
-fn name(columns: &[usize]) -> String {
+/// Where in the folder the plan of a directory is.
+pub fn name(columns: &[usize]) -> String {
     let hash = xxhash_rust::xxh3::xxh3_64(format!("{columns:?}").as_bytes());
     format!("directories/{}-{hash:016x}", columns.len())
 }

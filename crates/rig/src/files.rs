@@ -84,7 +84,7 @@ impl Folder {
         Ok(NewFilter(File::create(self.filter(original as u128))?, Object { id: original as u128, len: 0 }))
     }
 
-    fn filter(&self, id: u128) -> PathBuf {
+    pub fn filter(&self, id: u128) -> PathBuf {
         self.0.join(format!("filters/{id}"))
     }
 

@@ -13,7 +13,7 @@ const FIRST_LEVEL: u64 = 8 << 30;
 /// About the filter of a full segment.
 const FULL_FILTER: u64 = 200_000_000;
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 #[command(next_help_heading = "Aliases", about = None, long_about = None)]
 pub struct Shape {
     /// The input that the largest team addresses.
@@ -53,6 +53,8 @@ pub struct Layout {
     pub aliases: Vec<Alias>,
     /// Each lists a range of those.
     pub directories: Vec<Range<usize>>,
+    /// No alias starts later, and every span on top does.
+    pub end: u64,
 }
 
 impl Layout {
@@ -70,11 +72,16 @@ pub fn column_bytes(originals: &Originals) -> u64 {
 }
 
 impl Shape {
-    /// Each team's layout, largest first.
-    pub fn lay_out(&self, originals: &Originals) -> anyhow::Result<Vec<Layout>> {
+    /// So many teams, of which the largest has this size, or else these segments.
+    pub fn new(size: u64, segments: Option<u32>, teams: u32) -> Shape {
+        Shape { size: Some(size), segments, teams, ..Shape::default() }
+    }
+
+    /// Each team's layout, largest first. The newest alias starts at `end` at the latest.
+    pub fn lay_out(&self, originals: &Originals, end: u64) -> anyhow::Result<Vec<Layout>> {
         if self.real {
             let aliases = (0..originals.all.len()).map(|original| Alias { original, shift: 0 }).collect();
-            return Ok(vec![Layout { aliases, directories: Vec::new() }]);
+            return Ok(vec![Layout { aliases, directories: Vec::new(), end: originals.end }]);
         }
         let (most, segment) = (originals.haystack.len(), |index: usize| &originals.all[index].segment);
         let distinct = self.distinct.map_or(most, |distinct| distinct as usize);
@@ -90,7 +97,7 @@ impl Shape {
             let segments = ((largest / f64::from(rank)).round() as usize).max(1);
             let (directories, within) =
                 (directories(segments, &levels), self.needles_within.unwrap_or(segments).min(segments));
-            let mut last_start = originals.end;
+            let mut last_start = end;
             let alias = |original| {
                 let shift = last_start.wrapping_sub(segment(original).last_start) as i64;
                 last_start = last_start.saturating_sub(originals.model.time_for(segment(original).input_bytes as f64));
@@ -98,7 +105,7 @@ impl Shape {
             };
             let aliases = order(&directories, (&originals.needles, within), haystack).into_iter().map(alias).collect();
             ensure!(last_start >> 57 > 0, "so many aliases reach back too far; build the rig with more --agents");
-            Ok(Layout { aliases, directories })
+            Ok(Layout { aliases, directories, end })
         };
         (1..=self.teams).map(team).collect()
     }

@@ -10,6 +10,7 @@ mod build;
 mod burst;
 mod directories;
 mod files;
+mod job;
 mod layout;
 mod originals;
 mod report;
@@ -27,6 +28,8 @@ pub enum Command {
     Burst(burst::Options),
     /// Run a cluster on the aliases until Ctrl-C or SIGTERM.
     Up(bucket::Options),
+    /// Run the main job, with history, ingest and bursts at once, on many machines or on this one.
+    Job(job::Options),
 }
 
 impl Command {
@@ -35,6 +38,7 @@ impl Command {
         match self {
             Command::Build(options) => build::run(&options).await,
             Command::Burst(options) => unless_stopped(burst::run(&options)).await?.context("the run was stopped"),
+            Command::Job(options) => unless_stopped(job::run(options)).await?.context("the run was stopped"),
             Command::Up(options) => unless_stopped(serve(&options)).await.map(drop),
         }
     }

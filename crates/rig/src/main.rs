@@ -5,7 +5,10 @@ use clap::Parser;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-#[tokio::main]
-async fn main() -> anyhow::Result<()> {
-    tidewrack_rig::Command::parse().run().await
+fn main() -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(tidewrack_rig::Command::parse().run());
+    // A scan or a transfer that is no longer wanted must not hold the exit up.
+    runtime.shutdown_background();
+    outcome
 }

@@ -1,19 +1,55 @@
 //! The rig in miniature: real nodes search aliases, and every answer is checked against a brute-force scan.
 
+use std::path::Path;
+
 use clap::Parser;
 use tidewrack_harness::cluster::Setup;
 
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewrack");
+
+/// Runs a command of the rig on free ports, of which the first comes after the `line`.
+async fn run(line: &str, more: &[&str]) -> anyhow::Result<()> {
+    let port = Setup::on_free_ports(BINARY)?.base_port.to_string();
+    let cluster = [&port, "--binary", BINARY, "--memory-limit", "1GiB", "--latency-ms", "1-5"];
+    let arguments = ["rig"].into_iter().chain(line.split_whitespace()).chain(cluster).chain(more.iter().copied());
+    tidewrack_rig::Command::try_parse_from(arguments)?.run().await
+}
+
+/// Runs the main job in a folder, and returns its table and its outcome.
+async fn job(folder: &Path, options: &str) -> (String, anyhow::Result<()>) {
+    let common = "--stores 2 --nodes 3 --loads 2 --teams 3 --rate 2MB --connections 20 --ledger-groups 2 --fail-rate 0";
+    let (data, out) = (folder.join("data").display().to_string(), folder.join("out").display().to_string());
+    let outcome = run(&format!("job {common} {options} --port"), &["--data", &data, "--out", &out]).await;
+    (std::fs::read_to_string(folder.join("out/table.md")).unwrap_or_default(), outcome)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn aliases_and_the_spans_on_top_of_them_are_searched_exactly() -> anyhow::Result<()> {
-    let (binary, folder) = (env!("CARGO_BIN_EXE_tidewrack"), tempfile::tempdir()?);
+    let folder = tempfile::tempdir()?;
+    let rig = folder.path().join("rig").display().to_string();
     for line in [
         "build --size 30MB --segments 4 --agents 1 --needles 2 --searches 120 --nodes 1",
         "burst --segments 60 --teams 2 --cold --bursts 1 --searches 60 --window 1 --rest 0 --ingest-rate 1MB --lead-in 2",
     ] {
-        let port = Setup::on_free_ports(binary)?.base_port.to_string();
-        let cluster = ["--binary", binary, "--base-port", &port, "--memory-limit", "1GiB", "--latency-ms", "1-5"];
-        let arguments = ["rig"].into_iter().chain(line.split(' ')).chain(cluster).chain(folder.path().to_str());
-        tidewrack_rig::Command::try_parse_from(arguments)?.run().await?;
+        run(&format!("{line} --base-port"), &[&rig]).await?;
     }
+
+    let course = "--warm-for 0 --idle-bursts 30:no-counts --quiet 4 --gap 2 --bursts 90 --delete-every 1";
+    let (table, outcome) = job(folder.path(), &format!("--rig {rig} --segments 60 {course}")).await;
+    outcome?;
+    assert!(
+        table.contains("Of 120 answers, **120 were checked whole**") && table.contains("**6 of 6 lanes**"),
+        "{table}"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_whose_nodes_do_not_start_ends_with_the_reason_and_leaves_no_data() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let (table, outcome) = job(folder.path(), "--bursts 6 --quiet 1 --node-arg=--no-such-option").await;
+    assert!(outcome.is_err_and(|error| error.to_string().contains("--no-such-option")));
+    assert!(table.contains("The run was broken off"), "{table}");
+    assert!(std::fs::read_dir(folder.path().join("data"))?.flatten().all(|entry| entry.path().is_file()));
     Ok(())
 }

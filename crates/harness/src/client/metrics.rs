@@ -27,6 +27,14 @@ impl Metrics {
         Metrics { at, values }
     }
 
+    /// Each series, as its name with its labels, and its value.
+    pub fn series(&self) -> impl Iterator<Item = (String, f64)> {
+        self.values.iter().flat_map(|(name, series)| {
+            let full = move |labels: &str| if labels.is_empty() { name.clone() } else { format!("{name}{{{labels}}}") };
+            series.iter().map(move |(labels, &value)| (full(labels), value))
+        })
+    }
+
     /// How much each series of a counter has grown since an earlier scrape, by its labels. `None` if the node has no such
     /// counter.
     pub fn growth(&self, name: &str, earlier: &Metrics) -> Option<BTreeMap<&str, f64>> {

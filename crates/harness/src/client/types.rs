@@ -40,10 +40,10 @@ pub struct Search {
     /// Whether hits get snippets.
     pub snippets: bool,
     /// The earliest start, in Unix nanoseconds.
-    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_text")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "any_as_text")]
     pub start: Option<u64>,
     /// The first start that is too late.
-    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "as_text")]
+    #[serde(skip_serializing_if = "Option::is_none", serialize_with = "any_as_text")]
     pub end: Option<u64>,
     /// Only this trace, in hex.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -155,7 +155,11 @@ impl Search {
     }
 }
 
-fn as_text<S: Serializer>(time: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
+fn as_text<S: Serializer>(time: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(time)
+}
+
+fn any_as_text<S: Serializer>(time: &Option<u64>, serializer: S) -> Result<S::Ok, S::Error> {
     time.map(|time| time.to_string()).serialize(serializer)
 }
 
@@ -221,7 +225,7 @@ pub struct Count {
 }
 
 /// One matching span.
-#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Hit {
     /// Whose it is, if the key is one across teams.
     pub team: Option<String>,
@@ -236,10 +240,10 @@ pub struct Hit {
     /// Its resource's `service.name`.
     pub service: String,
     /// Its start.
-    #[serde(deserialize_with = "from_text")]
+    #[serde(serialize_with = "as_text", deserialize_with = "from_text")]
     pub start_time_unix_nano: u64,
     /// Its end.
-    #[serde(deserialize_with = "from_text")]
+    #[serde(serialize_with = "as_text", deserialize_with = "from_text")]
     pub end_time_unix_nano: u64,
     /// `unset`, `ok` or `error`.
     pub status: String,
@@ -252,7 +256,7 @@ pub struct Hit {
 }
 
 /// Decoded text around a match.
-#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Snippet {
     /// The field that it comes from.
     pub field: String,
@@ -292,6 +296,31 @@ pub struct Stats {
     pub stages_ms: Option<Stages>,
     /// The same by cause.
     pub waits_ms: Option<Waits>,
+    /// What it took over from earlier tries of the same search. None of that is in the figures above.
+    #[serde(default)]
+    pub reused: Reused,
+}
+
+impl Stats {
+    /// All that the answer needed: what it spent itself, and what it took over.
+    pub fn with_reused(self) -> Stats {
+        let Reused { cpu_ms, store_requests, store_bytes } = self.reused;
+        Stats {
+            cpu_ms: self.cpu_ms + cpu_ms,
+            store_requests: self.store_requests + store_requests,
+            store_bytes: self.store_bytes + store_bytes,
+            ..self
+        }
+    }
+}
+
+/// The cost of the work that an answer took over.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Reused {
+    cpu_ms: f64,
+    store_requests: u64,
+    store_bytes: u64,
 }
 
 /// The milliseconds of a search's critical path in each stage.

@@ -28,6 +28,12 @@ pub async fn set_faults(store: &Client, key: &str, faults: serde_json::Value) ->
 
 /// Times reads of the store at this client's first URL, and fails unless it behaves as the setup says.
 pub async fn check(store: &Client, stated: &Setup) -> anyhow::Result<()> {
+    println!("{}", measure(store, stated).await?);
+    Ok(())
+}
+
+/// The same, but it returns what it saw.
+pub async fn measure(store: &Client, stated: &Setup) -> anyhow::Result<String> {
     // The store delays and fails a request before it looks at the signature, so these need none.
     let call = Call { headers: Vec::new(), ..Call::get("/probe/absent", "") };
     let probe = |_| async {
@@ -38,8 +44,7 @@ pub async fn check(store: &Client, stated: &Setup) -> anyhow::Result<()> {
     let probes = if stated.fail_rate > 0.0 { (40.0 / stated.fail_rate).clamp(400.0, MOST_PROBES) } else { 400.0 };
     let outcomes: Vec<_> = stream::iter(0..probes as usize).map(probe).buffer_unordered(IN_FLIGHT).collect().await;
     let times: Vec<f64> = outcomes.iter().flatten().copied().collect();
-    println!("{}", Observed { failures: outcomes.len() - times.len(), times }.compare(stated)?);
-    Ok(())
+    Observed { failures: outcomes.len() - times.len(), times }.compare(stated)
 }
 
 impl Observed {

@@ -10,6 +10,10 @@ use crate::client::{Hit, Order, Reply, Search};
 pub struct Verdict {
     /// How many spans had to match. With `group_by`, how many traces.
     pub matches: u64,
+    /// How many could, with those that were being saved or removed.
+    pub most: u64,
+    /// How many of its hits are among the history's spans.
+    pub known_hits: usize,
     /// What is wrong with the answer, if anything.
     pub wrong: Option<String>,
 }
@@ -69,11 +73,11 @@ pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: u
             None => rows.count() as u64,
         }
     };
-    let (least, most) = (size(true), if history.shared { u64::MAX } else { size(false) });
+    let (least, most) = (size(true), size(false));
     let known: Vec<&Hit> = reply.hits.iter().filter(|hit| !history.shared || find(hit).is_some()).collect();
     let wrong = check_hits(&possible, &known, index, answer).err().or_else(|| match (search.count, reply.total) {
         (false, None) => None,
-        (true, Some(total)) if (least..=most).contains(&total) => None,
+        (true, Some(total)) if least <= total && (total <= most || history.shared) => None,
         (_, total) => Some(format!("the total is {total:?}, and {least} to {most} match")),
     });
     // While requests are in flight, too many sets of counts would be right to be worth checking.
@@ -84,7 +88,7 @@ pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: u
     let wrong = wrong.or_else(|| settled.then(|| fields::check(&matches(), names, search, reply).err())?);
     let table = search.aggregate.as_ref().filter(|_| settled);
     let wrong = wrong.or_else(|| fields::check_table((rows, names), &matches(), table?, reply).err());
-    Verdict { matches: least, wrong }
+    Verdict { matches: least, most, known_hits: known.len(), wrong }
 }
 
 fn tally<K: Ord>(keys: impl Iterator<Item = K>) -> BTreeMap<K, u64> {

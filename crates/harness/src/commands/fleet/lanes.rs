@@ -5,11 +5,13 @@ use crate::rng::zipf_shares;
 /// A part of one team's traces, which one machine sends.
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Lane {
+    /// The team's rank, from 0.
     pub team: usize,
     /// It has the team's traces whose number is `lane.0` modulo `lane.1`.
     pub lane: (u64, u64),
     /// Its share of all traffic.
     pub share: f64,
+    /// The index of that machine.
     pub machine: usize,
 }
 

@@ -7,6 +7,7 @@
 
 mod costs;
 mod lanes;
+mod load;
 mod machines;
 mod readings;
 mod report;
@@ -14,34 +15,30 @@ mod shapes;
 mod tally;
 mod threads;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use tokio::task::block_in_place;
 use tokio::time::{sleep_until, timeout};
 
-pub use report::{PoolOptions, pool};
+pub use lanes::Lane;
+pub use load::{Load, Traffic};
+pub use report::{PERIOD, Period, PoolOptions, Report, pool, timeline};
 pub use shapes::{ShapesOptions, shapes};
 
 use self::costs::Meter;
-use self::lanes::Lane;
 use self::readings::{BURST_SECONDS, Readings};
-use self::report::{PERIOD, Report};
-use self::tally::Tally;
-use crate::client::{Client, Failure, PATIENCE, Search, Team, TeamStatus};
+use crate::client::{Client, Failure, PATIENCE, Team, TeamStatus};
 use crate::cluster::{Cluster, Setup, footprint, process, store};
-use crate::corpus::{Deletion, Spans};
-use crate::feed::{self, Feed, Manifest, NEEDLE_FIELD, Senders, Sent, Shape, Source};
+use crate::corpus::Spans;
+use crate::feed::{Feed, Manifest, Sent};
 use crate::figures::Sample;
-use crate::generate::Model;
-use crate::live::{self, Deleter, FROM};
+use crate::live::FROM;
 use crate::oracle::History;
 use crate::queries::{self, Ask, COUNT_EVERY, Kind};
 use crate::rng::Rng;
@@ -49,8 +46,9 @@ use crate::units::parse_bytes;
 use crate::volley::{self, Shot};
 
 /// The largest teams make the searches.
-const SEARCHING_TEAMS: usize = 40;
-const BURST_WINDOW: Duration = Duration::from_secs(3);
+pub const SEARCHING_TEAMS: usize = 40;
+/// A burst is sent over this time.
+pub const BURST_WINDOW: Duration = Duration::from_secs(3);
 /// Drawing takes seconds for each team, so bursts share a drawing until this many times as much has been sent.
 const REDRAW_AT: f64 = 1.5;
 
@@ -76,37 +74,12 @@ pub struct Options {
     /// How long to send spans.
     #[arg(long, default_value_t = 600)]
     seconds: u64,
-    /// Protobuf a second from all machines, counted before compression.
-    #[arg(long, value_parser = parse_bytes, default_value = "1.5GB")]
-    rate: u64,
-    /// What the largest team sends in a second on top of that.
-    #[arg(long, value_parser = parse_bytes, default_value = "0B")]
-    extra: u64,
-    /// The share of spans that are replaced.
-    #[arg(long, default_value_t = live::REPLACED)]
-    replaced: f64,
-    /// The mean seconds between deletions of the largest team's traces, or 0 for none.
-    #[arg(long, default_value_t = 20)]
-    delete_every: u64,
+    #[command(flatten)]
+    traffic: Traffic,
     /// The test stores behind `--urls`, separated by commas. The run fails unless they have `--latency-ms` and
     /// `--fail-rate`.
     #[arg(long, value_delimiter = ',', requires = "urls")]
     store_urls: Vec<String>,
-    /// Teams, whose sizes follow Zipf's law.
-    #[arg(long, default_value_t = 900)]
-    teams: usize,
-    /// Agents on all machines. Each has a connection and a trace in progress.
-    #[arg(long, default_value_t = 30_000)]
-    connections: usize,
-    /// Who makes the requests. The spans are the same.
-    #[arg(long, value_enum, default_value_t)]
-    senders: Senders,
-    /// A request is closed once it is this large.
-    #[arg(long, value_parser = parse_bytes, default_value = "250KB")]
-    request_size: u64,
-    /// The share of model calls that send the conversation again.
-    #[arg(long, default_value_t = 1.0)]
-    repetition: f64,
     /// The seconds at which bursts begin, separated by commas.
     #[arg(long, value_delimiter = ',')]
     burst_at: Vec<u64>,
@@ -146,9 +119,6 @@ pub struct Options {
     setup: Setup,
 }
 
-/// The count of a planted word, and the requests of its lane that held it.
-type Planted = (Shot, Range<usize>);
-
 /// Searches that are sent evenly over a window.
 struct Phase {
     name: String,
@@ -157,13 +127,10 @@ struct Phase {
     asks: Vec<Ask>,
 }
 
-/// This machine's part of the run. Its lists are by lane.
+/// This machine's part of the run.
 struct Machine<'a> {
     options: &'a Options,
-    client: Client,
-    lanes: Vec<Lane>,
-    teams: Vec<Team>,
-    spans: Vec<Spans>,
+    load: Load,
 }
 
 fn burst_name(at: u64) -> String {
@@ -175,66 +142,21 @@ impl Options {
         format!("fleet-{}-{team:03}", self.run)
     }
 
-    fn whole_rate(&self) -> u64 {
-        self.rate + self.extra
-    }
-
-    fn lanes(&self) -> Vec<Lane> {
-        lanes::plan(self.teams, self.extra as f64 / self.whole_rate() as f64, self.count)
-    }
-
     fn is_frozen(&self, node: usize, at: Duration) -> bool {
         self.setup.is_in_first_zone(node)
             && self.freeze_zone_at.iter().filter(|&&second| second <= at.as_secs()).count() % 2 == 1
-    }
-
-    fn agents(&self, share: f64) -> usize {
-        ((self.connections as f64 * share).round() as usize).max(1)
     }
 }
 
 impl<'a> Machine<'a> {
     async fn new(options: &'a Options, cluster: &Cluster) -> anyhow::Result<Machine<'a>> {
-        let mut lanes = options.lanes();
-        lanes.retain(|lane| lane.machine == options.index);
-        anyhow::ensure!(!lanes.is_empty(), "machine {} of {} has nothing to send", options.index, options.count);
-        let create = |lane: &Lane| {
-            let name = options.team_name(lane.team);
-            async move { cluster.team(&name).await }
-        };
-        let teams = stream::iter(&lanes).map(create).buffered(4).try_collect().await?;
-        let spans = |lane: &Lane| {
-            let agents = options.agents(lane.share * lane.lane.1 as f64) as u32;
-            let model = Model { seed: options.run, repetition: options.repetition, agents, replaced: options.replaced };
-            Spans { lane: lane.lane, ends: FROM..FROM, ..Spans::new(model, lane.team as u32) }
-        };
-        Ok(Machine { options, client: cluster.client.clone(), spans: lanes.iter().map(spans).collect(), lanes, teams })
+        let (traffic, nodes) = ((&options.traffic, options.run), (&cluster.client, cluster.admin_token()));
+        let load = Load::new(traffic, (options.index, options.count), nodes, |team| options.team_name(team)).await?;
+        Ok(Machine { options, load })
     }
 
-    fn word(&self, lane: usize) -> String {
-        format!("lane{}x{}", self.lanes[lane].team, self.lanes[lane].lane.0)
-    }
-
-    fn sources(&self) -> Vec<Source> {
-        let source = |(index, lane): (usize, &Lane)| {
-            let mut rng = Rng::new(&[lane.team as u64, lane.lane.0]);
-            Source {
-                team: self.teams[index].clone(),
-                clients: live::agents(&self.client, self.options.agents(lane.share), &mut rng),
-                stream: self.spans[index].rest(),
-                until: u64::MAX,
-                rate: Some(self.options.whole_rate() as f64 * lane.share),
-                needle: Some(self.word(index)),
-            }
-        };
-        self.lanes.par_iter().enumerate().map(source).collect()
-    }
-
-    /// What a lane will surely have been sent by some second.
     fn sent_by(&self, lane: usize, second: u64) -> Spans {
-        let (Lane { share, lane: (_, parts), .. }, spans) = (self.lanes[lane], &self.spans[lane]);
-        let bytes = share * (parts * self.options.whole_rate() * second.min(self.options.seconds).max(1)) as f64;
-        Spans { ends: FROM..FROM + spans.model.time_for(0.9 * bytes), ..spans.clone() }
+        self.options.traffic.sent_by(self.options.run, &self.load.lanes[lane], second.min(self.options.seconds))
     }
 
     /// This machine's part of phases from some second on that have these numbers of searches, by the teams from
@@ -246,15 +168,16 @@ impl<'a> Machine<'a> {
                 .map(|lane| if (first_team..SEARCHING_TEAMS).contains(&lane.team) { lane.share } else { 0.0 })
                 .collect()
         };
-        let all = self.options.lanes();
+        let all = self.options.traffic.lanes(self.options.count);
         let (weights, mut rng) = (activity(&all), Rng::new(&[self.options.run, second]));
         let own =
             |&size: &usize| (0..size).filter(|_| all[rng.weighted(&weights)].machine == self.options.index).count();
         let sizes: Vec<usize> = sizes.iter().map(own).collect();
         let seed = Rng::new(&[self.options.run, self.options.index as u64, first_team as u64, second]).bits();
-        let spans: Vec<Spans> = (0..self.lanes.len()).map(|lane| self.sent_by(lane, second)).collect();
+        let spans: Vec<Spans> = (0..self.load.lanes.len()).map(|lane| self.sent_by(lane, second)).collect();
         let spans: Vec<&Spans> = spans.iter().collect();
-        let asks = queries::mix(&spans, &activity(&self.lanes), &Kind::ALL, (sizes.iter().sum(), COUNT_EVERY), seed)?;
+        let asks =
+            queries::mix(&spans, &activity(&self.load.lanes), &Kind::ALL, (sizes.iter().sum(), COUNT_EVERY), seed)?;
         let mut asks = asks.into_iter();
         Ok(sizes.into_iter().map(|size| asks.by_ref().take(size).collect()).collect())
     }
@@ -290,10 +213,11 @@ impl<'a> Machine<'a> {
         let turn = self.options.index as f64 / (self.options.count * phase.asks.len().max(1)) as f64;
         sleep_until((start + phase.at + phase.window.mul_f64(turn)).into()).await;
         // As a balancer would, it leaves out the nodes that are frozen already.
-        let live = self.client.urls().iter().enumerate().filter(|(node, _)| !self.options.is_frozen(*node, phase.at));
-        let client = self.client.among(live.map(|(_, url)| url.clone()));
+        let live =
+            self.load.client.urls().iter().enumerate().filter(|(node, _)| !self.options.is_frozen(*node, phase.at));
+        let client = self.load.client.among(live.map(|(_, url)| url.clone()));
         let (urls, first) = (client.urls(), Rng::new(&[self.options.index as u64, phase.at.as_secs()]).below(1 << 20));
-        let shots = volley::open_loop(&client.starting_at(first), &self.teams, &phase.asks, phase.window).await?;
+        let shots = volley::open_loop(&client.starting_at(first), &self.load.teams, &phase.asks, phase.window).await?;
         let nodes = (first..first + shots.len()).map(|turn| urls[turn % urls.len()].clone()).collect();
         let mut report = report.lock();
         report.asked.insert(phase.name.clone(), (phase.at.as_secs(), nodes));
@@ -303,7 +227,7 @@ impl<'a> Machine<'a> {
 
     /// The nodes whose metrics this machine reads.
     fn own_nodes(&self) -> impl Iterator<Item = usize> {
-        (self.options.index..self.client.urls().len()).step_by(self.options.count)
+        (self.options.index..self.load.client.urls().len()).step_by(self.options.count)
     }
 
     /// What those have spent since a meter was read, with the merges that `--finish-merges` waits for.
@@ -312,7 +236,7 @@ impl<'a> Machine<'a> {
         if self.options.finish_merges {
             let (began, cpu) = (Instant::now(), cluster.cpu_seconds());
             cluster.flush().await?;
-            self.client.compact(cluster.admin_token()).await?;
+            self.load.client.compact(cluster.admin_token()).await?;
             let TeamStatus { segments, stored_bytes, .. } = cluster.settle().await?.sum();
             println!("the merges had finished {:.0?} later, and left {segments} segments", began.elapsed());
             spent.extend([(costs::CPU_FINISHING, cluster.cpu_seconds() - cpu), (costs::STORED, stored_bytes as f64)]);
@@ -331,7 +255,8 @@ impl<'a> Machine<'a> {
         let quiet = self.quiet(phases);
         let windows = phases.iter().map(|phase| (phase.name.as_str(), phase.at..phase.at + phase.window));
         let watch = async |(name, window): (&str, Range<Duration>)| {
-            let uses = threads::watch(&self.client, self.own_nodes(), start + window.start..start + window.end).await;
+            let uses =
+                threads::watch(&self.load.client, self.own_nodes(), start + window.start..start + window.end).await;
             report.lock().threads.insert(name.into(), uses);
         };
         join_all(windows.chain([("before searches", quiet / 2..quiet)]).map(watch)).await;
@@ -343,7 +268,7 @@ impl<'a> Machine<'a> {
         let mut tasks = Vec::new();
         for (number, ask) in asks.iter().cycle().take((rate * self.options.flood_seconds as f64) as usize).enumerate() {
             sleep_until((start + Duration::from_secs_f64(at as f64 + number as f64 / rate)).into()).await;
-            let (client, team, search) = (self.client.clone(), team.clone(), ask.search.clone());
+            let (client, team, search) = (self.load.client.clone(), team.clone(), ask.search.clone());
             tasks.push(tokio::spawn(async move {
                 match timeout(PATIENCE, client.search_at(client.next_node(), &team, &search)).await {
                     Ok(Ok(_)) => 0,
@@ -356,47 +281,11 @@ impl<'a> Machine<'a> {
         Ok([0, 1, 2].map(|outcome| outcomes.iter().filter(|&&got| got == outcome).count() as u64))
     }
 
-    /// Counts a word that was planted in some of a lane's requests.
-    async fn count(&self, label: &'static str, lane: usize, word: String, requests: Range<usize>) -> Planted {
-        let ask = Ask { team: lane, label, search: Search::count(format!("@{NEEDLE_FIELD}:{word}")) };
-        (Shot::fire(&self.client, &self.teams[lane], ask, Instant::now()).await, requests)
-    }
-
-    /// Once a second, looks for a request of a random lane: the latest that was acknowledged, or any.
-    async fn needles(&self, feed: &Feed, start: Instant) -> Vec<Planted> {
-        let look = |second: u64| async move {
-            let mut rng = Rng::new(&[self.options.index as u64, second]);
-            sleep_until((start + Duration::from_secs_f64(second as f64 - rng.unit())).into()).await;
-            let lane = rng.weighted(&self.lanes.iter().map(|lane| lane.share).collect::<Vec<_>>());
-            let log = feed.log(lane);
-            let before = if rng.chance(0.5) { log.len() } else { rng.below(log.len() + 1) };
-            let request = log[..before].iter().rposition(|sent| sent.acknowledged.is_some())?;
-            Some(self.count("needle", lane, feed::needle(&self.word(lane), request), request..request + 1).await)
-        };
-        join_all((1..=self.options.seconds).map(look)).await.into_iter().flatten().collect()
-    }
-
-    async fn totals(&self, logs: &[Vec<Sent>]) -> Vec<Planted> {
-        let count = |(lane, log): (usize, &Vec<Sent>)| self.count("lane", lane, self.word(lane), 0..log.len());
-        stream::iter(logs.iter().enumerate()).map(count).buffered(8).collect().await
-    }
-
-    /// Deletes traces of each of the largest team's lanes until the run ends. The result is by lane.
-    async fn delete(&self, feed: &Feed, end: Instant) -> anyhow::Result<Vec<BTreeMap<u128, Deletion>>> {
-        let of_lane = |(index, lane): (usize, &Lane)| {
-            let every = Duration::from_secs(if lane.team == 0 { self.options.delete_every * lane.lane.1 } else { 0 });
-            let (client, team, spans) = (&self.client, &self.teams[index], &self.spans[index]);
-            let deleter = Deleter { client, team, spans, feed: (feed, index), every };
-            async move { deleter.until(sleep_until(end.into())).await }
-        };
-        try_join_all(self.lanes.iter().enumerate().map(of_lane)).await
-    }
-
     /// Judges the shots that `--scan` allows, and leaves the others unchecked.
     fn judge(&mut self, logs: &[Vec<Sent>], manifests: &[Manifest], shots: &[Shot]) -> anyhow::Result<Vec<Sample>> {
         let (mut budget, mut samples) = (self.options.scan, Vec::from_iter(shots.iter().map(Shot::sample)));
         let mut chosen = Vec::new();
-        for (lane, (spans, log)) in self.spans.iter_mut().zip(logs).enumerate().rev() {
+        for (lane, (spans, log)) in self.load.spans.iter_mut().zip(logs).enumerate().rev() {
             let before = |shot: &Shot| &log[..log.partition_point(|sent| sent.sent <= shot.received)];
             let bytes = |shot: &Shot| before(shot).iter().map(|sent| sent.size.bytes).sum::<u64>();
             let own = (0..shots.len()).filter(|&at| shots[at].ask.team == lane && bytes(&shots[at]) <= budget);
@@ -407,7 +296,7 @@ impl<'a> Machine<'a> {
             chosen.extend(own);
         }
         let ranges = Vec::from_iter(manifests.iter().zip(logs).map(|(manifest, log)| manifest.in_ranges(log, FROM)));
-        let histories = self.spans.iter().zip(&ranges);
+        let histories = self.load.spans.iter().zip(&ranges);
         let histories: Vec<_> =
             histories.map(|(spans, live)| Some(History { shared: spans.lane.1 > 1, spans, live })).collect();
         let judged = volley::judge(&histories, &Vec::from_iter(chosen.iter().map(|&at| shots[at].clone())))?;
@@ -435,7 +324,7 @@ impl<'a> Machine<'a> {
             }
             block_in_place(|| {
                 let mut copy = report.lock().clone();
-                (0..self.lanes.len()).for_each(|lane| copy.add_requests(feed.log(lane).iter(), start));
+                (0..self.load.lanes.len()).for_each(|lane| copy.add_requests(feed.log(lane).iter(), start));
                 copy.save(&self.options.out)
             })?;
         }
@@ -473,31 +362,29 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     if let Some(length) = options.idle.map(Duration::from_secs) {
         footprint::print(&cluster, "idle", Instant::now() + length..Instant::now() + 2 * length).await?;
     }
-    let (phases, sources) = block_in_place(|| anyhow::Ok((machine.phases()?, machine.sources())))?;
+    let (phases, sources) = block_in_place(|| anyhow::Ok((machine.phases()?, machine.load.sources())))?;
     let mut flooder = None;
     if options.flood_at.is_some() {
         let spans = machine.sent_by(0, options.flood_at.unwrap_or(0));
         let asks = block_in_place(|| queries::mix(&[&spans], &[1.0], &[Kind::CommonPhrase], (200, 1), 0))?;
         flooder = Some((cluster.team(&options.team_name(0)).await?, asks));
     }
-    let connections = sources.iter().map(|source| source.clients.len()).sum();
+    let connections = machine.load.connections();
     let Options { index, count: machines, seconds, .. } = *options;
     let (pinned, meter) = (cluster.pin_load()?, Meter::read(&cluster, machine.own_nodes()).await?);
     let (mut slow_cores, start) = (cluster.slow_cores(&options.slow_cores)?, start_time(options)?);
-    let (rate, start_at) = (options.whole_rate(), options.start_at.unwrap_or(0));
+    let (rate, start_at) = (options.traffic.whole_rate(), options.start_at.unwrap_or(0));
     let report = Mutex::new(Report { index, machines, start_at, seconds, rate, connections, ..Report::default() });
     println!("ready: {} lanes, {connections} connections, {:.0?} to wait", sources.len(), start - Instant::now());
     sleep_until(start.into()).await;
     let own_cpu = || process::cpu_seconds(std::process::id()).unwrap_or(0.0);
-    let (cpu, shape) =
-        (own_cpu(), Shape { request_bytes: options.request_size, compress: true, in_flight: connections.max(64) });
-    let feed = Feed::start_by(options.senders, sources, shape, None);
+    let (cpu, feed) = (own_cpu(), machine.load.start(sources));
     let (end, quiet) = (start + Duration::from_secs(seconds), machine.quiet(&phases));
     let (shots, flood, needles, deleted, watched, readings, footprint, frozen, (), ()) = tokio::join!(
         try_join_all(phases.iter().map(|phase| machine.fire(phase, start, &report))),
         machine.flood(flooder, start),
-        machine.needles(&feed, start),
-        machine.delete(&feed, end),
+        machine.load.needles(&feed, start, sleep_until(end.into()).boxed()),
+        machine.load.delete(&feed, sleep_until(end.into()).boxed()),
         machine.watch(&cluster, &feed, start, &report),
         Readings::take(&cluster, start, options.burst_at.iter().map(|at| at + BURST_SECONDS).fold(seconds, u64::max)),
         footprint::print(&cluster, "before searches", start + quiet / 2..start + quiet),
@@ -517,25 +404,21 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     report.save(&options.out)?;
     report.spent = machine.spent(&cluster, &meter, logs.iter().map(Vec::len).sum()).await?;
 
-    let totals = machine.totals(&logs).await;
+    let totals = machine.load.totals(&logs).await;
     let store_as_stated = match options.store_urls.get(index % options.store_urls.len().max(1)) {
         Some(url) => store::check(&Client::new([url.clone()]), &options.setup).await,
         None => cluster.check_store(&options.setup).await,
     };
     report.failure = kept_rate.and(store_as_stated).err().map(|error| error.to_string());
-    machine.spans.iter_mut().zip(deleted?).for_each(|(spans, deleted)| spans.deleted = deleted);
-    let tallies: Vec<Tally> =
-        block_in_place(|| (&machine.spans, &logs, &manifests).into_par_iter().map(Tally::new).collect());
-    for (name, counts) in [("needles", needles), ("totals of lanes", totals)] {
-        let judge = |(shot, requests): Planted| tallies[shot.ask.team].judge(&shot, requests);
-        report.samples.insert(name.into(), counts.into_iter().map(judge).collect());
-    }
+    machine.load.spans.iter_mut().zip(deleted?).for_each(|(spans, deleted)| spans.deleted = deleted);
+    let planted = block_in_place(|| machine.load.judge_planted((&logs, &manifests), [&needles, &totals]));
+    report.samples.extend(["needles", "totals of lanes"].map(String::from).into_iter().zip(planted));
     report.save(&options.out)?;
     let mut samples = block_in_place(|| machine.judge(&logs, &manifests, &shots?.concat()))?.into_iter();
     for phase in phases {
         report.samples.insert(phase.name, samples.by_ref().take(phase.asks.len()).collect());
     }
-    report.samples.values_mut().flatten().for_each(|sample| sample.team = machine.lanes[sample.team].team);
+    report.samples.values_mut().flatten().for_each(|sample| sample.team = machine.load.lanes[sample.team].team);
     report.is_finished = true;
     report.save(&options.out)?;
     readings.print_ingest(report.acknowledged.bytes, seconds, &options.burst_at);

@@ -25,19 +25,25 @@ pub const PERIOD: u64 = 10;
 /// One load machine's results.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// This machine's number.
     pub index: usize,
+    /// How many there are.
     pub machines: usize,
     /// In Unix seconds, if the run had `--start-at`.
     pub start_at: u64,
+    /// How long they sent.
     pub seconds: u64,
     /// The bytes a second that all machines together were to send.
     pub rate: u64,
+    /// This machine's agents.
     pub connections: usize,
     /// This machine's own CPU time while it sent.
     pub cpu_seconds: f64,
     /// The furthest that its generator was behind.
     pub lag_seconds: f64,
+    /// What the cluster took from it.
     pub acknowledged: Size,
+    /// The same by each period's first second.
     pub timeline: BTreeMap<u64, Period>,
     /// Searches, by the phase that they belong to.
     pub samples: BTreeMap<String, Vec<Sample>>,
@@ -92,6 +98,7 @@ impl Report {
 pub struct Period {
     /// Acknowledged in this period.
     pub bytes: u64,
+    /// How often those requests had been refused.
     pub refusals: u64,
     /// How many of its requests took each number of milliseconds, from when they were due.
     pub acknowledgments: BTreeMap<u64, u64>,
@@ -150,9 +157,9 @@ pub fn pool(options: &PoolOptions) -> anyhow::Result<()> {
 }
 
 /// The periods of all machines together, and their sum.
-pub fn timeline(reports: &[Report]) -> (BTreeMap<u64, Period>, Period) {
+pub fn timeline<'a>(reports: impl IntoIterator<Item = &'a Report>) -> (BTreeMap<u64, Period>, Period) {
     let (mut timeline, mut whole) = (BTreeMap::<u64, Period>::new(), Period::default());
-    for (&second, period) in reports.iter().flat_map(|report| &report.timeline) {
+    for (&second, period) in reports.into_iter().flat_map(|report| &report.timeline) {
         timeline.entry(second).or_default().add(period);
         whole.add(period);
     }

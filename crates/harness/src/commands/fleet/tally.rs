@@ -45,11 +45,14 @@ impl<'a> Tally<'a> {
         Tally { log, gone }
     }
 
-    /// Judges the count of a word that only these requests held. They were acknowledged before it was asked for.
+    /// Judges the count of a word that only these requests held. One that was not acknowledged before may count, or not.
     pub fn judge(&self, shot: &Shot, requests: Range<usize>) -> Sample {
-        let sent: u64 = self.log[requests.clone()].iter().map(|sent| sent.size.spans).sum();
+        let is_saved = |request: usize| self.log[request].acknowledged.is_some_and(|at| at <= shot.sent);
+        let spans = |request: usize| self.log[request].size.spans;
+        let sent: u64 = requests.clone().map(spans).sum();
+        let saved: u64 = requests.clone().filter(|&request| is_saved(request)).map(spans).sum();
         let gone = || self.gone.iter().filter(|gone| requests.contains(&gone.request));
-        let least = sent - gone().filter(|gone| gone.sent <= shot.received).count() as u64;
+        let least = saved - gone().filter(|gone| is_saved(gone.request) && gone.sent <= shot.received).count() as u64;
         let most = sent - gone().filter(|gone| gone.acknowledged.is_some_and(|at| at < shot.sent)).count() as u64;
         let total = shot.tried.result.as_ref().ok().map(|reply| reply.total);
         let wrong = total.filter(|total| !total.is_some_and(|total| (least..=most).contains(&total)));

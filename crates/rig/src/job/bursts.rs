@@ -1,0 +1,165 @@
+//! The searches of each burst, and what became of them.
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::ops::Range;
+
+use anyhow::ensure;
+use flate2::{Compression, write::GzEncoder};
+use serde_json::Value;
+use tidewrack_harness::client::{Client, Team};
+use tidewrack_harness::commands::fleet::{BURST_WINDOW, SEARCHING_TEAMS};
+use tidewrack_harness::figures::{Sample, latency, percentile};
+use tidewrack_harness::queries::{self, Ask, Kind};
+use tidewrack_harness::rng::{Rng, zipf_shares};
+use tidewrack_harness::volley::{self, Shot};
+
+use super::options::{Job, SECOND};
+use crate::answers::Answers;
+
+/// How many of the largest teams search.
+pub fn searching_teams(job: &Job) -> usize {
+    job.options.traffic.teams.min(SEARCHING_TEAMS)
+}
+
+/// Each burst's searches, of which no two are the same. They are the rig's, or else are drawn from the spans with this
+/// seed that are sent before the first.
+pub fn draw(job: &Job, answers: Option<&Answers>, seed: u64) -> anyhow::Result<Vec<Vec<Ask>>> {
+    let (needed, traffic) = (job.bursts().map(|burst| burst.searches).sum(), &job.options.traffic);
+    let (activity, mut rng) = (zipf_shares(searching_teams(job)), Rng::new(&[]));
+    let asks = match answers {
+        Some(it) => it.searches().take(needed).map(|ask| Ask { team: rng.weighted(&activity), ..ask }).collect(),
+        None => {
+            let lanes = traffic.lanes(1).into_iter().take(activity.len());
+            let spans = Vec::from_iter(lanes.map(|lane| traffic.sent_by(seed, &lane, job.options.quiet)));
+            queries::incident(&Vec::from_iter(&spans), &Kind::ALL, needed, seed)?
+        }
+    };
+    ensure!(asks.len() == needed, "this takes {needed} searches, and the rig has {}; build it with more", asks.len());
+    let mut asks = asks.into_iter();
+    let mut bursts = Vec::from_iter(job.bursts().map(|it| Vec::from_iter(asks.by_ref().take(it.searches))));
+    for (asks, burst) in bursts.iter_mut().zip(job.bursts()) {
+        asks.iter_mut().for_each(|ask| ask.search.count &= burst.has_counts);
+    }
+    Ok(bursts)
+}
+
+/// A burst that has ended. Its lists are by search.
+pub struct Fired {
+    /// Its place among all.
+    pub index: usize,
+    pub at: u64,
+    pub is_beside_ingest: bool,
+    pub shots: Vec<Shot>,
+    pub samples: Vec<Sample>,
+    /// The node that each was first sent to.
+    pub first_nodes: Vec<usize>,
+    /// When each ended, in seconds from the burst's start.
+    ends: Vec<f64>,
+    /// Whether all of its answer has been checked.
+    pub are_whole: Vec<bool>,
+}
+
+impl Fired {
+    /// Sends a burst to these nodes, at a time.
+    pub async fn fire(
+        job: &Job,
+        (index, at): (usize, u64),
+        (client, nodes): (&Client, &[usize]),
+        (teams, asks): (&[Team], &[Ask]),
+    ) -> anyhow::Result<Fired> {
+        job.sleep_until(at).await;
+        let first = Rng::new(&[index as u64]).below(nodes.len());
+        let shots = volley::open_loop(&client.starting_at(first), teams, asks, BURST_WINDOW).await?;
+        Ok(Fired {
+            index,
+            at,
+            is_beside_ingest: index >= job.options.idle_bursts.len() && !job.options.loads.is_empty(),
+            samples: shots.iter().map(Shot::sample).collect(),
+            first_nodes: nodes.iter().copied().cycle().skip(first).take(shots.len()).collect(),
+            ends: shots.iter().map(|shot| job.clock.at(shot.received).saturating_sub(at) as f64 / 1e9).collect(),
+            are_whole: vec![false; shots.len()],
+            shots,
+        })
+    }
+
+    pub fn has_counts(&self) -> bool {
+        self.samples.iter().any(|sample| sample.count)
+    }
+
+    pub fn name(&self) -> String {
+        format!("burst {}", self.index + 1)
+    }
+
+    /// What sets it apart from the main job's.
+    pub fn title(&self, job: &Job) -> String {
+        let mut parts = vec![self.samples.len().to_string()];
+        parts.extend((!self.has_counts()).then(|| "no counts".into()));
+        parts.extend((!self.is_beside_ingest).then(|| "no ingest".into()));
+        let faults = job.options.faults.iter().filter(|fault| fault.burst == self.index);
+        parts.extend(faults.map(|fault| format!("{:?} {}", fault.harm, fault.who).to_lowercase()));
+        parts.join(", ")
+    }
+
+    /// The seconds after which this share of its searches had ended.
+    pub fn ended(&self, share: f64) -> f64 {
+        percentile(self.ends.iter().copied(), share)
+    }
+
+    /// From its start until then.
+    pub fn until(&self, share: f64) -> Range<u64> {
+        self.at..self.at + (self.ended(share) * 1e9) as u64 + 1
+    }
+
+    /// The whole seconds that hold it.
+    pub fn window(&self) -> Range<u64> {
+        self.at..self.until(1.0).end.next_multiple_of(SECOND)
+    }
+
+    pub fn headline(&self, job: &Job) -> String {
+        let of = |count: bool, p| latency(self.samples.iter().filter(|sample| sample.count == count), p);
+        let counts = format!("counts' median {:.0} ms, slowest {:.0}; ", of(true, 0.5), of(true, 1.0));
+        format!(
+            "{} ({}): top 20's median {:.0} ms, p99 {:.0}; {}{} failed, {} refusals; all had ended after {:.1} s",
+            self.name().to_uppercase(),
+            self.title(job),
+            of(false, 0.5),
+            of(false, 0.99),
+            if self.has_counts() { &counts } else { "" },
+            self.samples.iter().filter(|sample| sample.failed.is_some()).count(),
+            self.samples.iter().map(|sample| sample.refusals).sum::<u32>(),
+            self.ended(1.0),
+        )
+    }
+}
+
+/// Rounds numbers, and drops what is zero or unset.
+fn shorten(value: &mut Value) {
+    match value {
+        Value::Number(number) if number.is_f64() => *value = (number.as_f64().unwrap_or(0.0).round() as i64).into(),
+        Value::String(text) => text.truncate(text.floor_char_boundary(200)),
+        Value::Object(fields) => {
+            fields.values_mut().for_each(shorten);
+            fields.retain(|_, field| !field.is_null() && *field != 0 && *field != false);
+        }
+        _ => {}
+    }
+}
+
+/// Writes a line of JSON for each search, in the order of the rig's.
+pub fn write(job: &Job, bursts: &[Fired]) -> anyhow::Result<()> {
+    let file = File::create(job.options.out.join("searches.jsonl.gz"))?;
+    let mut file = BufWriter::new(GzEncoder::new(file, Compression::best()));
+    for burst in bursts {
+        for (sample, &node) in burst.samples.iter().zip(&burst.first_nodes) {
+            let cause = |text: &String| text.split("; the search was").next().unwrap_or(text).to_owned();
+            let (first_refusal, failed) = (sample.first_refusal.as_ref().map(cause), sample.failed.as_ref().map(cause));
+            let mut line = serde_json::to_value(Sample { first_refusal, failed, ..sample.clone() })?;
+            (line["burst"], line["first_node"]) = ((burst.index + 1).into(), job.places[node].name.as_str().into());
+            shorten(&mut line);
+            writeln!(file, "{line}")?;
+        }
+    }
+    file.into_inner().map_err(|error| error.into_error())?.finish()?;
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! The part of a node: it runs `tidewrack node`, and has the faults that the command line gives it.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use flate2::{Compression, write::GzEncoder};
+use rustix::process::Signal;
+use tidewrack_harness::client::{Call, Client};
+use tidewrack_harness::cluster::{self, Evictor, process};
+use tokio::process::{Child, Command};
+use tokio::time::{sleep, timeout};
+
+use super::link::{Cue, Founding, Note, Step};
+use super::machine::{Cues, Machine};
+use super::options::{Fault, Harm, Port, SECOND};
+use crate::bucket;
+
+/// The results have so many bytes from each end of the log, which makes about a tenth of that.
+const KEPT_LOG: usize = 300_000;
+
+/// The node's process. When it is dropped, that is killed and its log is kept.
+struct Node<'a> {
+    machine: &'a Machine,
+    founding: Founding,
+    child: Child,
+}
+
+fn log_path(machine: &Machine) -> PathBuf {
+    machine.data.join("node.log")
+}
+
+fn spawn(machine: &Machine, Founding { secret, seeds, segment_max_spans }: &Founding) -> anyhow::Result<Child> {
+    let (job, place) = (&machine.job, machine.place());
+    let seeds = Vec::from_iter(seeds.iter().map(|&seed| job.places[seed].address(Port::Peers)));
+    let mut command = Command::new(job.setup.program()?);
+    command.arg("node").arg("--data-dir").arg(machine.data.join("node")).args([
+        format!("--host={}", place.host),
+        format!("--bind={}", place.listen(Port::Clients).ip()),
+        format!("--port={}", place.port(Port::Clients)),
+        format!("--peer-port={}", place.port(Port::Peers)),
+        format!("--zone={}", job.zone(machine.at)),
+        format!("--seeds={}", seeds.join(",")),
+        format!("--store-url={}", job.buckets().join(",")),
+        format!("--ledger-groups={}", job.options.ledger_groups),
+        "--peer-tls=true".into(),
+        "--allow-plaintext=true".into(),
+    ]);
+    command.args(segment_max_spans.map(|spans| format!("--segment-max-spans={spans}")));
+    command.args(job.options.memory_limit.map(|bytes| format!("--memory-limit={bytes}B")));
+    command.args(job.options.disk_cache.map(|bytes| format!("--disk-cache={bytes}B"))).args(&job.options.node_arg);
+    let log = File::options().create(true).append(true).open(log_path(machine))?;
+    command.envs(bucket::environment(secret)).env("TIDEWRACK_ADMIN_TOKEN", secret).kill_on_drop(true);
+    let child =
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().context("starting the node")?;
+    machine.node.store(child.id().unwrap_or(0), Relaxed);
+    Ok(child)
+}
+
+impl Node<'_> {
+    /// Waits for something, and fails if the node ends first.
+    async fn during<T>(&mut self, wait: impl Future<Output = T>) -> anyhow::Result<T> {
+        let status = tokio::select! {
+            done = wait => return Ok(done),
+            status = self.child.wait() => status?,
+        };
+        let log = fs::read(log_path(self.machine))?;
+        let end = String::from_utf8_lossy(&log[log.len().saturating_sub(600)..]);
+        Err(anyhow!("its node has ended ({status}), and the log ends with: {}", end.trim()))
+    }
+
+    async fn suffer(&mut self, fault: &Fault, burst_at: u64) -> anyhow::Result<()> {
+        let (machine, pid) = (self.machine, self.machine.node.load(Relaxed));
+        let [from, until] = [fault.from, fault.until].map(|it| burst_at.saturating_add_signed(it * SECOND as i64));
+        self.during(machine.job.sleep_until(from)).await?;
+        if fault.harm == Harm::Freeze {
+            process::signal(pid, Signal::STOP)?;
+            machine.job.sleep_until(until).await;
+            return process::signal(pid, Signal::CONT);
+        }
+        machine.node.store(0, Relaxed);
+        self.child.kill().await?;
+        if fault.harm == Harm::Cold {
+            _ = fs::remove_dir_all(machine.data.join("node/cache"));
+        }
+        machine.job.sleep_until(until).await;
+        self.child = spawn(machine, &self.founding)?;
+        Ok(())
+    }
+
+    fn keep_log(&self) -> std::io::Result<()> {
+        let log = fs::read(log_path(self.machine))?;
+        let mut kept = GzEncoder::new(File::create(self.machine.result("log.gz"))?, Compression::default());
+        let (start, rest) = log.split_at(log.len().min(KEPT_LOG));
+        let (left_out, end) = rest.split_at(rest.len().saturating_sub(KEPT_LOG));
+        let gap = if left_out.is_empty() { String::new() } else { format!("\n[{} bytes]\n", left_out.len()) };
+        [start, gap.as_bytes(), end].iter().try_for_each(|bytes| kept.write_all(bytes))?;
+        kept.try_finish()
+    }
+}
+
+impl Drop for Node<'_> {
+    fn drop(&mut self) {
+        self.machine.node.store(0, Relaxed);
+        _ = self.child.start_kill();
+        if let Err(error) = self.keep_log() {
+            eprintln!("the node's log was not kept: {error}");
+        }
+    }
+}
+
+async fn become_ready(machine: &Machine) {
+    let client = Client::new([machine.place().url(Port::Clients)]);
+    loop {
+        match timeout(Duration::from_secs(6), client.call_at(0, &Call::get("/readyz", ""))).await {
+            Ok(Ok(_)) => return,
+            Ok(Err(why)) => machine.tell(Note::Waiting(why.to_string())),
+            Err(_) => machine.tell(Note::Waiting("it does not answer".into())),
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Returns once the node has been stopped.
+pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<()> {
+    let founding = cues.until(|cue| if let Cue::Start(it) = cue { Some(it) } else { None }).await;
+    let mut node = Node { machine, child: spawn(machine, &founding)?, founding };
+    node.during(become_ready(machine)).await?;
+    let _evictor = Evictor::start(&[cluster::Node { data_dir: machine.data.join("node"), ..Default::default() }])?;
+    machine.tell(Note::Done(Step::Ready));
+    let next = |cue| match cue {
+        Cue::Burst(index, at) => Some(Some((index, at))),
+        Cue::Stop => Some(None),
+        _ => None,
+    };
+    while let Some((index, at)) = node.during(cues.until(next)).await? {
+        for fault in
+            machine.job.options.faults.iter().filter(|it| it.burst == index && machine.job.hits(it, machine.at))
+        {
+            node.suffer(fault, at).await?;
+        }
+    }
+    Ok(())
+}

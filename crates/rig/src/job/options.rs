@@ -1,0 +1,342 @@
+//! The command line, and which machine plays which part.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::ArgAction::Set;
+use tidewrack_harness::cluster::Setup;
+use tidewrack_harness::commands::fleet::Traffic;
+use tidewrack_harness::feed::Clock;
+use tidewrack_harness::units::parse_bytes;
+use tidewrack_store::Latency;
+
+use crate::files::BUCKET;
+use crate::layout::Shape;
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(args_override_self = true)]
+pub struct Options {
+    /// This machine's name. All other options must be the same on every machine. Without it, this one plays all parts.
+    #[arg(long)]
+    host: Option<String>,
+    /// The machines of the test store, separated by commas, each as NAME or NAME:PORT. Without --host, their number.
+    #[arg(long, value_delimiter = ',', action = Set, required = true)]
+    stores: Vec<String>,
+    /// The nodes, likewise. They take the zones in turn. Without any, the rig is only passed on to the stores.
+    #[arg(long, value_delimiter = ',', action = Set)]
+    pub nodes: Vec<String>,
+    /// The machines that send spans, likewise.
+    #[arg(long, value_delimiter = ',', action = Set)]
+    pub loads: Vec<String>,
+    /// The machine that has the rig, makes the searches and writes the table. By default, the first store.
+    #[arg(long, requires = "host")]
+    conductor: Option<String>,
+    /// The first of a machine's five ports.
+    #[arg(long, default_value_t = 4318)]
+    port: u16,
+    /// Where a machine keeps its data, which is removed at the end.
+    #[arg(long)]
+    pub data: PathBuf,
+    /// Where it leaves its results. They replace those of an earlier run.
+    #[arg(long)]
+    pub out: PathBuf,
+    /// The `tidewrack` binary. By default, the one beside this program.
+    #[arg(long)]
+    binary: Option<PathBuf>,
+
+    /// The rig's folder. The stores get what they lack of it. Without it, the cluster starts empty.
+    #[arg(long, help_heading = "History")]
+    pub rig: Option<PathBuf>,
+    /// The input that the largest team addresses.
+    #[arg(long, value_parser = parse_bytes, default_value = "54TB", help_heading = "History")]
+    size: u64,
+    /// Instead, its number of segments.
+    #[arg(long, help_heading = "History")]
+    segments: Option<u32>,
+
+    /// The most seconds that the nodes get to fill their caches. With 0 the run starts cold.
+    #[arg(long, default_value_t = 480, help_heading = "Course")]
+    pub warm_for: u64,
+    /// Bursts before ingest begins, written as for --bursts.
+    #[arg(long, value_delimiter = ',', action = Set, help_heading = "Course")]
+    pub idle_bursts: Vec<Burst>,
+    /// The seconds of ingest before the first search beside it.
+    #[arg(long, default_value_t = 60, help_heading = "Course")]
+    pub quiet: u64,
+    /// The bursts beside ingest, separated by commas, each as SEARCHES or SEARCHES:no-counts.
+    #[arg(long, value_delimiter = ',', action = Set, num_args = 0.., default_value = "600,600,600", help_heading = "Course")]
+    pub bursts: Vec<Burst>,
+    /// The seconds from the end of a burst and of its faults to the start of the next.
+    #[arg(long, default_value_t = 8, help_heading = "Course")]
+    pub gap: u64,
+    /// BURST+SECONDS:WHAT:WHO:FOR, or with a minus, stops WHO for FOR seconds, so long after or before the start of the burst
+    /// with this number, from 1. WHO is a node, zone0, zone1, ... or all. WHAT is freeze, kill, or cold: a kill that also
+    /// empties the disk cache. May be repeated.
+    #[arg(long = "fault", help_heading = "Course")]
+    pub faults: Vec<Fault>,
+    /// The most seconds that all machines scan to check the answers.
+    #[arg(long, default_value_t = 90, help_heading = "Course")]
+    pub scan_for: u64,
+    /// The most seconds that the conductor waits for the other machines. A tenth of the nodes and loads may be missing.
+    #[arg(long, default_value_t = 45, help_heading = "Course")]
+    pub roll_for: u64,
+
+    /// How many zones there are.
+    #[arg(long, default_value = "3", help_heading = "Cluster")]
+    zones: NonZero<usize>,
+    /// How many Raft groups the teams are spread over.
+    #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Cluster")]
+    pub ledger_groups: u32,
+    /// Each node's memory limit, if not the node's own choice, which is 80% of its machine's. Passing it fails the run.
+    #[arg(long, value_parser = parse_bytes, help_heading = "Cluster")]
+    pub memory_limit: Option<u64>,
+    /// Each node's disk cache, if not the node's own choice.
+    #[arg(long, value_parser = parse_bytes, help_heading = "Cluster")]
+    pub disk_cache: Option<u64>,
+    /// Another argument for `tidewrack node`. May be repeated.
+    #[arg(long, allow_hyphen_values = true, help_heading = "Cluster")]
+    pub node_arg: Vec<String>,
+    /// The stores' added latency.
+    #[arg(long, default_value = "30-100", help_heading = "Cluster")]
+    pub latency_ms: Latency,
+    /// The share of their requests that fail.
+    #[arg(long, default_value_t = 0.005, help_heading = "Cluster")]
+    pub fail_rate: f64,
+
+    #[command(flatten, next_help_heading = "Ingest")]
+    pub traffic: Traffic,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Burst {
+    pub searches: usize,
+    pub has_counts: bool,
+}
+
+impl FromStr for Burst {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Burst, String> {
+        let number = text.strip_suffix(":no-counts");
+        let searches = number.unwrap_or(text).parse::<NonZero<usize>>();
+        let searches = searches.map_err(|_| "expected a burst such as 600 or 600:no-counts")?.get();
+        Ok(Burst { searches, has_counts: number.is_none() })
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Harm {
+    Freeze,
+    Kill,
+    Cold,
+}
+
+#[derive(Debug, Clone)]
+pub struct Fault {
+    /// Its burst's place among all, from 0.
+    pub burst: usize,
+    /// The seconds from that burst's start to its own, and to its end.
+    pub from: i64,
+    pub until: i64,
+    pub harm: Harm,
+    pub who: String,
+}
+
+impl FromStr for Fault {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Fault, Self::Err> {
+        let parse = || {
+            let ((when, rest), length) = text.rsplit_once(':').and_then(|it| Some((it.0.split_once(':')?, it.1)))?;
+            let ((burst, from), (harm, who)) = (when.split_at(when.find(['+', '-'])?), rest.split_once(':')?);
+            let (burst, from) = (burst.parse::<usize>().ok()?.checked_sub(1)?, from.parse::<i32>().ok()?.into());
+            let (until, harm) = (from + i64::from(length.parse::<u32>().ok()?), clap::ValueEnum::from_str(harm, false));
+            Some(Fault { burst, from, until, harm: harm.ok()?, who: who.into() })
+        };
+        parse().ok_or("expected a fault such as 3+1:kill:n4:20 or 4-5:freeze:zone1:20")
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Role {
+    Store,
+    Node,
+    Load,
+    /// A conductor that is in none of the lists.
+    Apart,
+}
+
+/// What listens on each of a machine's ports.
+#[derive(Debug, Clone, Copy)]
+pub enum Port {
+    Clients,
+    Peers,
+    Store,
+    Chain,
+    Conductor,
+}
+
+const PORTS: u16 = Port::Conductor as u16 + 1;
+
+/// One machine.
+#[derive(Debug)]
+pub struct Place {
+    pub name: String,
+    pub host: String,
+    first_port: u16,
+    pub role: Role,
+    /// Its number among those of its role.
+    pub rank: usize,
+}
+
+impl Place {
+    pub fn port(&self, port: Port) -> u16 {
+        self.first_port + port as u16
+    }
+
+    pub fn address(&self, port: Port) -> String {
+        format!("{}:{}", self.host, self.port(port))
+    }
+
+    pub fn url(&self, port: Port) -> String {
+        format!("http://{}", self.address(port))
+    }
+
+    /// Where it listens. The test store takes any request, so a run on one machine stays on that machine.
+    pub fn listen(&self, port: Port) -> SocketAddr {
+        let is_local = self.host == "localhost" || self.host.parse().is_ok_and(|it: Ipv4Addr| it.is_loopback());
+        (if is_local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED }, self.port(port)).into()
+    }
+
+    /// Its name as part of a file's.
+    pub fn file_name(&self) -> String {
+        self.name.replace([':', '/'], "-")
+    }
+}
+
+/// What every machine knows from the start. Machines are named by their index in `places`.
+pub struct Job {
+    pub options: Options,
+    pub places: Vec<Place>,
+    pub conductor: usize,
+    pub clock: Clock,
+    /// The program of the nodes, and what the stores inject.
+    pub setup: Setup,
+}
+
+impl Job {
+    pub fn new(options: Options) -> anyhow::Result<Job> {
+        let mut places = Vec::<Place>::new();
+        let mut add = |role, names: &[String]| {
+            let names = match (&options.host, names) {
+                (Some(_), _) | (None, []) => names.to_vec(),
+                (None, _) => {
+                    let count: usize = names.join(",").parse().context("without --host, give numbers of machines")?;
+                    let port = |at| usize::from(options.port) + usize::from(PORTS) * (places.len() + at);
+                    (0..count).map(|at| format!("localhost:{}", port(at))).collect()
+                }
+            };
+            for (rank, name) in names.into_iter().enumerate() {
+                let is_named = places.iter().any(|place| place.name == name);
+                if is_named && role == Role::Apart {
+                    continue;
+                }
+                ensure!(!is_named, "{name} is named twice");
+                let (host, port) = name.split_once(':').map_or((&*name, Ok(options.port)), |it| (it.0, it.1.parse()));
+                let first_port = port.ok().filter(|port| port.checked_add(PORTS).is_some());
+                let (host, first_port) = (host.into(), first_port.with_context(|| format!("{name} has a bad port"))?);
+                places.push(Place { name, host, first_port, role, rank });
+            }
+            Ok(())
+        };
+        add(Role::Store, &options.stores)?;
+        add(Role::Node, &options.nodes)?;
+        add(Role::Load, &options.loads)?;
+        add(Role::Apart, options.conductor.as_slice())?;
+        let conductor = places.iter().position(|place| Some(&place.name) == options.conductor.as_ref()).unwrap_or(0);
+        let (latency_ms, fail_rate) = (options.latency_ms.to_string(), options.fail_rate);
+        let setup = Setup { binary: options.binary.clone(), latency_ms, fail_rate, ..Setup::new("", 0) };
+        let job = Job { options, places, conductor, clock: Clock::start()?, setup };
+        job.validate().map(|()| job)
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        let Options { faults, rig, traffic, idle_bursts, .. } = &self.options;
+        ensure!(self.all(Role::Store).count() > 0 && traffic.teams > 0, "a run needs a store and a team");
+        ensure!(traffic.whole_rate() > 0, "for a run without ingest, leave --loads out");
+        let has_spans = self.all(Role::Load).count() > 0 && idle_bursts.is_empty();
+        ensure!(rig.is_some() || has_spans, "without --rig, searches need --loads, and can't come before ingest");
+        for fault @ Fault { burst, who, .. } in faults {
+            ensure!(*burst < self.bursts().count(), "a fault is for burst {}, and there are fewer", burst + 1);
+            ensure!(self.all(Role::Node).any(|node| self.hits(fault, node)), "{who} is neither a node nor a zone");
+        }
+        Ok(())
+    }
+
+    /// The machines that this process plays. A machine that is in no list has nothing to do.
+    pub fn own_places(&self) -> Vec<usize> {
+        let is_own = |&at: &usize| self.options.host.as_ref().is_none_or(|host| *host == self.places[at].name);
+        (0..self.places.len()).filter(is_own).collect()
+    }
+
+    pub fn all(&self, role: Role) -> impl Iterator<Item = usize> + Clone {
+        (0..self.places.len()).filter(move |&at| self.places[at].role == role)
+    }
+
+    pub fn names(&self, places: impl IntoIterator<Item = usize>) -> String {
+        Vec::from_iter(places.into_iter().map(|at| self.places[at].name.as_str())).join(", ")
+    }
+
+    /// It differs between machines that were given other options or programs.
+    pub fn digest(&self) -> anyhow::Result<u64> {
+        let program = self.setup.program()?;
+        let len = program.metadata().with_context(|| format!("can't find {}", program.display()))?.len();
+        let described = format!("{:?} {len}", Options { host: None, ..self.options.clone() });
+        Ok(xxhash_rust::xxh3::xxh3_64(described.as_bytes()))
+    }
+
+    /// All bursts, in order.
+    pub fn bursts(&self) -> impl Iterator<Item = Burst> {
+        self.options.idle_bursts.iter().chain(&self.options.bursts).copied()
+    }
+
+    pub fn zone(&self, node: usize) -> String {
+        format!("zone{}", self.places[node].rank % self.options.zones)
+    }
+
+    pub fn hits(&self, fault: &Fault, node: usize) -> bool {
+        [&self.places[node].name, &self.zone(node), "all"].contains(&fault.who.as_str())
+    }
+
+    pub fn shape(&self) -> Shape {
+        Shape::new(self.options.size, self.options.segments, self.options.traffic.teams as u32)
+    }
+
+    pub fn buckets(&self) -> Vec<String> {
+        self.all(Role::Store).map(|at| format!("{}/{BUCKET}", self.places[at].url(Port::Store))).collect()
+    }
+
+    /// The time by this machine's clock, in Unix nanoseconds.
+    pub fn now(&self) -> u64 {
+        self.clock.at(std::time::Instant::now())
+    }
+
+    pub async fn sleep_until(&self, time: u64) {
+        tokio::time::sleep(Duration::from_nanos(time.saturating_sub(self.now()))).await;
+    }
+}
+
+/// In the unit of all times.
+pub const SECOND: u64 = 1_000_000_000;
+
+#[test]
+fn a_fault_is_tied_to_its_burst() {
+    let parse = |text: &str| text.parse().map(|it: Fault| (it.burst, it.from, it.until, it.harm, it.who)).ok();
+    assert_eq!(parse("4-5:freeze:zone1:20"), Some((3, -5, 15, Harm::Freeze, "zone1".into())));
+    assert_eq!(parse("1+2:cold:localhost:15005:3"), Some((0, 2, 5, Harm::Cold, "localhost:15005".into())));
+    assert_eq!(["0+1:kill:a:1", "1:kill:a:1", "1+1:burn:a:1", "1+1:kill:a"].map(parse), [None, None, None, None]);
+}
