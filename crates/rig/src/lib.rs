@@ -30,6 +30,8 @@ pub enum Command {
     Up(bucket::Options),
     /// Run the main job, with history, ingest and bursts at once, on many machines or on this one.
     Job(job::Options),
+    /// Print series from the readings that a job's machines have left.
+    Readings(job::recall::Options),
 }
 
 impl Command {
@@ -39,6 +41,7 @@ impl Command {
             Command::Build(options) => build::run(&options).await,
             Command::Burst(options) => unless_stopped(burst::run(&options)).await?.context("the run was stopped"),
             Command::Job(options) => unless_stopped(job::run(options)).await?.context("the run was stopped"),
+            Command::Readings(options) => job::recall::run(&options),
             Command::Up(options) => unless_stopped(serve(&options)).await.map(drop),
         }
     }

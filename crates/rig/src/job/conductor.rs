@@ -178,10 +178,14 @@ impl Conductor {
             secret: secret.clone(),
             seed,
         });
+        let measuring = tokio::spawn(measure_stores(job.clone()));
         let key = |team| async move { client.team(secret, &team_name(team)).await };
         let teams: Vec<Team> =
             stream::iter(0..bursts::searching_teams(&job)).map(key).buffered(8).try_collect().await?;
         let asks = drawing.await??;
+        let stores = measuring.await?;
+        self.record.remarks.extend(stores.iter().flatten().next().cloned());
+        self.record.problems.extend(stores.into_iter().filter_map(Result::err).inspect(|why| self.members.say(why)));
         self.step("teams, keys and searches", Step::Prepared, &loads).await?;
         self.record.loads = loads;
         if history.is_some() {
@@ -273,7 +277,8 @@ impl Conductor {
             loop {
                 let mut command = tokio::process::Command::new(self.job.setup.program()?);
                 command.args(["upgrade", "--yes", "--url", &client.urls()[client.next_node()]]).kill_on_drop(true);
-                let output = command.env("TIDEWRACK_ADMIN_TOKEN", secret).output().await?;
+                let output =
+                    command.envs([("TIDEWRACK_ADMIN_TOKEN", secret.as_str()), ("NO_PROXY", "*")]).output().await?;
                 if output.status.success() {
                     return anyhow::Ok(());
                 }
@@ -351,23 +356,13 @@ impl Conductor {
         Ok(())
     }
 
-    /// Ends ingest, has every lane counted, and measures whether the stores were as stated.
+    /// Ends ingest, and has every lane counted.
     async fn count(&mut self) {
         self.members.cue_all(&Cue::Count);
-        if let Some(ingest) = &mut self.record.ingest {
-            ingest.end = self.job.now();
-        }
-        let patience = 2 * load::PATIENCE + 2 * GRACE;
-        let measure = async |at: usize| {
-            let (place, stated) = (&self.job.places[at], &self.job.setup);
-            let seen = timeout(GRACE, store::measure(&Client::new([place.url(Port::Store)]), stated)).await;
-            let seen = seen.unwrap_or_else(|_| Err(anyhow!("it is too slow to be measured")));
-            seen.map(|seen| format!("On {}, {seen}.", place.name)).map_err(|why| format!("On {}, {why:#}.", place.name))
-        };
-        let counting = self.members.wait(Step::Counted, &self.record.loads, patience, patience);
-        let (finished, stores) = tokio::join!(counting, join_all(self.job.all(Role::Store).map(measure)));
-        self.record.remarks.extend(stores.iter().flatten().next().cloned());
-        self.record.problems.extend(stores.into_iter().filter_map(Result::err));
+        let Some(ingest) = &mut self.record.ingest else { return };
+        ingest.end = self.job.now();
+        let patience = 2 * load::PATIENCE + GRACE;
+        let finished = self.members.wait(Step::Counted, &self.record.loads, patience, patience).await;
         self.end_phase("the final count", finished);
     }
 
@@ -397,6 +392,18 @@ impl Conductor {
         }
         self.end_phase("checking the answers", Vec::new());
     }
+}
+
+/// Says of each store what latency and failures it has, or how they differ from what was stated.
+async fn measure_stores(job: Arc<Job>) -> Vec<Result<String, String>> {
+    let measure = async |at: usize| {
+        let place = &job.places[at];
+        let seen = timeout(2 * GRACE, store::measure(&Client::new([place.url(Port::Store)]), &job.setup)).await;
+        let seen = seen.unwrap_or_else(|_| Err(anyhow!("the store is too slow to be measured")));
+        seen.map(|seen| format!("On {}, {seen}.", place.name)).map_err(|why| format!("On {}, {why:#}.", place.name))
+    };
+    let measures = Vec::from_iter(job.all(Role::Store).map(measure));
+    join_all(measures).await
 }
 
 /// Reads the cluster's status after each period of an ingest that begins at `start`.

@@ -1,5 +1,6 @@
 //! The part of a load machine: it sends its lanes, and in the end counts them and says what it sent when.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
@@ -8,12 +9,12 @@ use serde::{Deserialize, Serialize};
 use tidewrack_harness::bench::team_name;
 use tidewrack_harness::client::Client;
 use tidewrack_harness::commands::fleet::{Load, Report, SEARCHING_TEAMS};
-use tidewrack_harness::feed::{Feed, Sent};
+use tidewrack_harness::feed::Sent;
 use tidewrack_harness::figures::Sample;
 use tidewrack_harness::live::FROM;
 use tokio::sync::watch;
 use tokio::task::block_in_place;
-use tokio::time::{interval, sleep, timeout_at};
+use tokio::time::{interval, sleep};
 
 use super::check::Lane;
 use super::link::{Cue, Note, Step};
@@ -21,7 +22,7 @@ use super::machine::{Cues, Machine};
 use super::options::{Port, SECOND};
 
 /// How long the requests in flight get to be acknowledged, and then how long the counts get.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+pub const PATIENCE: Duration = Duration::from_secs(45);
 
 /// What a load machine knows at the end.
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -36,10 +37,12 @@ pub struct Account {
     pub problems: Vec<String>,
 }
 
-fn report<'a>(feed: Option<&Feed>, logs: impl Iterator<Item = &'a Vec<Sent>>, start: Instant) -> Note {
-    let mut report = Report { lag_seconds: feed.map_or(0.0, |feed| feed.lag().as_secs_f64()), ..Report::default() };
-    report.add_requests(logs.flatten(), start);
-    Note::Sending(Box::new(report))
+/// Its size leaves out what was acknowledged after `end`.
+fn report(logs: &[Vec<Sent>], Range { start, end }: Range<Instant>, lag: Duration) -> Note {
+    let mut report = Report { lag_seconds: lag.as_secs_f64(), ..Report::default() };
+    report.add_requests(logs.iter().flatten(), start);
+    let in_time = logs.iter().flatten().filter(|sent| sent.acknowledged.is_some_and(|at| at <= end));
+    Note::Sending(Box::new(Report { acknowledged: in_time.map(|sent| sent.size).sum(), ..report }))
 }
 
 /// Returns once the conductor has its account.
@@ -81,7 +84,7 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<()> {
         loop {
             ticks.tick().await;
             let logs = Vec::from_iter((0..load.lanes.len()).map(|lane| feed.log(lane)));
-            machine.tell(report(Some(&feed), logs.iter(), start));
+            machine.tell(report(&logs, start..Instant::now(), feed.lag()));
         }
     };
     let needles = load.needles(&feed, job.clock.instant(at + job.options.quiet * SECOND), end());
@@ -90,14 +93,14 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<()> {
         never = reporting => never,
     };
 
-    let mut account = Account::default();
+    let (mut account, lag) = (Account::default(), feed.lag());
     account.problems.extend(feed.require_rate().err().map(|error| error.to_string()));
     let (streams, failures) = feed.settle(tokio::time::sleep_until((ended + PATIENCE).into())).await;
     account.problems.extend(failures.first().map(|it| format!("{} lanes were given up: {it:#}", failures.len())));
     let (logs, manifests): (Vec<_>, Vec<_>) = streams.into_iter().unzip();
-    machine.tell(report(None, logs.iter(), start));
+    machine.tell(report(&logs, start..ended, lag));
     account.unacknowledged = logs.iter().flatten().filter(|sent| sent.acknowledged.is_none()).count();
-    let totals = timeout_at((Instant::now() + PATIENCE).into(), load.totals(&logs)).await.unwrap_or_default();
+    let totals = load.totals(&logs, sleep(PATIENCE).boxed()).await;
 
     // Without its deletions, nobody can say what the largest team's lanes hold.
     let is_known = |lane: usize| deleted.is_ok() || load.lanes[lane].team > 0;

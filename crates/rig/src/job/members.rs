@@ -177,10 +177,7 @@ impl Members {
                 Ok(Note::Done(step)) => (_, member.waiting) = (member.done.insert(step, now), None),
                 Ok(Note::Waiting(why)) => member.waiting = Some(why),
                 Ok(Note::Lacks(files)) => member.lacks = files,
-                Ok(Note::Sending(report)) => {
-                    let lag_seconds = report.lag_seconds.max(member.report.lag_seconds);
-                    member.report = Report { lag_seconds, ..*report };
-                }
+                Ok(Note::Sending(report)) => member.report = *report,
                 Ok(Note::Account(account)) => member.account = Some(*account),
                 Ok(Note::Scanned(piece, findings)) => member.scanned.push((piece, findings)),
                 Ok(Note::Here { .. }) => {}

@@ -16,6 +16,7 @@ mod members;
 mod node;
 mod options;
 mod readings;
+pub mod recall;
 mod store;
 mod table;
 mod watch;

@@ -65,7 +65,7 @@ pub struct Options {
     #[arg(long, value_delimiter = ',', action = Set, help_heading = "Course")]
     pub idle_bursts: Vec<Burst>,
     /// The seconds of ingest before the first search beside it.
-    #[arg(long, default_value_t = 60, help_heading = "Course")]
+    #[arg(long, default_value_t = 65, help_heading = "Course")]
     pub quiet: u64,
     /// The bursts beside ingest, separated by commas, each as SEARCHES or SEARCHES:no-counts.
     #[arg(long, value_delimiter = ',', action = Set, num_args = 0.., default_value = "600,600,600", help_heading = "Course")]

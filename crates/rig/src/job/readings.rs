@@ -30,9 +30,18 @@ pub struct Reading {
     by: Vec<i64>,
 }
 
+fn without_labels(series: &str) -> &str {
+    series.split('{').next().unwrap_or(series)
+}
+
+/// Whether one of a node's series only grows.
+pub fn is_counter(series: &str) -> bool {
+    ["_total", "_sum", "_count"].iter().any(|end| without_labels(series).ends_with(end))
+}
+
 /// Seconds and ratios are kept in thousandths, and all else in whole numbers.
-fn scale(name: &str) -> f64 {
-    let name = name.split('{').next().unwrap_or(name);
+fn scale(series: &str) -> f64 {
+    let name = without_labels(series);
     if (name.contains("seconds") || name.ends_with("_ratio")) && !name.ends_with("_count") { 1e3 } else { 1.0 }
 }
 
@@ -84,9 +93,14 @@ impl Timeline {
         self.times.push(reading.ms * 1_000_000);
     }
 
+    /// From its first reading to its last.
+    pub fn span(&self) -> Option<Range<u64>> {
+        Some(*self.times.first()?..*self.times.last()?)
+    }
+
     /// Whether it has been read at both ends of a window or beyond them.
     pub fn covers(&self, window: &Range<u64>) -> bool {
-        self.times.first().is_some_and(|&first| first <= window.start) && self.times.last() >= Some(&window.end)
+        self.span().is_some_and(|span| span.start <= window.start && window.end <= span.end)
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {

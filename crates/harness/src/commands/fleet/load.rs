@@ -179,10 +179,10 @@ impl Load {
         stream::iter(1..).then(wait).take_until(end).map(look).buffer_unordered(usize::MAX).concat().boxed()
     }
 
-    /// Counts each lane's spans.
-    pub async fn totals(&self, logs: &[Vec<Sent>]) -> Vec<Planted> {
+    /// Counts each lane's spans, or those of the lanes that it gets to before `end`.
+    pub async fn totals(&self, logs: &[Vec<Sent>], end: BoxFuture<'_, ()>) -> Vec<Planted> {
         let count = |lane: usize| self.count("lane", lane, self.word(lane), 0..logs[lane].len());
-        stream::iter(0..logs.len()).map(count).buffered(8).collect().await
+        stream::iter(0..logs.len()).map(count).buffer_unordered(8).take_until(end).collect().await
     }
 
     /// Deletes traces of each of the largest team's lanes until `end`. The result is by lane.

@@ -8,7 +8,7 @@
 mod costs;
 mod lanes;
 mod load;
-mod machines;
+
 mod readings;
 mod report;
 mod shapes;
@@ -216,11 +216,10 @@ impl<'a> Machine<'a> {
         let live =
             self.load.client.urls().iter().enumerate().filter(|(node, _)| !self.options.is_frozen(*node, phase.at));
         let client = self.load.client.among(live.map(|(_, url)| url.clone()));
-        let (urls, first) = (client.urls(), Rng::new(&[self.options.index as u64, phase.at.as_secs()]).below(1 << 20));
+        let first = Rng::new(&[self.options.index as u64, phase.at.as_secs()]).below(1 << 20);
         let shots = volley::open_loop(&client.starting_at(first), &self.load.teams, &phase.asks, phase.window).await?;
-        let nodes = (first..first + shots.len()).map(|turn| urls[turn % urls.len()].clone()).collect();
         let mut report = report.lock();
-        report.asked.insert(phase.name.clone(), (phase.at.as_secs(), nodes));
+        report.asked.insert(phase.name.clone(), phase.at.as_secs());
         report.samples.insert(phase.name.clone(), shots.iter().map(Shot::sample).collect());
         Ok(shots)
     }
@@ -373,8 +372,8 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     let Options { index, count: machines, seconds, .. } = *options;
     let (pinned, meter) = (cluster.pin_load()?, Meter::read(&cluster, machine.own_nodes()).await?);
     let (mut slow_cores, start) = (cluster.slow_cores(&options.slow_cores)?, start_time(options)?);
-    let (rate, start_at) = (options.traffic.whole_rate(), options.start_at.unwrap_or(0));
-    let report = Mutex::new(Report { index, machines, start_at, seconds, rate, connections, ..Report::default() });
+    let rate = options.traffic.whole_rate();
+    let report = Mutex::new(Report { index, machines, seconds, rate, connections, ..Report::default() });
     println!("ready: {} lanes, {connections} connections, {:.0?} to wait", sources.len(), start - Instant::now());
     sleep_until(start.into()).await;
     let own_cpu = || process::cpu_seconds(std::process::id()).unwrap_or(0.0);
@@ -404,7 +403,7 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     report.save(&options.out)?;
     report.spent = machine.spent(&cluster, &meter, logs.iter().map(Vec::len).sum()).await?;
 
-    let totals = machine.load.totals(&logs).await;
+    let totals = machine.load.totals(&logs, std::future::pending().boxed()).await;
     let store_as_stated = match options.store_urls.get(index % options.store_urls.len().max(1)) {
         Some(url) => store::check(&Client::new([url.clone()]), &options.setup).await,
         None => cluster.check_store(&options.setup).await,
@@ -424,6 +423,6 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     readings.print_ingest(report.acknowledged.bytes, seconds, &options.burst_at);
     let late: Vec<u64> = options.burst_at.iter().copied().filter(|&at| at >= seconds).collect();
     readings.print_searches(&late, &Vec::from_iter(late.iter().flat_map(|&at| &report.samples[&burst_name(at)])));
-    report::print(std::slice::from_ref(&report), &Default::default())?;
+    report::print(std::slice::from_ref(&report))?;
     cluster.check_health().map(|()| report)
 }

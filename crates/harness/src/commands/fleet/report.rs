@@ -11,7 +11,7 @@ use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use serde::{Deserialize, Serialize};
 
 use super::costs::{self, Costs, Spent};
-use super::machines::Machines;
+
 use super::threads;
 use crate::client::Stats;
 use crate::corpus::Size;
@@ -29,8 +29,6 @@ pub struct Report {
     pub index: usize,
     /// How many there are.
     pub machines: usize,
-    /// In Unix seconds, if the run had `--start-at`.
-    pub start_at: u64,
     /// How long they sent.
     pub seconds: u64,
     /// The bytes a second that all machines together were to send.
@@ -49,8 +47,8 @@ pub struct Report {
     pub samples: BTreeMap<String, Vec<Sample>>,
     /// The flooding team's searches: answered, refused, and neither.
     pub flood: [u64; 3],
-    /// Each phase's second, and the URL that each of its searches was first sent to.
-    pub asked: BTreeMap<String, (u64, Vec<String>)>,
+    /// Each phase's second.
+    pub asked: BTreeMap<String, u64>,
     /// How full the threads of its share of the nodes were, in each phase.
     #[serde(default)]
     pub threads: BTreeMap<String, threads::Uses>,
@@ -128,27 +126,23 @@ impl Period {
 /// Options of `pool`.
 #[derive(Debug, clap::Args)]
 pub struct PoolOptions {
-    /// The report of every load machine, and any of the `.tsv` logs that `scale/machine.sh` leaves.
+    /// The report of every load machine.
     #[arg(required = true)]
     files: Vec<PathBuf>,
 }
 
 /// Reads the files of one run, and prints its figures.
 pub fn pool(options: &PoolOptions) -> anyhow::Result<()> {
-    let (mut reports, mut machines) = (Vec::<Report>::new(), Machines::default());
-    let mut read = |path: &Path| {
+    let read = |path: &Path| {
         let file = File::open(path)?;
         let text = if is_compressed(path) { read_to_string(GzDecoder::new(file))? } else { read_to_string(file)? };
-        if path.extension().is_some_and(|extension| extension == "tsv") {
-            return machines.add(&text);
-        }
-        reports.push(serde_json::from_str(&text)?);
-        Ok(())
+        anyhow::Ok(serde_json::from_str(&text)?)
     };
-    options.files.iter().try_for_each(|path| read(path).with_context(|| format!("reading {}", path.display())))?;
+    let reports = options.files.iter().map(|path| read(path).with_context(|| format!("reading {}", path.display())));
+    let mut reports = reports.collect::<anyhow::Result<Vec<Report>>>()?;
     reports.sort_by_key(|report| report.index);
     let expected = reports.first().context("none of the files is a report")?.machines;
-    print(&reports, &machines)?;
+    print(&reports)?;
     ensure!(
         reports.iter().map(|report| report.index).eq(0..expected),
         "need one report from each of {expected} machines"
@@ -193,38 +187,19 @@ fn print_ingest(reports: &[Report]) {
     println!("the busiest load machine used {busiest:.2} cores, and a generator lagged by {lag:.2} s at most");
 }
 
-/// A line for each phase. `live` is the p99 of the searches that were first sent to a node that was running.
-fn print_phases(reports: &[Report], machines: &Machines) {
-    let mut phases: BTreeMap<&str, Vec<(&Sample, bool)>> = BTreeMap::new();
-    for report in reports {
-        for (name, (second, urls)) in &report.asked {
-            let from = report.start_at + second;
-            let is_live = urls.iter().map(|url| !machines.was_down(url, from..from + super::BURST_WINDOW.as_secs()));
-            phases.entry(name).or_default().extend(report.samples[name].iter().zip(is_live));
-        }
-    }
-    println!(
-        "{:<16}     n | top 20: p50    p99   live | counts: p99   live | top 20's means: requests     KB  cpu ms  queued",
-        "ms"
-    );
-    for (name, samples) in &phases {
-        let of = |count: bool, only_live: bool| {
-            samples
-                .iter()
-                .filter(move |(sample, live)| sample.count == count && (*live || !only_live))
-                .map(|pair| pair.0)
-        };
+fn print_phases<'a>(phases: impl Iterator<Item = (&'a str, &'a Vec<Sample>)>) {
+    println!("{:<16}     n | top 20: p50    p99 | counts: p99 | top 20's means: requests     KB  cpu ms  queued", "ms");
+    for (name, samples) in phases {
+        let of = |count: bool| samples.iter().filter(move |sample| sample.count == count);
         let mean = |figure: fn(&Stats) -> f64| {
-            of(false, false).map(|sample| figure(&sample.stats)).sum::<f64>() / of(false, false).count() as f64
+            of(false).map(|sample| figure(&sample.stats)).sum::<f64>() / of(false).count() as f64
         };
         println!(
-            "{name:<16}{:>6} |{:>12.0}{:>7.0}{:>7.0} |{:>12.0}{:>7.0} |{:>25.1}{:>7.0}{:>8.1}{:>8.1}",
+            "{name:<16}{:>6} |{:>12.0}{:>7.0} |{:>12.0} |{:>25.1}{:>7.0}{:>8.1}{:>8.1}",
             samples.len(),
-            latency(of(false, false), 0.5),
-            latency(of(false, false), 0.99),
-            latency(of(false, true), 0.99),
-            latency(of(true, false), 0.99),
-            latency(of(true, true), 0.99),
+            latency(of(false), 0.5),
+            latency(of(false), 0.99),
+            latency(of(true), 0.99),
             mean(|stats| stats.store_requests.saturating_sub(stats.store_copies) as f64),
             mean(|stats| stats.store_bytes as f64 / 1e3),
             mean(|stats| stats.cpu_ms),
@@ -234,13 +209,9 @@ fn print_phases(reports: &[Report], machines: &Machines) {
 }
 
 /// Prints the figures of some machines, and fails if an answer was wrong or one of them did not finish.
-pub fn print(reports: &[Report], machines: &Machines) -> anyhow::Result<()> {
+pub fn print(reports: &[Report]) -> anyhow::Result<()> {
     print_ingest(reports);
-    let Report { start_at, seconds, asked, .. } = &reports[0];
-    // Ingest alone: the last half of the time before the first search, by when merges have begun.
-    let quiet = asked.values().map(|phase| phase.0).fold(*seconds, u64::min);
-    machines.print("before the first search", start_at + quiet / 2..start_at + quiet);
-    machines.print("in the run's second half", start_at + seconds / 2..start_at + seconds);
+    let asked = &reports[0].asked;
     let mut phases: BTreeMap<&str, Vec<Sample>> = BTreeMap::new();
     for (phase, samples) in reports.iter().flat_map(|report| &report.samples) {
         phases.entry(phase).or_default().extend_from_slice(samples);
@@ -249,18 +220,19 @@ pub fn print(reports: &[Report], machines: &Machines) -> anyhow::Result<()> {
         phases.iter().filter(|(phase, _)| phase.starts_with(prefix)).flat_map(|(_, samples)| samples.clone()).collect()
     };
     let bursts = of("burst");
+    let timed = phases.iter().filter(|(name, _)| asked.contains_key(**name)).map(|(name, samples)| (*name, samples));
     if asked.is_empty() {
         costs::print(&[("", Costs::of(reports))]);
     } else {
         figures::print_table(&bursts);
-        print_phases(reports, machines);
+        print_phases(timed.clone());
     }
     let mut by_size = BTreeMap::<usize, Vec<Sample>>::new();
     for (_, samples) in phases.iter().filter(|(phase, _)| phase.starts_with("burst")) {
         by_size.entry(samples.len()).or_default().extend_from_slice(samples);
     }
     let by_size = Vec::from_iter(by_size.into_iter().map(|(size, samples)| (format!("bursts of {size}"), samples)));
-    let timed = phases.iter().filter(|(name, _)| asked.contains_key(**name)).map(|(name, samples)| (*name, samples));
+
     slowest::print(timed.chain(by_size.iter().map(|(name, samples)| (name.as_str(), samples))));
     threads::print(reports.iter().flat_map(|report| &report.threads));
     if phases.contains_key("flooded") {

@@ -1,14 +1,14 @@
 //! What was spent by the stores' and the nodes' own counters, beside what the answers reported.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use tidewrack_harness::client::Stats;
 
-use super::{Page, cell, cells, quiet_windows, seconds};
+use super::{Page, cell, cells, quiet_windows, seconds, windows};
+use crate::job::bursts::Fired;
 use crate::job::conductor::Record;
 use crate::job::members::View;
-use crate::job::options::Role;
+use crate::job::options::{Role, SECOND};
 use crate::job::watch::NODE_CPU;
 
 fn node_cpu(view: &View, window: &Range<u64>) -> f64 {
@@ -25,12 +25,15 @@ fn row(view: &View, (name, window): (&str, &Range<u64>), usual: Option<&Range<u6
     let reported = |of: fn(&Stats) -> f64| if answers.is_empty() { f64::NAN } else { answers.iter().map(of).sum() };
     let gigabytes = |role, series| view.growth(role, series, window) / 1e9;
     [
-        name.into(),
+        format!("{name} | {}", window.start / SECOND),
         cells([seconds(window), requests(window)], 0),
         cells([read, read / seconds(window), gigabytes(Role::Store, ("bytes_written", ""))], 2),
         cells([reads("sent") - copies, copies], 0),
         cell(gigabytes(Role::Node, ("store_bytes_total", "direction=\"read\"")), 2),
         cell(node_cpu(view, window), 1),
+        cell(gigabytes(Role::Node, ("cause_store_bytes_total", "cause=\"copy\"")), 2),
+        cell(gigabytes(Role::Node, ("vain_store_bytes_total", "")), 2),
+        cell(view.growth(Role::Node, ("vain_cpu_seconds_total", ""), window), 1),
         cell(added(&requests), 0),
         cell(added(&|window| view.bytes_read(window)) / 1e9, 2),
         cell(added(&|window| node_cpu(view, window)), 1),
@@ -49,44 +52,21 @@ fn row(view: &View, (name, window): (&str, &Range<u64>), usual: Option<&Range<u6
 
 pub fn totals(page: &mut Page, view: &View, record: &Record) {
     let quiet = quiet_windows(view, record);
-    let bursts = record.bursts.iter().map(|burst| {
-        let (window, usual) = (burst.window(), if burst.is_beside_ingest { quiet.last() } else { quiet.first() });
+    let rows = windows(view, record, Fired::window).into_iter().map(|(name, window)| {
+        let Some(burst) = record.bursts.iter().find(|burst| burst.name() == name) else {
+            return row(view, (&name, &window), None, &[]);
+        };
+        let usual = if burst.is_beside_ingest { quiet.last() } else { quiet.first() };
         let needles = view.all.iter().flat_map(|member| &member.account).flat_map(|account| &account.needles);
         let answers = burst.samples.iter().chain(needles.filter(|it| window.contains(&it.0)).map(|it| &it.1));
-        row(view, (&burst.name(), &window), usual.map(|it| &it.1), &Vec::from_iter(answers.map(|sample| sample.stats)))
+        row(view, (&name, &window), usual.map(|it| &it.1), &Vec::from_iter(answers.map(|sample| sample.stats)))
     });
-    let rows = quiet.iter().map(|(name, window)| row(view, (name, window), None, &[])).chain(bursts);
-    let legend = "A burst counts until its last search had ended. What it *added* is the stores' reads and the nodes' CPU, less the rate \
-                  of the last stretch without searches. The answers include the load machines' counts of single requests. All \
-                  gigabytes include second copies.";
-    let head = "when | s | stores: reads | GB | GB/s | GB taken | nodes: first reads | second copies | GB | CPU-s | added: reads | GB | \
-                CPU-s | answers: first reads | second copies | GB | CPU-s";
+    let legend = "A burst counts until its last search had ended. What it *added* is the stores' reads and the nodes' CPU, \
+                  less the rate of the last stretch without searches. The answers include what they took over from earlier \
+                  tries, and the load machines' counts of single requests. All gigabytes include second copies. Nodes of \
+                  release 0.4.0 don't count the gigabytes of those, or what was in vain.";
+    let head = "when | Unix time | s | stores: reads | GB | GB/s | GB taken | nodes: first reads | second copies | GB | \
+                CPU-s | of that: GB of second copies | GB in vain | CPU-s in vain | added: reads | GB | CPU-s | \
+                answers: first reads | second copies | GB | CPU-s";
     page.table(("What it cost", legend), head, rows);
-}
-
-/// Every counter of the nodes that moved, so that new ones show without a change here.
-pub fn counters(page: &mut Page, view: &View, record: &Record) {
-    let bursts = record.bursts.iter().map(|burst| (burst.name(), burst.window()));
-    let windows = Vec::from_iter(quiet_windows(view, record).into_iter().chain(bursts));
-    let mut sums = BTreeMap::<String, Vec<f64>>::new();
-    for (_, member) in view.of(Role::Node) {
-        for series in member.program.names().filter(|it| it.split('{').next().is_some_and(|it| it.ends_with("_total")))
-        {
-            // Threads of one name count together.
-            let name = series.split(",number=").next().unwrap_or(series).trim_end_matches('}');
-            let name = name.replace("_total", "").replace('"', "").replace(['{', ','], " ");
-            let sums = sums.entry(name).or_insert_with(|| vec![0.0; windows.len()]);
-            sums.iter_mut().zip(&windows).for_each(|(sum, (_, window))| *sum += member.program.growth(series, window));
-        }
-    }
-    sums.retain(|_, sums| sums.iter().any(|&sum| sum >= 0.05));
-    let short = |&sum: &f64| match sum {
-        1e9.. => format!("{:.2}G", sum / 1e9),
-        1e6.. => format!("{:.1}M", sum / 1e6),
-        _ => cell(sum, usize::from(sum > 0.0 && sum < 100.0)),
-    };
-    let rows =
-        sums.iter().map(|(name, sums)| format!("{name} | {}", Vec::from_iter(sums.iter().map(short)).join(" | ")));
-    let head = String::from_iter(windows.iter().map(|(name, window)| format!(" | {name} ({:.0} s)", seconds(window))));
-    page.table(("The nodes' counters", "How much each grew, on all nodes together."), &format!("counter{head}"), rows);
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewrack_harness::figures::percentile;
 
-use super::{Page, cell, cells, quiet_windows, seconds};
+use super::{Page, cell, cells, seconds, windows};
 use crate::job::conductor::Record;
 use crate::job::members::{Member, View};
 use crate::job::options::{Role, SECOND};
@@ -52,8 +52,7 @@ fn slowest_trip(view: &View, role: Role, window: &Range<u64>) -> String {
 }
 
 pub fn time_spent(page: &mut Page, view: &View, record: &Record) {
-    let bursts = record.bursts.iter().map(|burst| (burst.name(), burst.until(0.9)));
-    let rows = quiet_windows(view, record).into_iter().chain(bursts).map(|(name, window)| {
+    let rows = windows(view, record, |burst| burst.until(0.9)).into_iter().map(|(name, window)| {
         let [nodes, stores, loads] = [Role::Node, Role::Store, Role::Load].map(|role| uses(view, role, &window));
         let of = |uses: &[(usize, Use)], p, figure: fn(&Use) -> f64| percentile(uses.iter().map(|it| figure(&it.1)), p);
         let figures: [fn(&Use) -> f64; 5] =
@@ -124,14 +123,13 @@ pub fn memory(view: &View, problems: &mut Vec<String>) -> Option<String> {
 
 /// For a line of the log.
 pub fn at_a_glance(view: &View, window: &Range<u64>) -> String {
-    let (nodes, stores) = (uses(view, Role::Node, window), uses(view, Role::Store, window));
-    let median = |figure: fn(&Use) -> f64| cell(percentile(nodes.iter().map(|it| figure(&it.1)), 0.5), 2);
-    let cores =
-        format!("the median node computes {} and idles {} cores; ", median(|it| it.computing), median(|it| it.idle));
+    let median =
+        |role, figure: fn(&Use) -> f64| percentile(uses(view, role, window).iter().map(|it| figure(&it.1)), 0.5);
     format!(
-        "{}the median store sends {} MB/s; slowest round trips, ms: {}",
-        if nodes.is_empty() { "" } else { &cores },
-        cell(percentile(stores.iter().map(|it| it.1.sent), 0.5), 0),
+        "medians: a node computes {} cores and idles {}, a store sends {} MB/s; slowest round trips, ms: {}",
+        cell(median(Role::Node, |it| it.computing), 2),
+        cell(median(Role::Node, |it| it.idle), 2),
+        cell(median(Role::Store, |it| it.sent), 0),
         [Role::Store, Role::Node, Role::Load].map(|role| slowest_trip(view, role, window)).join(", "),
     )
 }

@@ -3,6 +3,7 @@
 mod costs;
 mod machines;
 mod searches;
+mod series;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use tidewrack_harness::commands::fleet::{self, PERIOD};
 use tidewrack_harness::figures::{Sample, mb, percentile};
 
+use super::bursts::Fired;
 use super::conductor::Record;
 use super::members::{Members, View};
 use super::options::{Role, SECOND};
@@ -62,6 +64,14 @@ fn quiet_windows(view: &View, record: &Record) -> Vec<(String, Range<u64>)> {
     windows
 }
 
+/// Those and the bursts, in order of time. `of` gives a burst's.
+fn windows(view: &View, record: &Record, of: impl Fn(&Fired) -> Range<u64>) -> Vec<(String, Range<u64>)> {
+    let mut all = quiet_windows(view, record);
+    all.extend(record.bursts.iter().map(|burst| (burst.name(), of(burst))));
+    all.sort_by_key(|(_, window)| window.start);
+    all
+}
+
 fn phases(page: &mut Page, view: &View, record: &Record) {
     let rows = record.phases.iter().map(|phase| {
         let after = |p| percentile(phase.finished.iter().map(|it| seconds(&(phase.time.start..it.0))), p);
@@ -89,7 +99,7 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
         let status = backlog.get(second).map_or([f64::NAN; 3], |it| [mb(it[0]), it[1] as f64, it[2] as f64]);
         format!(
             "{second} | {} | {p50} | {p99} | {} | {} | {} | {} | {}",
-            cell(mb(period.bytes) / seconds(&sending), 0),
+            if sending == window { cell(mb(period.bytes) / seconds(&window), 0) } else { String::new() },
             period.refusals,
             cell(view.bytes_read(&sending) / 1e9 / seconds(&sending), 2),
             cell(weights.sum(), 0),
@@ -97,7 +107,8 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
             Vec::from_iter(bursts).join(", "),
         )
     });
-    let (rate, asked) = (mb(whole.bytes) / seconds(&time), mb(view.job.options.traffic.whole_rate()));
+    let taken = view.of(Role::Load).map(|(_, member)| member.report.acknowledged.bytes).sum();
+    let (rate, asked) = (mb(taken) / seconds(&time), mb(view.job.options.traffic.whole_rate()));
     let lag = view.of(Role::Load).map(|(_, member)| member.report.lag_seconds).fold(0.0, f64::max);
     let [p50, p99, most] = [0.5, 0.99, 1.0].map(|p| whole.percentile(p));
     let legend = format!(
@@ -178,7 +189,8 @@ pub fn render(view: &View, record: &Record) -> (String, Vec<String>) {
     ingest(&mut body, view, record, &mut problems);
     machines::stores(&mut body, view, record, &mut remarks);
     phases(&mut body, view, record);
-    costs::counters(&mut body, view, record);
+    series::counters(&mut body, view, record);
+    series::gauges(&mut body, view, record);
     remarks.extend(checks(view, record, &mut problems));
     remarks.extend(machines::memory(view, &mut problems));
     for (place, member) in view.job.places.iter().zip(view.all.iter()) {
