@@ -9,13 +9,13 @@ use super::plan::PhrasePlan;
 use super::probes::Probe;
 use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
 use super::snippets::surroundings;
-use super::{Blocks, Evidence, Reader, union};
+use super::{Blocks, Effort, Evidence, Reader, union};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
 use crate::term::{coalesce, groups};
 use crate::threshold::Threshold;
-use crate::{Result, pause};
+use crate::{Io, Result, pause};
 
 /// Once candidates take this much memory, their holders are looked up before more are found.
 const KEPT_BYTES: Threshold = Threshold::new(8 << 20, 100);
@@ -263,29 +263,8 @@ pub(super) async fn find<R: Reader>(
     (parts, blocks): (&mut (impl Iterator<Item = Vec<Range<u32>>> + Send), &Blocks<'_, R::Io>),
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<Candidates>> {
-    let mut sieves: Vec<_> =
-        phrases.iter().zip(&schedule.early).map(|(phrase, early)| Sieve::new(phrase, early)).collect();
-    let (mut pace, mut kept) = (Pace::default(), 0);
-    while kept < KEPT_BYTES.get()
-        && let Some(part) = parts.next()
-    {
-        for (sieve, early) in sieves.iter_mut().zip(&schedule.early) {
-            let (mut more, mut sifting) = (Sieve::new(sieve.phrase, &[]), Claim::empty(reader.io()));
-            more.start(reader, blocks, &part, &mut sifting, &mut pace).await?;
-            for (probe, _) in sieve.phrase.probes.iter().zip(early).skip(1).filter(|(_, is_early)| **is_early) {
-                more.probe(reader, blocks, probe, &mut pace).await?;
-            }
-            kept += candidate_bytes(sieve.phrase) * more.anchors.len();
-            claim.reserve(&mut sieve.anchors, more.anchors.len())?;
-            claim.reserve(&mut sieve.agreeing, more.agreeing.len())?;
-            sieve.anchors.append(&mut more.anchors);
-            sieve.agreeing.append(&mut more.agreeing);
-        }
-    }
-    if sieves.iter().any(|sieve| !sieve.anchors.is_sorted()) {
-        return Err(corrupt("positions are out of order"));
-    }
-
+    let mut pace = Pace::default();
+    let mut sieves = sift_early(reader, (phrases, schedule), (parts, blocks), claim, &mut pace).await?;
     let mut late: Vec<_> = sieves.iter_mut().filter(|sieve| !sieve.unread.is_empty() && !sieve.is_few()).collect();
     if !late.is_empty() {
         let mut wanted = Vec::new();
@@ -301,6 +280,57 @@ pub(super) async fn find<R: Reader>(
             }
         }
     }
+    finish(sieves, claim)
+}
+
+/// Each phrase's candidates in some ranges, as far as its early lists tell. It reads those in one round.
+pub(super) async fn find_early<R: Reader>(
+    reader: &R,
+    phrases: &[&PhrasePlan],
+    ranges: &[Range<u32>],
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<Candidates>> {
+    let schedule = Schedule::new(phrases, ranges, reader.positions(), Effort::Lazy);
+    let (blocks, mut all) = (load_early(reader, phrases, &schedule, ranges).await?, [ranges.to_vec()].into_iter());
+    let sieves = sift_early(reader, (phrases, &schedule), (&mut all, &blocks), claim, &mut Pace::default()).await?;
+    finish(sieves, claim)
+}
+
+/// Takes parts until the candidates that their early lists leave are many.
+async fn sift_early<'a, R: Reader>(
+    reader: &R,
+    (phrases, schedule): (&[&'a PhrasePlan], &Schedule),
+    (parts, blocks): (&mut (impl Iterator<Item = Vec<Range<u32>>> + Send), &Blocks<'_, R::Io>),
+    claim: &mut Claim<'_, R::Io>,
+    pace: &mut Pace,
+) -> Result<Vec<Sieve<'a>>> {
+    let mut sieves: Vec<_> =
+        phrases.iter().zip(&schedule.early).map(|(phrase, early)| Sieve::new(phrase, early)).collect();
+    let mut kept = 0;
+    while kept < KEPT_BYTES.get()
+        && let Some(part) = parts.next()
+    {
+        for (sieve, early) in sieves.iter_mut().zip(&schedule.early) {
+            let (mut more, mut sifting) = (Sieve::new(sieve.phrase, &[]), Claim::empty(reader.io()));
+            more.start(reader, blocks, &part, &mut sifting, pace).await?;
+            for (probe, _) in sieve.phrase.probes.iter().zip(early).skip(1).filter(|(_, is_early)| **is_early) {
+                more.probe(reader, blocks, probe, pace).await?;
+            }
+            kept += candidate_bytes(sieve.phrase) * more.anchors.len();
+            claim.reserve(&mut sieve.anchors, more.anchors.len())?;
+            claim.reserve(&mut sieve.agreeing, more.agreeing.len())?;
+            sieve.anchors.append(&mut more.anchors);
+            sieve.agreeing.append(&mut more.agreeing);
+        }
+    }
+    if sieves.iter().all(|sieve| sieve.anchors.is_sorted()) {
+        Ok(sieves)
+    } else {
+        Err(corrupt("positions are out of order"))
+    }
+}
+
+fn finish(sieves: Vec<Sieve>, claim: &mut Claim<impl Io>) -> Result<Vec<Candidates>> {
     claim.grow(sieves.iter().map(|sieve| size_of::<Partial>() * sieve.agreeing.len()).sum())?;
     Ok(sieves.into_iter().map(Sieve::finish).collect())
 }

@@ -39,6 +39,7 @@ mod reader;
 mod recipes;
 mod round;
 mod schedule;
+mod scout;
 mod selection;
 mod shortener;
 mod slots;
@@ -79,7 +80,11 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
     let mut claim = Claim::new(reader.io(), Plan::memory(&search.query))?;
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
     let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
-    let found = follow(reader, search, gate, &Plan::new(reader, search, (&selections, &lookups))).await?;
+    let mut plan = Plan::new(reader, search, (&selections, &lookups));
+    if scout::may_improve(reader, &plan) {
+        Box::pin(scout::improve(reader, gate, &mut plan)).await?;
+    }
+    let found = follow(reader, search, gate, &plan).await?;
     with_snippets(reader, search, found).await
 }
 
@@ -124,15 +129,9 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         (scope, most) = (possible.all.ranges(), possible.count() as u64 / 2);
     }
 
-    if size <= most && plan.positions() < 8 * reader.wave() {
-        // Short lists are brought into the cache at once. Waves then only spare looking up holders, and cost no round.
-        let (phrases, zones): (Vec<_>, _) = (plan.phrases().map(|(_, phrase)| phrase).collect(), reader.zones(&scope));
-        let schedule = Schedule::new(&phrases, &zones, reader.positions(), Effort::Lazy);
-        let (sets, mut claim) = (Vec::from_iter(plan.sets().map(|(_, set)| set)), Claim::empty(reader.io()));
-        futures::try_join!(
-            candidates::load_early(reader, &phrases, &schedule, &zones),
-            reader.sets(&sets, &mut claim)
-        )?;
+    if size <= most && has_short_lists(reader, plan) {
+        // Waves then only spare looking up holders, and cost no round.
+        load_whole(reader, plan, &reader.zones(&scope)).await?;
     }
 
     let (mut is_first, mut is_sparing) = (true, !every_row);
@@ -166,6 +165,19 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         }
     }
     walk.finish().await
+}
+
+fn has_short_lists(reader: &impl Reader, plan: &Plan) -> bool {
+    plan.positions() < 8 * reader.wave()
+}
+
+/// Brings a plan's sets, and what its early lists have in some zones, into the cache.
+async fn load_whole(reader: &impl Reader, plan: &Plan, zones: &[Range<u32>]) -> Result<()> {
+    let phrases = Vec::from_iter(plan.phrases().map(|(_, phrase)| phrase));
+    let schedule = Schedule::new(&phrases, zones, reader.positions(), Effort::Lazy);
+    let (sets, mut claim) = (Vec::from_iter(plan.sets().map(|(_, set)| set)), Claim::empty(reader.io()));
+    futures::try_join!(candidates::load_early(reader, &phrases, &schedule, zones), reader.sets(&sets, &mut claim))
+        .map(drop)
 }
 
 /// What a wave is for, which decides what is worth reading.

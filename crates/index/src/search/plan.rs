@@ -11,7 +11,7 @@ use super::by_row::RowPlan;
 use super::equality::TextPlan;
 use super::inspect::InspectPlan;
 use super::lookups::Lookups;
-use super::probes::{self, Probe, SHORT_PHRASE, rarest_window};
+use super::probes::{self, Probe, SHORT_PHRASE, Window, rarest_window};
 use super::selection::{Selection, Selections};
 use super::slots::RowSet;
 use super::unlisted::NumberPlan;
@@ -88,17 +88,25 @@ pub(super) struct PhrasePlan {
 impl PhrasePlan {
     /// The plan of the phrase whose tokens have these lists, in any field. `None` if there are none.
     pub fn new(reader: &impl Reader, lists: &[List]) -> Option<PhrasePlan> {
-        let gram = |words: &[List]| words.iter().all(|list| list.union.is_none()).then(|| reader.gram(words))?;
-        PhrasePlan::with_grams(lists, gram, reader.context())
+        let (context, are_stored) = (reader.context(), reader.text_blocks() > 0);
+        let window = probes::choose(lists, |words| gram(reader, words), context as usize + 1, are_stored)?;
+        Some(PhrasePlan::with_window(lists, window, context))
     }
 
-    pub fn with_grams(lists: &[List], gram: impl Fn(&[List]) -> Option<List>, context: u32) -> Option<PhrasePlan> {
-        let (anchor, probes) = probes::choose(lists, gram, context as usize + 1)?;
-        let (before, after) = (anchor as u32, (lists.len() - 1 - anchor) as u32);
+    pub fn with_window(lists: &[List], window: Window, context: u32) -> PhrasePlan {
         let terms = lists.iter().map(|list| list.term).collect();
         let last = lists.last().filter(|list| list.union.is_some()).cloned();
         let lists = if lists.len() > context as usize + 1 { lists.into() } else { Arc::default() };
-        Some(PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None, set: None, lists })
+        let (before, after, probes) = Default::default();
+        let plan =
+            PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None, set: None, lists };
+        plan.found_by(window)
+    }
+
+    /// The same phrase with another window.
+    pub fn found_by(self, window: Window) -> PhrasePlan {
+        let (before, after) = (window.tokens.end as u32 - 1, (self.terms.len() - window.tokens.end) as u32);
+        PhrasePlan { before, after, probes: window.probes(), ..self }
     }
 
     /// Whether all of it is in the stream wherever it occurs.
@@ -118,6 +126,11 @@ impl PhrasePlan {
             self.probes.iter().zip(schedule::early(self, Effort::Lazy, u64::from)).filter(|(_, is_early)| *is_early);
         read.map(|(probe, _)| u64::from(probe.list.count)).sum()
     }
+}
+
+/// The list of the places where some words follow each other, if the source has one.
+pub(super) fn gram(reader: &impl Reader, words: &[List]) -> Option<List> {
+    words.iter().all(|list| list.union.is_none()).then(|| reader.gram(words))?
 }
 
 /// What is known of the rows of a word.

@@ -301,6 +301,11 @@ pub(crate) trait Reader: Sync {
     /// The text of the pieces that overlap these positions.
     fn pieces(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<Pieces<'_, Self::Io>>> + Send;
 
+    /// How many blocks its text is stored in, if it is stored.
+    fn text_blocks(&self) -> u32 {
+        0
+    }
+
     /// Whether the text at these positions is much more than a snippet needs.
     fn is_bulky(&self, range: &Range<u32>) -> bool;
 

@@ -14,7 +14,7 @@ use crate::threshold::Threshold;
 /// With no more candidates than this, their text is read in place of the lists that were put off. Snippets need it anyway.
 pub(super) const FEW_CANDIDATES: Threshold<u64> = Threshold::new(24, 0);
 /// A list with no more positions than this is read at once: a round costs more than reading it.
-const SHORT_LIST: Threshold<u64> = Threshold::new(384 << 10, 4);
+const SHORT_LIST: Threshold<u64> = Threshold::new(1 << 20, 4);
 /// The same for a count, which reads so many sources that bytes matter more, and for a passage, whose text is read anyway.
 const TINY_LIST: Threshold<u64> = Threshold::new(32 << 10, 2);
 /// With a candidate for every so many of a list's positions, reading it near them is reading nearly all of it.
@@ -102,6 +102,7 @@ pub(super) fn candidate_bytes(phrase: &PhrasePlan) -> usize {
 mod tests {
     use super::*;
     use crate::search::List;
+    use crate::search::probes::choose;
     use crate::term::Term;
 
     const LENGTH: u32 = 1 << 29;
@@ -110,7 +111,8 @@ mod tests {
     fn phrase(counts: &[u32]) -> PhrasePlan {
         let term = Term::of_token(b"word");
         let list = |&count: &u32| List { term, count, at: (count, count), is_exact: true, union: None };
-        PhrasePlan::with_grams(&counts.iter().map(list).collect::<Vec<_>>(), |_| None, 3).unwrap()
+        let lists = Vec::from_iter(counts.iter().map(list));
+        PhrasePlan::with_window(&lists, choose(&lists, |_| None, 4, true).unwrap(), 3)
     }
 
     fn schedule(counts: &[u32]) -> Schedule {

@@ -383,6 +383,10 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
         self.read_text(ranges).await
     }
 
+    fn text_blocks(&self) -> u32 {
+        self.footer.index(Table::Text).blocks()
+    }
+
     fn is_bulky(&self, range: &Range<u32>) -> bool {
         let index = self.footer.index(Table::Text);
         index

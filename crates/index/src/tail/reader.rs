@@ -213,6 +213,7 @@ impl<I: Io> Reader for TailReader<'_, I> {
         let ids = window.map(|(shift, list)| list.union.is_none().then_some((shift, list.at.0)));
         let Some(mut window) = ids.collect::<Option<Vec<_>>>() else { return anchors.to_vec() };
         window.sort_unstable();
+        debug_assert!(window.iter().rev().zip(0..).all(|(&(shift, _), back)| shift == -back), "a window has gaps");
         self.tail().stream.sketch.narrow(&window.into_iter().map(|(_, id)| id).collect::<Vec<_>>(), anchors)
     }
 
