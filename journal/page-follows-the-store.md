@@ -2,13 +2,14 @@
 
 ## The problem
 
-A model tester used release 0.4.0 in Chromium, and found three faults with one cause. The page kept its own account of something that only the cluster knows.
+A model tester used release 0.4.0 in Chromium, and found four faults with one cause. The page kept its own account of something that only the cluster knows.
 
 | Fault | The page's account | What was seen |
 |---|---|---|
 | Lost annotations | It took a 412 for a formality, and sent the save again | Of two tabs that saved in an outage, the older value stood, while the other tab listed the newer. A new value erased the comment |
 | A team outlasted its key | A flag in memory said that the key had worked, so a reload lost it | The team's values stayed in the query, the title, the address and the history. An idle tab kept its hits |
 | An inexact live mode | It added up each poll's total, less the cards that it recognised | 250 spans, then their finished copies and 100 more, gave 400. Cards outlasted their match, their trace and their retention |
+| Forged speakers | It had a reader of messages beside the node's | JSON that a user had typed into a chain showed as a system's and an assistant's message |
 
 ## Annotations
 
@@ -28,7 +29,8 @@ Each entry of the history has a hash of the key that made it, or that first open
 A link from outside has no owner until a key works, so it outlasts a wrong or revoked one.
 
 Clearing an entry only when it is shown leaves its address and title in the menu of the Back button. So the page goes back to its first entry and adds a new one, which removes all others.
-A test reads the real list through the DevTools protocol. It found what the design had missed: entering the present address again wipes the entry's state without a reload.
+A test reads the real list through the DevTools protocol. It found that entering the present address again wipes the entry's state without a reload.
+A run with 70 entries then found that an entry keeps its title until `document.title` changes, which the test had missed because its first title was no secret.
 
 - *No values in the address, and a button that copies a link.* Only this would keep them out of the browser's list of visited pages, which a page can't change. But a copied address is how people share a search.
 - *Reload when the key goes.* It would free all memory at once, but shows the browser's error page if the node is out of reach.
@@ -44,3 +46,20 @@ The lists are asked for without snippets, and only a span that has no card, or w
 - *A route that lists changes.* Expiry changes answers without a commit, and `TRACE` changes them through other spans, so it would have to search again too.
 
 The price is that a round costs more than a poll did, and grows with what has arrived. So each part rests for at least 20 times the `cpu_ms` that its last round reported, with 1 ms for each read from the bucket.
+
+Two live tabs watched 3,818 real spans arrive beside 9,601 others, on three nodes of release 0.4.0. Both totals equalled a new search's. These figures are of the first 42 s, on a busy machine:
+
+| Search | Searches sent | Share of a core, by `cpu_ms` | Rests |
+|---|---|---|---|
+| `reservation`, with a table | 216 | 2.7% | Under 5 s |
+| `@output:REGEX("HAT\d+") TRACE(cancel)`, by trace | 215 | 14% | Up to 14 s |
+
+## A span's messages
+
+The page's reader is gone, and the panel shows the node's [list of a span's messages](../docs/api.md#messages). That list has no ids or finish reasons, so the attributes that it comes from are folded away and not dropped.
+
+A match must still be marked in the right one of 200 like messages. The node gives no offsets. The page finds each message's text among the strings and structures of those attributes, by equality and in order.
+If a match is in no message that it finds so, as in a call's id or in JSON that was cut, the attribute is shown unfolded with its mark.
+
+What a person or a model wrote is no longer opened up as JSON, so `["C:\new\table"]` keeps its backslashes. In an attribute of a span without messages it is valid JSON like any other, and only the raw view has them.
+A text with a backslash that starts no escape, such as `\users`, is no longer taken for JSON that was cut.

@@ -21,6 +21,8 @@ of the alias table in JavaScript, which would drift.
 
 ## What is a conversation
 
+This was the page's own reader, up to release 0.4.0. [The node's has replaced it](page-follows-the-store.md#a-spans-messages).
+
 Any JSON with a `role` was one, so a tool's `[{"id":1,"role":"admin","manager":null}]` became a message from "admin", and lost its `null`. The same
 guess made a call of any row with `name` and `args`, and spread the members of several rows over one list.
 

@@ -14,15 +14,18 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 34] = [
+const FILES: [(&str, &str, &str); 36] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
     script!("advice.js"),
     script!("api.js"),
+    script!("bubble.js"),
+    script!("conversation.js"),
     script!("dom.js"),
     script!("download.js"),
     script!("evidence.js"),
+    script!("excerpt.js"),
     script!("highlight.js"),
     script!("histogram.js"),
     script!("history.js"),
@@ -34,7 +37,6 @@ const FILES: [(&str, &str, &str); 34] = [
     script!("marker.js"),
     script!("marks.js"),
     script!("measures.js"),
-    script!("messages.js"),
     script!("needles.js"),
     script!("note-form.js"),
     script!("notes.js"),

@@ -56,6 +56,8 @@ export async function clearHistory() {
   if (!first || !second) return;
   await navigation.traverseTo(first.key).finished;
   history.replaceState(null, "", "#");
+  // An entry keeps its old title until the page's title changes.
+  for (const title of ["", document.title]) document.title = title;
   history.pushState(null, "", kept);
 }
 

@@ -20,6 +20,9 @@ const STARTS_LIKE_JSON = /^\s*(\{\s*"|\[\s*["[{])/;
 const LEXEME = /"[^"\\]*(?:\\.[^"\\]*)*"|[\w.+-]+|[[\]{}]/g;
 /** The escapes that bear on where a string ends. */
 const ESCAPED_DELIMITER = /\\["\\]/g;
+/** In a text without those, a backslash that starts no escape, and an escape that the end has cut. */
+const NO_ESCAPE = /\\(?![/'bfnrt]|u[\da-fA-F]{4}|x[\da-fA-F]{2})/;
+const CUT_ESCAPE = /\\([ux][\da-fA-F]{0,3})?[\s[<(]*$/;
 /** A string without those, which the end of the text may cut. */
 const OPEN_STRING = /"[^"]*("|$)/g;
 /** What a program may add where it has cut a text. */
@@ -72,12 +75,20 @@ function structureOf(valid) {
   }
 }
 
-/** @type {(text: string) => boolean} whether it starts like JSON, and has no prose between its strings */
-const isCutJson = (text) => {
+/**
+ * Whether a text is JSON that was cut short, or is in Python's notation: it starts like JSON, has no prose between its
+ * strings, and no backslash that starts no escape.
+ * @param {string} text
+ */
+function isCutJson(text) {
   if (!STARTS_LIKE_JSON.test(text)) return false;
-  const between = text.replace(ESCAPED_DELIMITER, "").replace(OPEN_STRING, "");
-  return !/\p{L}/u.test(between.replace(CUT_MARK, "").replace(NAMES, ""));
-};
+  const plain = text.replace(ESCAPED_DELIMITER, "");
+  if (NO_ESCAPE.test(plain.replace(CUT_MARK, "").replace(CUT_ESCAPE, ""))) return false;
+  return !/\p{L}/u.test(plain.replace(OPEN_STRING, "").replace(CUT_MARK, "").replace(NAMES, ""));
+}
+
+/** @type {(text: string) => string} */
+export const uncoloured = (text) => text.replace(COLOUR_CODE, "");
 
 /** @type {(text: string) => string} */
 const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`));
@@ -85,17 +96,20 @@ const unescaped = (text) => text.replace(ESCAPE, (one) => JSON.parse(`"${one}"`)
 /**
  * A value as indented text, with nested JSON opened up and escapes decoded, also in JSON that was cut short.
  * @param {Json | string} raw
+ * @param {Set<string>} written texts that are known to be somebody's own, and so stay as they are
  * @param {number} depth
  * @returns {string}
  */
-export function readable(raw, depth = 0) {
-  const value = typeof raw === "string" ? parsed(raw) : raw.text === undefined ? raw : parsed(raw.text);
+export function readable(raw, written = new Set(), depth = 0) {
+  const string = typeof raw === "string" ? raw : raw.text;
+  if (string !== undefined && written.has(string)) return uncoloured(string);
+  const value = string === undefined ? /** @type {Json} */ (raw) : parsed(string);
   const { text = "null", elements, members } = value;
   const items = elements ?? members;
-  if (!items) return (isCutJson(text) ? unescaped(text) : text).replace(COLOUR_CODE, "");
+  if (!items) return uncoloured(isCutJson(text) ? unescaped(text) : text);
   if (depth === MAX_DEPTH) return "… (nested deeper; see the raw view)";
   const lines = items.map((item) => {
-    const text = readable(item, depth + 1);
+    const text = readable(item, written, depth + 1);
     const indented = text.replaceAll("\n", "\n  ");
     if (!item.key) return `- ${indented}`;
     const isBelow = text.includes("\n") || item.elements || item.members;

@@ -7,6 +7,10 @@ import { asSent, rawPieces, searchedIn } from "./values.js";
 /** @import { Finder, Mark } from "./marks.js" */
 /** @import { Owner, Span } from "./span.js" */
 /** @import { AnyValue } from "./values.js" */
+/**
+ * @typedef {{text: string, value?: AnyValue, start?: number, end?: number}} Quote A text to show. If it was made from an
+ *   attribute's value, it has that, and the range of it as it was sent.
+ */
 
 /**
  * What holds each value of a span's parts, in the order in which the node counts them.
@@ -48,7 +52,7 @@ export class Marker {
   #matched = new Map();
   /** @type {Map<AnyValue, {places: number[], finders: Finder[]}>} the matches in attributes' values as they were sent, in order */
   #sent = new Map();
-  /** @type {Map<import("./messages.js").Quote, Mark[]>} */
+  /** @type {Map<Quote, Mark[]>} */
   #quoted = new Map();
 
   /**
@@ -91,7 +95,7 @@ export class Marker {
 
   /**
    * The marks of a part of an attribute's value. Only the matches that start in what it was made from count.
-   * @param {import("./messages.js").Quote} quote
+   * @param {Quote} quote
    */
   marksInQuote(quote) {
     const { text, value, start = 0, end = 0 } = quote;
@@ -109,6 +113,19 @@ export class Marker {
       });
       return marksOf(text, [...new Set(own)]);
     });
+  }
+
+  /**
+   * Whether each match in a value is marked in one of some quotes of it, which don't overlap.
+   * @param {AnyValue} value
+   * @param {Quote[]} quotes
+   */
+  areAllIn(value, quotes) {
+    const { places } = kept(this.#sent, value, () => this.#findAsSent(value));
+    let left = places.length;
+    for (const { start = 0, end = 0 } of quotes.filter((quote) => this.marksInQuote(quote).length > 0))
+      left -= countUpTo(places, end - 1) - countUpTo(places, start - 1);
+    return places.length > 0 && left <= 0;
   }
 
   /** @param {AnyValue} value */

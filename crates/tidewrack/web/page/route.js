@@ -33,8 +33,16 @@ export const currentRoute = () => routeOf(location.hash);
 export function routeOf(link) {
   const parts = new URLSearchParams(link.slice(1));
   const route = /** @type {Route} */ (Object.fromEntries(NAMES.map((name) => [name, parts.get(name) ?? ""])));
-  return { ...route, start: inNanos(route.start), end: inNanos(route.end) };
+  const ids = { trace: fullId(route.trace, 32), span: fullId(route.span, 16) };
+  return { ...route, ...ids, start: inNanos(route.start), end: inNanos(route.end) };
 }
+
+/**
+ * An id as the node writes it. Other tools leave out its first zeros, or add dashes.
+ * @type {(id: string, digits: number) => string}
+ */
+const fullId = (id, digits) =>
+  /^[\da-f][\da-f-]*$/i.test(id) ? id.replaceAll("-", "").toLowerCase().padStart(digits, "0") : id;
 
 /**
  * An address that was edited may have a time in RFC 3339. Anything else stays as it is, for the node to judge.

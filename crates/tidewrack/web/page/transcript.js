@@ -1,13 +1,14 @@
 /** A trace as one conversation. */
 
 import { call, tracePath } from "./api.js";
+import { bubble, shownText } from "./bubble.js";
 import { attempt, button, clip, div, make, span } from "./dom.js";
 import { readable } from "./json.js";
 
+/** @import { Entry } from "./bubble.js" */
+
 /** How many entries are added at once. */
 const SHOWN = 500;
-
-/** @typedef {{span_id: string, kind: string, name?: string, text: string, size_bytes?: number}} Entry */
 
 /**
  * @param {HTMLElement} place
@@ -17,21 +18,16 @@ const SHOWN = 500;
  */
 export function showTranscript(place, trace, go, signal) {
   /** @param {Entry} entry */
-  const bubble = ({ span_id, kind, name = "", text, size_bytes }) => {
-    // Such an entry has a name only if its role is none of the usual ones.
-    const isOtherRole = name && ["user", "assistant"].includes(kind);
-    return div(
-      `message ${isOtherRole ? "" : kind.split("_")[0]}`,
-      div(
-        "head",
-        span("role", isOtherRole ? "other role" : kind.replace("_", " ")),
+  const render = (entry) => {
+    const { span_id, name = "", size_bytes, run_with } = entry;
+    return bubble(
+      entry,
+      [
         span("field", clip(name)),
         make("button", { className: "link when", onclick: () => go(span_id) }, "Open its span"),
-      ),
-      div(
-        kind.startsWith("tool") ? "part" : "",
-        div("text", readable(text), !!size_bytes && span("faint", `… [${size_bytes} bytes]`)),
-      ),
+      ],
+      div("text", shownText(entry), !!size_bytes && span("faint", `… [${size_bytes} bytes]`)),
+      run_with && div("text faint", `It was run with\n${readable(run_with)}`),
     );
   };
   place.replaceChildren(div("tools", "The transcript leaves out the history that each call repeats."));
@@ -41,7 +37,7 @@ export function showTranscript(place, trace, go, signal) {
       const page = /** @type {{entries: Entry[], next_cursor: string | null}} */ (await call(path, signal));
       if (!page.entries.length && !cursor) place.append("This trace has no messages, tool calls or errors.");
       for (const left = page.entries; left.length; ) {
-        place.append(div("list", ...left.splice(0, SHOWN).map(bubble)));
+        place.append(div("list", ...left.splice(0, SHOWN).map(render)));
         if (left.length || page.next_cursor)
           await new Promise((next) => place.append(button("Show more", () => next(place.lastChild?.remove()))));
       }

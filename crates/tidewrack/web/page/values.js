@@ -71,18 +71,18 @@ export const asSent = (value = {}) =>
 
 /**
  * Indented text. A string whose matches that would hide stays as it was sent.
- * @type {(value: AnyValue, marker: import("./marker.js").Marker, indent?: string) => Piece[]}
+ * @type {(value: AnyValue, marker: import("./marker.js").Marker, written?: Set<string>, indent?: string) => Piece[]}
  */
-export function readablePieces(value, marker, indent = "\n") {
+export function readablePieces(value, marker, written, indent = "\n") {
   const items = itemsOf(value);
   if (!items) {
-    const [sent, opened] = [scalar(value), readable(scalar(value))];
+    const [sent, opened] = [scalar(value), readable(scalar(value), written)];
     const hidesMatch = !marker.marks(opened, value).length && marker.marks(sent, value).length > 0;
     return [{ text: (hidesMatch ? sent : opened).replaceAll("\n", indent), holder: value }];
   }
   if (!items.length) return rawPieces(value);
   return items.flatMap(({ key, value }, i) => {
-    const inner = readablePieces(value, marker, `${indent}  `);
+    const inner = readablePieces(value, marker, written, `${indent}  `);
     const isBelow = inner.length > 1 || inner[0]?.text.includes("\n");
     const label = key === undefined ? "- " : `${key}:${isBelow ? `${indent}  ` : " "}`;
     return [{ text: (i ? indent : "") + label }, ...inner];

@@ -46,7 +46,7 @@ export function showTrace(view, route, signal) {
     if (queriesOf && !isTranscript) showSpan(detail, route.trace, waterfall.chosen, queriesOf, afresh());
   });
   /** @type {Waterfall} */
-  const waterfall = new Waterfall(route.span.toLowerCase(), (isAsked) => {
+  const waterfall = new Waterfall(route.span, (isAsked) => {
     isTranscript &&= !isAsked;
     open();
   });

@@ -46,7 +46,7 @@ pageTest("of two saves in an outage the later stands, even if a try arrives late
   const first = page.waitForResponse((reply) => reply.ok() && !!reply.request().postData()?.includes("first"));
   await page.unroute(SAVING);
   await first;
-  await page.getByRole("link", { name: "verdict = corrected" }).waitFor({ timeout: 10000 });
+  await page.getByRole("link", { name: "verdict = corrected" }).waitFor();
   const late = { method: "POST", headers: lost[0]?.headers(), body: lost[0]?.postData() };
   await fetch(`${demo.url}v1/annotations`, late);
   assert.deepEqual(await stored(1), ["corrected"]);
@@ -65,7 +65,7 @@ pageTest("a double click removes one annotation, and a draft outlasts that", asy
   await page.getByRole("button", { name: "Remove" }).hover();
   await page.mouse.down({ clickCount: 2 });
   await page.mouse.up({ clickCount: 2 });
-  assert.equal(await page.getByLabel("Value").inputValue({ timeout: 2000 }), "draft");
+  assert.equal(await page.getByLabel("Value").inputValue(), "draft");
   await save(page, "c", "c");
   await page.getByRole("link", { name: "c = c" }).waitFor();
   assert.equal((await stored(2)).length, 2);
@@ -77,7 +77,7 @@ pageTest("a waiting save and the next draft outlast the view of their trace", as
   await save(page, "verdict", "waiting");
   await page.getByLabel("Value").fill("next");
   await page.getByRole("link", { name: "Results" }).click();
-  await page.getByText("waiting to be saved").waitFor({ timeout: 10000 });
+  await page.getByText("waiting to be saved").waitFor();
   await page.unroute(SAVING);
   await page.getByText("waiting to be saved").waitFor({ state: "detached" });
   assert.deepEqual(await stored(3), ["waiting"]);
@@ -92,7 +92,7 @@ pageTest("a save that is refused out of sight, or goes with its key, is told of"
   await save(page, "no name", "1");
   await page.getByRole("link", { name: "Results" }).click();
   await page.unroute(SAVING);
-  await page.getByText("was not changed").waitFor({ timeout: 10000 });
+  await page.getByText("was not changed").waitFor();
   await page.goBack();
   await page.route(SAVING, (route) => route.abort());
   await save(page, "verdict", "of the old key");

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
-import { demo, hex, pageTest, span, texts } from "./browser.js";
+import { demo, hex, pageTest, span, texts, until } from "./browser.js";
 
 pageTest("the live mode shows each new match once", async (page, open) => {
   await demo.send([span(1, 50, 0, "old heron")]);
@@ -13,7 +13,7 @@ pageTest("the live mode shows each new match once", async (page, open) => {
   await page.getByText("1 new span", { exact: true }).waitFor();
   await demo.send([span(2, 3, 0, "last heron")]);
   await page.getByText("2 new spans").waitFor();
-  assert.deepEqual(await texts(page, ".hit .head a"), ["last heron", "late heron", "old heron"]);
+  await until(() => texts(page, ".hit .head a"), ["last heron", "late heron", "old heron"]);
 });
 
 pageTest("annotations are added, searched for and removed", async (page, open) => {

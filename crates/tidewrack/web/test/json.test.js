@@ -10,6 +10,13 @@ test("JSON that was cut has its escapes decoded, whatever marks the cut", () => 
   assert.equal(readable(prose), prose);
 });
 
+test("a text with a backslash that starts no escape is no JSON, but an escape may be cut", () => {
+  for (const text of [String.raw`["C:\users\new\table"]`, String.raw`{"a": "C:\new\d`])
+    assert.equal(readable(text), text);
+  for (const end of ["\\", "\\u4f", "\\u4... [truncated]", "\\<truncated>"])
+    assert.ok(readable(`{"a":"x\\ny${end}`).startsWith('{"a":"x\ny'), end);
+});
+
 test("a cut string may have millions of escapes", () => {
   assert.ok(readable(`{"a":"${"ab\\n".repeat(5e6)}`) === `{"a":"${"ab\n".repeat(5e6)}`);
 });

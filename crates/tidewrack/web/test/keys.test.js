@@ -6,7 +6,7 @@ import { demo, hex, pageTest, signIn, span, until } from "./browser.js";
 /** @import { Page } from "playwright-core" */
 
 /** What only the first team's spans have. */
-const SECRET = /Wren|nightjar/;
+const SECRET = /curlew|Wren|nightjar/;
 
 /**
  * Makes a team with one span, and returns its key.

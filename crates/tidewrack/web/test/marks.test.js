@@ -301,11 +301,12 @@ const many = (length, make) => Array.from({ length }, (_, i) => make(i));
 pageTest("a value is marked only for its own matches", async (page, open) => {
   const siblings = [null, Buffer.from("x"), false, 0.5, "x = 1", ["x == 1"], "a b", "a-b", "7", 7];
   const chat = many(21, (i) => ({ role: "user", content: i === 10 ? "y == 1" : "y = 1" }));
+  const [list, json] = ["gen_ai.input.messages", "gen_ai.output.messages"];
   const link = (/** @type {string} */ w) => ({ traceId: hex(1, 32), spanId: hex(1, 16), attributes: entries({ w }) });
   await demo.send([
     {
       ...span(30, 1, 0, "w = 1"),
-      attributes: entries({ v: siblings, list: chat, json: JSON.stringify(chat), name: "w == 1", w: "w = 1" }),
+      attributes: entries({ v: siblings, [list]: chat, [json]: JSON.stringify(chat), name: "w == 1", w: "w = 1" }),
       events: [{ attributes: entries({ w: "w = 1" }) }, { name: "w = 1" }, { name: "w == 1" }],
       links: ["w = 1", "w == 1"].map(link),
       status: { message: "w == 1" },
@@ -316,8 +317,8 @@ pageTest("a value is marked only for its own matches", async (page, open) => {
     ['REGEX("x == 1")', ["- «x == 1»"], ['["«x == 1»']],
     ['@v:="a-b"', ["- «a-b»"], [',"«a-b»']],
     ["@v:>5", ["- «7»"], ['",«7»']],
-    ['@list.content:REGEX("y == 1")', ["«y == 1»"], [':"«y == 1»']],
-    ['@json:REGEX("y == 1")', ["«y == 1»"], [':"«y == 1»']],
+    [`@${list}.content:REGEX("y == 1")`, ["«y == 1»"], [':"«y == 1»']],
+    [`@${json}:REGEX("y == 1")`, ["«y == 1»"], [':"«y == 1»']],
     ['REGEX("w == 1")', many(4, () => "«w == 1»")],
     ["@service.name:test", ["«test»"]],
   ])) {
@@ -404,12 +405,13 @@ for (const [
     inChat(`${ones(3000)}-${ones(900)}`),
     "(1,){450}-(1,){450}",
     `${"1".repeat(450)}-${"1".repeat(450)}`,
+    "gen_ai.input.messages",
   ],
   ["in a call", inCall(`${ones(600)}-1`), "(1,){500}-1", `${"1".repeat(500)}-1`, "gen_ai.completion"],
 ]).entries()) {
   pageTest(`a match of over 800 characters among repeats is marked exactly: ${where}`, async (page, open) => {
     await demo.send([span(100 + i, 1, 0, "log", { [field]: text })]);
-    await open(firstSpan(100 + i, `${field === "text" ? "" : "@tool:"}REGEX("${pattern}")`));
+    await open(firstSpan(100 + i, `${where === "in a call" ? "@tool:" : ""}REGEX("${pattern}")`));
     for (const other of ["Raw view", "Readable view"]) {
       await page.getByRole("button", { name: other }).waitFor();
       for (const more = page.locator(".text button"); await more.count(); ) await more.first().click();
@@ -501,8 +503,8 @@ const numbered = (/** @type {number} */ i) => [`llm.input_messages.${i}.message.
 for (const [i, [shape, values]] of Object.entries({
   "many elements": () => ({ files: many(5000, path) }),
   "many attributes": () => Object.fromEntries(many(50000, numbered)),
-  "many messages": () => ({ chat: many(200, message) }),
-  "many messages in JSON": () => ({ chat: JSON.stringify(many(200, message)) }),
+  "many messages": () => ({ "gen_ai.input.messages": many(200, message) }),
+  "many messages in JSON": () => ({ "gen_ai.input.messages": JSON.stringify(many(200, message)) }),
   "one giant value": () => ({ log: `${many(2000, path).join(" 1 1 ".repeat(20))}${" 1".repeat(1e6)}` }),
 }).entries()) {
   pageTest(`2,000 matches take little longer to mark than one, in ${shape}`, async (page, open) => {

@@ -56,7 +56,7 @@ pageTest("a shared link opens the same span as a conversation", async (page, ope
   await page.getByRole("button", { name: "Forget key" }).click();
   await page.goto("about:blank");
   await open(link.slice(demo.url.length));
-  const roles = ["system", "user", "assistant", "tool", "assistant", "tool", "assistant"];
+  const roles = ["system", "user", ...[1, 2].flatMap(() => ["assistant", "tool call", "tool result"]), "assistant"];
   assert.deepEqual(await texts(page, ".role"), roles);
   assert.deepEqual(await texts(page, ".detail mark"), ["kettle", "kettle", "reset by peer"]);
   assert.deepEqual(await texts(page, ".row[aria-selected=true].matched .name"), ["chat demo-model"]);
@@ -64,33 +64,35 @@ pageTest("a shared link opens the same span as a conversation", async (page, ope
 
 pageTest("every convention's messages are a conversation", async (page, open) => {
   const call = { function: { name: "find", arguments: '{"id":12345678901234567891}' } };
-  const values = {
+  const numbered = {
     "llm.output_messages.0.message.role": "assistant",
     "llm.output_messages.0.message.content": "third",
     "gen_ai.prompt.10.content": "second",
     "gen_ai.prompt.9.content": "first",
-    "input.value": JSON.stringify({ model: "m", messages: [{ role: "assistant", content: null, tool_calls: [call] }] }),
     "output.value": '{"cut":"one\\ntwo \\u4f60',
   };
-  await demo.send([span(1, 1, 0, "mixed", values)]);
-  await open(`#trace=${hex(1, 32)}`);
-  assert.deepEqual(await texts(page, ".message .text"), [
-    "id: 12345678901234567891",
-    "null",
-    "first",
-    "second",
-    "third",
+  const request = JSON.stringify({ model: "m", messages: [{ role: "assistant", content: null, tool_calls: [call] }] });
+  await demo.send([
+    span(1, 1, 0, "numbered", numbered),
+    span(1, 2, 0, "request", { "openinference.span.kind": "LLM", "llm.model_name": "m", "input.value": request }),
   ]);
+  await open(`#trace=${hex(1, 32)}`);
+  assert.deepEqual(await texts(page, ".message .text"), ["first", "second", "third"]);
   assert.ok((await texts(page, ".attribute .text")).includes('{"cut":"one\ntwo 你'));
+  await page.keyboard.press("ArrowDown");
+  await page.locator("h1", { hasText: "request" }).waitFor();
+  assert.deepEqual(await texts(page, ".message .text"), ["id: 12345678901234567891"]);
+  await page.keyboard.press("ArrowUp");
+  await page.locator("h1", { hasText: "numbered" }).waitFor();
   await page.getByRole("button", { name: "Raw view" }).click();
-  assert.deepEqual(await texts(page, ".attribute .text"), [...Object.values(values), "test"]);
+  assert.deepEqual(await texts(page, ".attribute .text"), [...Object.values(numbered), "test"]);
 });
 
 pageTest("hostile text stays text", async (page, open) => {
   const markup = `hostile <img src=x onerror=alert(1)><script>alert(2)</script>"'><a href="javascript:alert(3)">\u202e`;
   const values = {
     [markup]: markup,
-    messages: JSON.stringify([
+    "gen_ai.input.messages": JSON.stringify([
       {
         role: markup,
         content: [
@@ -124,6 +126,16 @@ pageTest("hostile text stays text", async (page, open) => {
   assert.match((await texts(page, ".about .error")).join(), /32 hex digits/);
   await page.goBack();
   await page.locator(".message").first().waitFor();
+});
+
+pageTest("an id opens without its zeros, in capitals or with dashes", async (page, open) => {
+  await demo.send([span(0xc4, 1, 0, "first"), span(0xc4, 0xb, 0, "second")]);
+  await open("");
+  for (const id of ["C4", "00000000-0000-0000-0000-0000000000c4"]) {
+    await page.goto("about:blank");
+    await page.goto(`${demo.url}#trace=${id}&span=B`);
+    assert.deepEqual(await texts(page, ".detail h1, main .error"), ["second "]);
+  }
 });
 
 pageTest("orphans and cycles of parents are each drawn once", async (page, open) => {

@@ -73,7 +73,7 @@ shows("a team's values go with its key", "", async (page, open) => {
   await page.getByLabel("API key").waitFor();
   const left = await page.locator("[name=q]").inputValue();
   await page.goBack();
-  await page.waitForFunction(() => !location.hash, null, { timeout: 5000 });
+  await page.waitForFunction(() => !location.hash);
   return left;
 });
 
@@ -163,7 +163,7 @@ shows("going back shows nothing of a revoked key", [0, ""], async (page) => {
   await page.getByText("No spans").waitFor();
   await demo.remove("teams/gone");
   await page.goBack();
-  await page.getByLabel("API key").waitFor({ timeout: 10000 });
+  await page.getByLabel("API key").waitFor();
   return [await page.locator(".hit").count(), await page.locator("[name=q]").inputValue()];
 });
 
@@ -277,6 +277,19 @@ shows("the arrow keys stop between two spans with one id", "between", async (pag
   await page.locator(".waterfall").press("ArrowDown");
   return (await texts(page, ".row[aria-selected=true] .name"))[0];
 });
+
+shows(
+  "a transcript tells what else a tool was run with",
+  ["to: Ann", "It was run with\nto: Ann\nfee: 1"],
+  async (page, open) => {
+    await demo.send([span(26, 1, 0, "pay")]);
+    const call = { span_id: hex(1, 16), kind: "tool_call", text: '{"to":"Ann"}', run_with: '{"to":"Ann","fee":1}' };
+    await page.route("**/transcript?*", (route) => route.fulfill({ json: { entries: [call], next_cursor: null } }));
+    await open(`#trace=${hex(26, 32)}`);
+    await page.getByRole("button", { name: "Transcript" }).click();
+    return texts(page, ".message .text");
+  },
+);
 
 shows("a transcript does not take another role for the user", ["other role", "critic"], async (page, open) => {
   const messages = JSON.stringify(["critic", "user"].map((role) => ({ role, content: "Why?" })));

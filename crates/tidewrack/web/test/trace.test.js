@@ -40,7 +40,7 @@ pageTest("marked spans obey the status and time filters", async (page, open) => 
   }
 });
 
-pageTest("a conversation shows every member of its messages", async (page, open) => {
+pageTest("every member of a message can be seen, and is in sight if it matches", async (page, open) => {
   const messages = [
     { role: "assistant", name: "planner", content: "sure", reasoning_content: "pondering", finish_reason: "length" },
     { role: "assistant", content: "legacy", function_call: { name: "lookup", arguments: '{"city":"Oslo"}' } },
@@ -49,21 +49,27 @@ pageTest("a conversation shows every member of its messages", async (page, open)
     { role: "user", content: [{ type: "tool_result", tool_use_id: "toolu_9", is_error: true, content: "denied" }] },
     { role: "assistant", parts: [{ type: "tool_call", id: "call_10", name: "rm", arguments: "all" }] },
   ];
-  await demo.send([span(2, 1, 0, "chat", { "gen_ai.output.messages": JSON.stringify(messages) })]);
+  const sent = JSON.stringify(messages);
+  await demo.send([span(2, 1, 0, "chat", { "gen_ai.output.messages": sent })]);
   await open(`#trace=${hex(2, 32)}`);
-  assert.deepEqual(await texts(page, ".message .list"), [
-    "sure" + "nameplanner" + "reasoning_contentpondering" + "finish_reasonlength",
-    "legacy" + "calls lookupcity: Oslo",
-    "calls lsdir" + "idcall_7",
-    "listing" + "tool_call_idcall_8",
-    "tool resultdenied" + "tool_use_idtoolu_9" + "is_errortrue",
-    "calls rmall" + "idcall_10",
-  ]);
+  const said = ["pondering", "sure", "legacy", "city: Oslo", "dir", "listing", "denied", "all"];
+  assert.deepEqual(await texts(page, ".message .text"), said);
+  await page.getByText("as sent").click();
+  assert.deepEqual(await texts(page, "details .text"), [sent]);
+  for (const [q, place] of Object.entries({
+    ...Object.fromEntries(["pondering", "Oslo", "lookup", "denied"].map((word) => [word, ".message"])),
+    ...Object.fromEntries(["planner", "length", "toolu", "true"].map((word) => [word, ".attribute"])),
+  })) {
+    await page.goto(`${demo.url}#trace=${hex(2, 32)}&q=${q}`);
+    await page.locator(`${place} mark`, { hasText: q }).waitFor();
+    assert.deepEqual([(await marksInSight(page)).length, await page.locator(".detail mark").count()], [1, 1], q);
+  }
 });
 
 pageTest("a match is shown even where the readable view has no place for it", async (page, open) => {
   const values = {
-    messages: '[{"role":"user","content":"overwritten","content":"hello"},{"role":"critic","content":"no"}]',
+    "gen_ai.input.messages":
+      '[{"role":"user","content":"overwritten","content":"hello"},{"role":"critic","content":"no"}]',
     repr: "ToolMessage(content='failed\\nAssertionError')",
     "guid:request-id": "İptal",
   };
@@ -71,7 +77,7 @@ pageTest("a match is shown even where the readable view has no place for it", as
   await open("");
   for (const [q, mark] of Object.entries({
     overwritten: "overwritten",
-    '"role user content"': "role: user content",
+    '"role user content"': 'role":"user","content',
     critic: "critic",
     tail: "tail",
     assertionerror: "AssertionError",
@@ -216,19 +222,21 @@ pageTest("a tool's JSON is no conversation, though it has a role", async (page, 
   assert.equal(await page.locator(".message").count(), 0);
 });
 
-pageTest("a conversation shows empty members, and takes no row of a result for a call", async (page, open) => {
-  const messages = [
+pageTest("a conversation keeps empty members, and takes no row of a result for a call", async (page, open) => {
+  const messages = JSON.stringify([
     { role: "assistant", content: null, refusal: "", tool_calls: [] },
-    { role: "assistant", content: [{ type: "mcp_tool_use", name: "ls", input: "dir", id: null }, null] },
+    { role: "assistant", content: [{ type: "mcp_tool_use", name: "ls", input: "dir", id: null }] },
     { role: "tool", content: [{ name: "job", args: "-v" }, { result: 7 }, { id: 3, boss: null }] },
-  ];
-  await demo.send([span(95, 1, 0, "chat", { "input.value": JSON.stringify(messages) })]);
-  await open(`#trace=${hex(95, 32)}`);
-  assert.deepEqual(await texts(page, ".message .list"), [
-    "contentnull" + 'refusal""' + "tool_calls[]",
-    "calls lsdir" + "typemcp_tool_use" + "idnull" + "null",
-    "name: job\nargs: -v" + "result7" + "id: 3\nboss: null",
   ]);
+  await demo.send([span(95, 1, 0, "chat", { "gen_ai.input.messages": messages })]);
+  await open(`#trace=${hex(95, 32)}`);
+  assert.deepEqual(await texts(page, ".message .role"), ["tool call", "tool result"]);
+  assert.deepEqual(await texts(page, ".message .text"), [
+    "dir",
+    "- name: job\n  args: -v\n- result: 7\n- id: 3\n  boss: null",
+  ]);
+  await page.getByText("as sent").click();
+  assert.deepEqual(await texts(page, "details .text"), [messages]);
 });
 
 pageTest("matches that are out of sight are announced, and can be gone to", async (page, open) => {
@@ -236,7 +244,7 @@ pageTest("matches that are out of sight are announced, and can be gone to", asyn
   const chat = Array.from({ length: 300 }, (_, i) => ({ role: "user", content: i % 290 ? "no" : "teal" }));
   await demo.send([
     span(96, 1, 0, "log", { text: `teal one${filler} teal two${filler} teal three` }),
-    span(96, 2, 0, "chat", { chat: JSON.stringify(chat), many: "teal ".repeat(201) }),
+    span(96, 2, 0, "chat", { "gen_ai.input.messages": JSON.stringify(chat), many: "teal ".repeat(201) }),
   ]);
   await open(`#trace=${hex(96, 32)}&q=teal`);
   for (const [label, around] of Object.entries({
