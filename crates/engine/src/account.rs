@@ -19,7 +19,7 @@ use crate::{
     Cause, Charge, Meter, Trail,
     costs::{Costs, Vain},
     deadline::{Deadline, WAIT_LIMIT, earned_by},
-    fair::{Class, Flow},
+    fair::{Class, Flow, Tier},
     request::Request,
     shortage::Holding,
     thread_clock::ThreadClock,
@@ -165,9 +165,10 @@ impl Tally {
 pub(crate) struct Account {
     pub class: Class,
     pub team: u32,
-    /// What it began as, and whether it has since turned out to be a scan.
+    /// What it began as. A page is a scan once it is said to be, or has had far more service than a page needs.
     cause: Cause,
     is_scan: AtomicBool,
+    is_long: AtomicBool,
     /// Whether it is upkeep that writes are about to wait for.
     pub is_pressing: AtomicBool,
     /// What it shares with the other parts of its request on this node.
@@ -236,6 +237,7 @@ impl Account {
             team,
             cause,
             is_scan: false.into(),
+            is_long: false.into(),
             is_pressing: false.into(),
             request,
             number: number.into(),
@@ -252,19 +254,25 @@ impl Account {
     }
 
     pub fn cause(&self) -> Cause {
-        if self.is_scan.load(Relaxed) { Cause::Scan } else { self.cause }
+        let is_scan = self.cause == Cause::Page && (self.is_scan.load(Relaxed) || self.is_long.load(Relaxed));
+        if is_scan { Cause::Scan } else { self.cause }
+    }
+
+    pub fn tier(&self) -> Tier {
+        if self.cause() == Cause::Scan { Tier::Scans } else { self.class.into() }
     }
 
     /// Makes a scan of a page. Anything else stays what it is.
     pub fn become_scan(&self) {
-        self.is_scan.store(self.cause == Cause::Page, Relaxed);
+        self.is_scan.store(true, Relaxed);
     }
 
     pub fn flow(&self) -> Flow {
         let attained = Duration::from_nanos(self.attained.load(Relaxed));
         let level = LEVELS.iter().take_while(|end| attained >= **end).count() as u8;
         let (class, team, work) = (self.class, self.team, self.number.load(Relaxed));
-        let flow = Flow { class, team, work, level, price: self.price(), is_seal: false };
+        let is_scan = self.cause() == Cause::Scan;
+        let flow = Flow { class, team, work, level, price: self.price(), is_seal: false, is_scan };
         if self.cause == Cause::Seal { flow.sealing() } else { flow }
     }
 
@@ -274,6 +282,7 @@ impl Account {
             Class::Ingest => return 1,
             Class::Search => return SEARCH_PRICE,
             Class::Upkeep if self.is_pressing.load(Relaxed) => return 1,
+            Class::Upkeep if self.cause == Cause::Prefetch => return UPKEEP_PRICE.1,
             Class::Upkeep => {}
         }
         let (tally, (least, most)) = (self.tally.lock(), UPKEEP_PRICE);
@@ -283,7 +292,10 @@ impl Account {
 
     /// Moves the request down its team's order.
     pub fn attain(&self, service: Duration) {
-        self.attained.fetch_add(service.as_nanos() as u64, Relaxed);
+        let before = Duration::from_nanos(self.attained.fetch_add(service.as_nanos() as u64, Relaxed));
+        if before + service >= LEVELS[LEVELS.len() - 1] {
+            self.is_long.store(true, Relaxed);
+        }
     }
 
     pub fn forget_service(&self) {
@@ -344,6 +356,11 @@ impl Account {
         tally.deadline.moved(reads, bytes, Instant::now());
     }
 
+    /// Moves the deadline for a read that this node has held back since `asked`.
+    pub fn held_back(&self, asked: Instant) {
+        self.tally.lock().deadline.held_back(asked, Instant::now());
+    }
+
     /// Moves the deadline for a round trip that has brought what it was for.
     pub fn answered(&self, asked: Instant, rounds: u32) {
         self.tally.lock().deadline.answered(asked, rounds, Instant::now());
@@ -389,6 +406,8 @@ impl Account {
         tally.deadline.earned += past.earned;
         tally.local.queued += past.waited;
         tally.outside += past.waited;
+        // The time that a request has earned is all that its parts learn of its work so far.
+        self.is_long.fetch_or(tally.deadline.is_long(), Relaxed);
     }
 
     /// Counts one piece of the request as being in `phase` until the guard drops.
@@ -452,6 +471,7 @@ impl Account {
     pub fn renew(&self, number: u64) {
         self.number.store(number, Relaxed);
         drop(self.results.lock().take());
+        self.is_long.store(false, Relaxed);
         self.forget_service();
         let (total, mut tally) = (self.total(), self.tally.lock());
         tally.delivered = total;

@@ -3,9 +3,11 @@
 //! What is held can't be taken back, so fair order alone would leave a quiet team waiting for a flood to finish
 //! something. A budget therefore has two parts. The main part is granted strictly in fair order, so a large request is
 //! never starved by small ones. The headroom is granted out of turn, but only to teams that hold little.
+//! For the same reason scans may hold only so much of either part, which leaves room for pages.
 
 use std::{
     collections::BTreeMap,
+    ops::{AddAssign, SubAssign},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -18,14 +20,16 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Charge, Late, Map, Overloaded, Share, Work,
+    Cause, Charge, Late, Map, Overloaded, Share, Work,
     account::{Account, InPhase, Phase},
-    fair::{Class, FairQueue, Pressing, Ticket},
+    fair::{Class, FairQueue, Flow, Pressing, Ticket, Tier},
     memory::Root,
 };
 
 /// Teams are charged for amount times time. This much time is charged at the grant, so that turns rotate at once.
 const DOWN_PAYMENT: Duration = Duration::from_millis(10);
+/// Pages can save up a lead over scans of the whole budget for this long.
+const MOST_LEAD: Duration = Duration::from_millis(250);
 /// How far a grant moves a request down its team's order.
 const GRANT_SERVICE: Duration = Duration::from_micros(50);
 /// How many of the most deserving teams are considered for headroom that has come free.
@@ -44,6 +48,32 @@ pub(crate) struct Size {
     pub light: usize,
     /// A team that holds some already is granted no more than this in all.
     pub heavy: usize,
+    /// Scans that hold some already are granted no more of the main part than this, and may grow into half of the rest.
+    pub scans: usize,
+}
+
+impl Size {
+    /// With no headroom, and no bound on anyone's part.
+    pub const fn plain(main: usize) -> Self {
+        Self { main, headroom: 0, light: 0, heavy: usize::MAX, scans: usize::MAX }
+    }
+}
+
+/// Whose a grant is. It stays in the tier that it was first given in, whatever its request becomes.
+#[derive(Clone, Copy)]
+struct Holder<'a> {
+    account: &'a Account,
+    tier: Tier,
+}
+
+impl Holder<'_> {
+    fn key(self) -> (Tier, u32) {
+        (self.tier, self.account.team)
+    }
+
+    fn flow(self) -> Flow {
+        Flow { is_scan: self.tier == Tier::Scans, ..self.account.flow() }
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default)]
@@ -58,10 +88,29 @@ impl Grant {
     }
 }
 
+impl AddAssign for Grant {
+    fn add_assign(&mut self, more: Self) {
+        (self.main, self.headroom) = (self.main + more.main, self.headroom + more.headroom);
+    }
+}
+
+impl SubAssign for Grant {
+    fn sub_assign(&mut self, less: Self) {
+        (self.main, self.headroom) = (self.main - less.main, self.headroom - less.headroom);
+    }
+}
+
 struct Waiter {
     waiting: InPhase,
+    tier: Tier,
     amount: usize,
     reply: oneshot::Sender<Permit>,
+}
+
+impl Waiter {
+    fn holder(&self) -> Holder<'_> {
+        Holder { account: &self.waiting.account, tier: self.tier }
+    }
 }
 
 /// A budget's state at one moment, for metrics.
@@ -79,11 +128,12 @@ struct State {
     root: Option<(Arc<Root>, usize)>,
     share: Option<Share>,
     used: Grant,
-    held: Map<(Class, u32), usize>,
+    used_by_scans: Grant,
+    held: Map<(Tier, u32), usize>,
     queue: FairQueue<Waiter>,
     /// Only for memory. At a door no work can be lost yet, and reads of a full link take longer in this order.
     pressing: Pressing,
-    /// If set, those who have waited this long go first, whatever their teams have had.
+    /// At a door, those who have waited this long go first, whatever their teams have had.
     urgent_after: Option<Duration>,
     /// When each waiter becomes urgent.
     urgent_at: BTreeMap<Ticket, Instant>,
@@ -99,57 +149,100 @@ impl State {
             .then_some(Grant { main: amount, headroom: 0 })
     }
 
-    fn held_by(&self, account: &Account) -> usize {
-        self.held.get(&(account.class, account.team)).copied().unwrap_or(0)
+    /// A door is for one kind of request, so it has no tiers.
+    fn holder<'a>(&self, account: &'a Account) -> Holder<'a> {
+        Holder { account, tier: if self.urgent_after.is_some() { account.class.into() } else { account.tier() } }
     }
 
-    fn would_be_heavy(&self, account: &Account, amount: usize) -> bool {
-        let held = self.held_by(account);
+    fn resize(&mut self, size: Size) {
+        self.size = size;
+        self.queue.limit_lead(size.main as u128 * MOST_LEAD.as_micros());
+    }
+
+    fn held_by(&self, holder: Holder) -> usize {
+        self.held.get(&holder.key()).copied().unwrap_or(0)
+    }
+
+    fn would_be_heavy(&self, holder: Holder, amount: usize) -> bool {
+        let held = self.held_by(holder);
         held > 0 && amount > 0 && held.saturating_add(amount) > self.size.heavy
     }
 
-    fn in_headroom(&self, account: &Account, amount: usize) -> Option<Grant> {
-        let held = self.held_by(account);
-        let room = self.size.light.saturating_sub(held).min(self.size.headroom.saturating_sub(self.used.headroom));
-        (amount <= room).then_some(Grant { main: 0, headroom: amount })
+    fn would_crowd_pages(&self, tier: Tier, amount: usize) -> bool {
+        let held = self.used_by_scans.main;
+        tier == Tier::Scans && held > 0 && amount > 0 && held.saturating_add(amount) > self.size.scans
+    }
+
+    /// Whether a scan that holds `own` must not grow by so much.
+    fn would_outgrow_scans(&self, own: usize, more: usize) -> bool {
+        let Size { main, scans, .. } = self.size;
+        scans < main && self.used_by_scans.main > own && self.used_by_scans.main + more > scans.midpoint(main)
+    }
+
+    fn in_headroom(&self, holder: Holder, amount: usize) -> Option<Grant> {
+        let Size { main, headroom, light, scans, .. } = self.size;
+        let own_part = match holder.tier {
+            Tier::Scans if scans < main => (headroom / 2).saturating_sub(self.used_by_scans.headroom),
+            _ if holder.account.cause() == Cause::Prefetch => 0,
+            _ => headroom,
+        };
+        let room = light.saturating_sub(self.held_by(holder)).min(headroom.saturating_sub(self.used.headroom));
+        (amount <= room.min(own_part)).then_some(Grant { main: 0, headroom: amount })
+    }
+
+    /// One who waits for their own team holds up nobody else.
+    fn may_go(&self, waiter: &Waiter) -> bool {
+        !self.would_be_heavy(waiter.holder(), waiter.amount)
+    }
+
+    /// Whether the next scan waits for other scans, and so holds up only scans.
+    fn are_scans_held(&self) -> bool {
+        let next = self.queue.heads_in(Tier::Scans).find(|(_, waiter)| self.may_go(waiter));
+        next.is_some_and(|(_, waiter)| self.would_crowd_pages(Tier::Scans, waiter.amount))
     }
 
     /// What can be granted without passing anyone who waits for the main part.
-    fn at_once(&self, account: &Account, amount: usize) -> Option<Grant> {
-        let unclaimed = amount == 0 || (self.queue.len() == 0 && !self.would_be_heavy(account, amount));
-        self.in_main(amount).filter(|_| unclaimed).or_else(|| self.in_headroom(account, amount))
+    fn at_once(&self, holder: Holder, amount: usize) -> Option<Grant> {
+        let is_ahead =
+            |tier| self.queue.has_any(tier) && (tier == holder.tier || tier != Tier::Scans || !self.are_scans_held());
+        let is_too_much = self.would_be_heavy(holder, amount) || self.would_crowd_pages(holder.tier, amount);
+        let unclaimed = amount == 0 || !(is_too_much || Tier::ALL.into_iter().any(is_ahead));
+        self.in_main(amount).filter(|_| unclaimed).or_else(|| self.in_headroom(holder, amount))
     }
 
-    fn hold(&mut self, account: &Account, grant: Grant) {
-        self.used.main += grant.main;
-        self.used.headroom += grant.headroom;
+    fn hold(&mut self, holder @ Holder { account, tier }: Holder, grant: Grant) {
+        self.used += grant;
+        if tier == Tier::Scans {
+            self.used_by_scans += grant;
+        }
         if let Some((root, _)) = &self.root {
             root.add(grant.total());
             account.holding.reserved.fetch_add(grant.total(), Relaxed);
         }
         self.share.iter().for_each(|&share| _ = account.request.held[share as usize].fetch_add(grant.total(), Relaxed));
-        *self.held.entry((account.class, account.team)).or_default() += grant.total();
+        *self.held.entry(holder.key()).or_default() += grant.total();
     }
 
-    fn let_go(&mut self, account: &Account, grant: Grant, held_for: Duration) {
-        self.used.main -= grant.main;
-        self.used.headroom -= grant.headroom;
+    fn let_go(&mut self, holder @ Holder { account, tier }: Holder, grant: Grant, held_for: Duration) {
+        self.used -= grant;
+        if tier == Tier::Scans {
+            self.used_by_scans -= grant;
+        }
         self.root.iter().for_each(|_| _ = account.holding.reserved.fetch_sub(grant.total(), Relaxed));
         self.share.iter().for_each(|&share| _ = account.request.held[share as usize].fetch_sub(grant.total(), Relaxed));
-        let key = (account.class, account.team);
-        match self.held.get_mut(&key) {
+        match self.held.get_mut(&holder.key()) {
             Some(held) if *held > grant.total() => *held -= grant.total(),
-            _ => _ = self.held.remove(&key),
+            _ => _ = self.held.remove(&holder.key()),
         }
         // Use that delayed nobody is free, or a team would pay later for having been alone.
         if self.queue.len() > 0 {
-            self.queue.charge(account.flow(), grant.total() as u128 * held_for.as_micros());
+            self.queue.charge(holder.flow(), grant.total() as u128 * held_for.as_micros());
         }
     }
 
     fn enqueue(&mut self, waiter: Waiter, urgent: bool) -> Ticket {
         let waited = self.share.map(|_| waiter.waiting.account.waited());
-        let ticket = self.queue.push(waiter.waiting.account.flow(), waiter);
+        let ticket = self.queue.push(waiter.holder().flow(), waiter);
         waited.inspect(|&waited| self.pressing.insert(ticket, waited));
         let after = if urgent { Some(Duration::ZERO) } else { self.urgent_after };
         self.urgent_at.extend(after.map(|after| (ticket, Instant::now() + after)));
@@ -159,21 +252,21 @@ impl State {
     fn next_grant(&self) -> Option<(Ticket, Grant)> {
         let urgent = self.urgent_at.first_key_value().filter(|(_, at)| **at <= Instant::now());
         let urgent = urgent.and_then(|(&ticket, _)| Some((ticket, self.queue.get(ticket)?)));
-        let (ticket, first) = urgent.or_else(|| {
-            // One who waits for their own team holds up nobody else.
-            let may_go = |(_, waiter): &(Ticket, &Waiter)| !self.would_be_heavy(&waiter.waiting.account, waiter.amount);
+        let first = urgent.or_else(|| {
+            let are_scans_held = self.are_scans_held();
+            let may_go = |(ticket, waiter): &(Ticket, &Waiter)| {
+                !(are_scans_held && ticket.tier == Tier::Scans) && self.may_go(waiter)
+            };
             let fair = self.queue.heads().find(may_go)?;
-            self.pressing
-                .first(&self.queue)
-                .filter(|first| fair.0.class == Class::Search && may_go(first))
-                .or(Some(fair))
-        })?;
-        if let Some(grant) = self.in_main(first.amount.min(self.size.main)) {
-            return Some((ticket, grant));
-        }
-        let mut candidates = self.queue.heads().take(HEADROOM_CANDIDATES);
-        candidates
-            .find_map(|(ticket, waiter)| Some((ticket, self.in_headroom(&waiter.waiting.account, waiter.amount)?)))
+            self.pressing.first(&self.queue).filter(|first| fair.0.tier == Tier::Pages && may_go(first)).or(Some(fair))
+        });
+        first.and_then(|(ticket, first)| Some((ticket, self.in_main(first.amount.min(self.size.main))?))).or_else(
+            || {
+                let mut candidates = self.queue.first_heads(HEADROOM_CANDIDATES);
+                candidates
+                    .find_map(|(ticket, waiter)| Some((ticket, self.in_headroom(waiter.holder(), waiter.amount)?)))
+            },
+        )
     }
 
     fn dispatch(&mut self) -> Vec<(Waiter, Grant)> {
@@ -182,10 +275,10 @@ impl State {
             let Some(waiter) = self.queue.take(ticket) else { break };
             self.urgent_at.remove(&ticket);
             self.pressing.take(ticket);
-            let account = &waiter.waiting.account;
-            self.hold(account, grant);
-            account.attain(GRANT_SERVICE);
-            self.queue.charge(account.flow(), grant.total() as u128 * DOWN_PAYMENT.as_micros());
+            let holder = waiter.holder();
+            self.hold(holder, grant);
+            holder.account.attain(GRANT_SERVICE);
+            self.queue.charge(holder.flow(), grant.total() as u128 * DOWN_PAYMENT.as_micros());
             granted.push((waiter, grant));
         }
         granted
@@ -211,11 +304,12 @@ impl Budget {
 
     fn with_root(size: Size, root: Option<(Arc<Root>, Share)>, floor: usize) -> Arc<Self> {
         let (queue, urgent_at) = (FairQueue::new(0), BTreeMap::new());
-        let state = State {
+        let mut state = State {
             size,
             root: root.clone().map(|(root, _)| (root, floor)),
             share: root.as_ref().map(|(_, share)| *share),
             used: Grant::default(),
+            used_by_scans: Grant::default(),
             held: Map::default(),
             queue,
             pressing: Pressing::default(),
@@ -223,6 +317,7 @@ impl Budget {
             urgent_at,
             waited: Duration::ZERO,
         };
+        state.resize(size);
         Arc::new(Self { state: Mutex::new(state), root, held_by_waiters: AtomicUsize::new(0) })
     }
 
@@ -230,6 +325,13 @@ impl Budget {
     pub fn with_urgency(size: Size, after: Duration) -> Arc<Self> {
         let budget = Self::new(size);
         budget.state.lock().urgent_after = Some(after);
+        budget
+    }
+
+    /// A budget in which a team's long requests take turns evenly.
+    pub fn even(size: Size) -> Arc<Self> {
+        let budget = Self::new(size);
+        budget.state.lock().queue.is_even = true;
         budget
     }
 
@@ -242,13 +344,13 @@ impl Budget {
     /// What a team holds, and one for each of its waiters.
     pub fn asked_by(&self, class: Class, team: u32) -> usize {
         let state = self.state.lock();
-        state.held.get(&(class, team)).copied().unwrap_or(0) + state.queue.len_of(class, team)
+        state.held.get(&(class.into(), team)).copied().unwrap_or(0) + state.queue.len_of(class.into(), team)
     }
 
     /// How many of a team's requests wait, and how many grants would come up to and including its next one.
     pub fn backlog(&self, class: Class, team: u32) -> (usize, usize) {
         let state = self.state.lock();
-        (state.queue.len_of(class, team), state.queue.turns_until(class, team))
+        (state.queue.len_of(class.into(), team), state.queue.turns_until(class.into(), team))
     }
 
     /// How long the oldest waiter has waited, in a budget [with urgency](Self::with_urgency).
@@ -264,7 +366,7 @@ impl Budget {
     }
 
     pub fn resize(self: &Arc<Self>, size: Size) {
-        self.change(|state| state.size = size);
+        self.change(|state| state.resize(size));
     }
 
     /// Grants what has become possible because the root has room again.
@@ -279,17 +381,19 @@ impl Budget {
 
     /// Whether `amount` could be had with no waiting.
     pub fn has_room(&self, account: &Account, amount: usize) -> bool {
-        self.state.lock().at_once(account, amount).is_some()
+        let state = self.state.lock();
+        state.at_once(state.holder(account), amount).is_some()
     }
 
     /// Grants `amount`, clamped to the main part, if that takes no waiting.
     pub fn try_acquire(self: &Arc<Self>, account: &Arc<Account>, amount: usize) -> Option<Permit> {
         let mut state = self.state.lock();
-        let grant = state.at_once(account, amount.min(state.size.main))?;
-        state.hold(account, grant);
+        let holder = state.holder(account);
+        let grant = state.at_once(holder, amount.min(state.size.main))?;
+        state.hold(holder, grant);
         drop(state);
         account.attain(GRANT_SERVICE);
-        Some(self.permit(account.clone(), grant))
+        Some(self.permit(account.clone(), holder.tier, grant))
     }
 
     /// Waits for `amount`, clamped to the main part. Dropping the future leaves the queue.
@@ -297,12 +401,13 @@ impl Budget {
         if let Some(permit) = self.try_acquire(account, amount) {
             return permit;
         }
-        self.wait_for(account, amount, false).await
+        let tier = self.state.lock().holder(account).tier;
+        self.wait_for(account, tier, amount, false).await
     }
 
-    async fn wait_for(self: &Arc<Self>, account: &Arc<Account>, amount: usize, urgent: bool) -> Permit {
+    async fn wait_for(self: &Arc<Self>, account: &Arc<Account>, tier: Tier, amount: usize, urgent: bool) -> Permit {
         let (reply, granted) = oneshot::channel();
-        let waiter = Waiter { waiting: account.enter(Phase::Waiting), amount, reply };
+        let waiter = Waiter { waiting: account.enter(Phase::Waiting), tier, amount, reply };
         let ticket = self.change(|state| state.enqueue(waiter, urgent));
         let _queued = Queued { budget: self, ticket, since: Instant::now() };
         granted.await.expect("a waiter leaves the queue only with a permit, or when this future is dropped")
@@ -316,14 +421,14 @@ impl Budget {
         drop(state);
         for (waiter, grant) in granted {
             // If the waiter has just left, the permit comes back and is dropped, which needs the lock.
-            _ = waiter.reply.send(self.permit(waiter.waiting.account.clone(), grant));
+            _ = waiter.reply.send(self.permit(waiter.waiting.account.clone(), waiter.tier, grant));
         }
         result
     }
 
-    fn permit(self: &Arc<Self>, account: Arc<Account>, grant: Grant) -> Permit {
+    fn permit(self: &Arc<Self>, account: Arc<Account>, tier: Tier, grant: Grant) -> Permit {
         self.take_back(grant.total());
-        Permit { budget: self.clone(), account, grant, loan: None, since: Instant::now() }
+        Permit { budget: self.clone(), account, tier, grant, loan: None, since: Instant::now() }
     }
 
     fn take_back(&self, bytes: usize) {
@@ -352,6 +457,7 @@ impl Drop for Queued<'_> {
 pub struct Permit {
     budget: Arc<Budget>,
     account: Arc<Account>,
+    tier: Tier,
     grant: Grant,
     /// What it has beyond its whole share.
     loan: Option<Charge>,
@@ -359,6 +465,10 @@ pub struct Permit {
 }
 
 impl Permit {
+    fn holder(&self) -> Holder<'_> {
+        Holder { account: &self.account, tier: self.tier }
+    }
+
     /// How much is reserved.
     pub fn bytes(&self) -> usize {
         self.grant.total() + self.loan.as_ref().map_or(0, Charge::bytes)
@@ -447,11 +557,13 @@ impl Permit {
     pub fn try_grow(&mut self, more: usize) -> bool {
         let mut state = self.budget.state.lock();
         // Growth passes the queue: refusing it would waste what the holder has already done.
-        let Some(grant) = state.in_main(more).or_else(|| state.in_headroom(&self.account, more)) else { return false };
-        state.hold(&self.account, grant);
+        let in_main = state
+            .in_main(more)
+            .filter(|_| self.tier != Tier::Scans || !state.would_outgrow_scans(self.grant.main, more));
+        let Some(grant) = in_main.or_else(|| state.in_headroom(self.holder(), more)) else { return false };
+        state.hold(self.holder(), grant);
         drop(state);
-        self.grant.main += grant.main;
-        self.grant.headroom += grant.headroom;
+        self.grant += grant;
         self.budget.take_back(more);
         true
     }
@@ -460,9 +572,8 @@ impl Permit {
     pub(crate) async fn grow(&mut self, more: usize) {
         let more = more.min(self.budget.state.lock().size.main.saturating_sub(self.grant.main));
         if !self.try_grow(more) {
-            let extra = std::mem::take(&mut self.budget.wait_for(&self.account, more, true).await.grant);
-            self.grant.main += extra.main;
-            self.grant.headroom += extra.headroom;
+            let extra = std::mem::take(&mut self.budget.wait_for(&self.account, self.tier, more, true).await.grant);
+            self.grant += extra;
         }
     }
 
@@ -472,10 +583,9 @@ impl Permit {
         let excess = self.grant.total().saturating_sub(bytes);
         let headroom = excess.min(self.grant.headroom);
         let freed = Grant { main: excess - headroom, headroom };
-        self.grant.main -= freed.main;
-        self.grant.headroom -= freed.headroom;
+        self.grant -= freed;
         self.budget.root.iter().for_each(|(root, _)| root.free(excess));
-        self.budget.change(|state| state.let_go(&self.account, freed, self.since.elapsed()));
+        self.budget.change(|state| state.let_go(self.holder(), freed, self.since.elapsed()));
     }
 }
 

@@ -37,6 +37,11 @@ impl Cause {
         }
     }
 
+    /// Whether its reads take only what others leave of the link to the store.
+    pub(crate) fn is_background(self) -> bool {
+        matches!(self, Cause::Scan | Cause::Prefetch)
+    }
+
     /// Its name in metrics.
     pub(crate) fn name(self) -> &'static str {
         match self {

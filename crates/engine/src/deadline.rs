@@ -98,7 +98,7 @@ impl Deadline {
     /// A request that has earned more than the usual time can no longer be refused in time. So it goes on while its data arrives.
     pub fn at(&self) -> Instant {
         let stalled = (self.heard + STALL).saturating_duration_since(self.arrived);
-        self.arrived + if self.earned > USUAL { self.earned.max(stalled).min(self.limit) } else { USUAL }
+        self.arrived + if self.is_long() { self.earned.max(stalled).min(self.limit) } else { USUAL }
     }
 
     /// Whether a refusal would come later than promised.
@@ -129,6 +129,17 @@ impl Deadline {
         }
         let asked = asked.max(std::mem::replace(&mut self.answered, now));
         self.earn(2 * now.saturating_duration_since(asked).min(LONGEST_ROUND), now);
+    }
+
+    /// Earns time for a read that was held back from `asked` on, and has then come in time.
+    pub fn held_back(&mut self, asked: Instant, now: Instant) {
+        let asked = asked.max(std::mem::replace(&mut self.answered, now));
+        self.earn(2 * now.saturating_duration_since(asked), now);
+    }
+
+    /// Whether its work has earned it more than the usual time.
+    pub fn is_long(&self) -> bool {
+        self.earned > USUAL
     }
 
     /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.

@@ -116,7 +116,7 @@ impl Shape {
     fn size(&self, places: f64, heavy: usize) -> Size {
         let main = places as usize;
         let light = self.light.max(main / 16);
-        Size { main, headroom: (2 * light + 1).max(main / 4), light: light.min(heavy), heavy }
+        Size { headroom: (2 * light + 1).max(main / 4), light: light.min(heavy), heavy, ..Size::plain(main) }
     }
 }
 

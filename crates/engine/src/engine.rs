@@ -31,8 +31,6 @@ use crate::{
     shares::read_slots,
 };
 
-/// Fewer quick searches than this at once are not what keeps the store busy.
-const FEW_SEARCHES: usize = 8;
 /// The teams in whose turns clients are served while they have no key that is known to be valid, and before they can show one.
 const KEYLESS: u32 = u32::MAX;
 const CONNECTING: u32 = u32::MAX - 1;
@@ -215,8 +213,7 @@ impl Engine {
     async fn pass(&self, door: &Arc<Doors>, team: u32, cause: Cause) -> Result<Work, Overloaded> {
         let account = self.account(team, cause);
         if account.class == Class::Search {
-            let is_slight = Arc::ptr_eq(door, &self.0.searches) && door.usage().used < FEW_SEARCHES;
-            self.0.store.throttle.admit(team, is_slight, door.requests_of(&account))?;
+            self.0.store.throttle.admit(&account, door.requests_of(&account))?;
         }
         let place = door.admit(&account).await?;
         Ok(Work::new(self.clone(), account, Some(place)))

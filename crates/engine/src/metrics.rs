@@ -52,6 +52,7 @@ impl Writer<'_> {
             ("ingest_places", parts.ingest.usage()),
             ("memory_bytes", parts.memory.total()),
             ("read_slots", parts.reader.flights.slots.usage()),
+            ("link_bytes", parts.reader.flights.link.usage()),
             ("cpu_threads", cpu),
         ];
         let budgets = [&budgets[..], &Share::ALL.map(|share| (share.name(), parts.memory.usage(share)))].concat();

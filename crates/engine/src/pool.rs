@@ -4,8 +4,8 @@
 //! the event loops. A task on each loop takes only short steps, of teams that are behind or have no queue. After each slice
 //! it lets the loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most.
 //!
-//! A slice can't be interrupted, and some take long. So while other teams have all the threads, a spare one takes the long steps of
-//! a team that is behind, and the operating system shares the cores.
+//! A slice can't be interrupted, and some take long. So while other teams or scans have all the threads, a spare one takes the long
+//! steps of a team that is behind or of a page, and the operating system shares the cores.
 //!
 //! Beside other busy programs, threads of a low priority can be kept from a core for seconds. The loops then take all short steps.
 //!
@@ -36,20 +36,24 @@ use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     door::Doors,
-    fair::{Class, FairQueue, Pressing, Ticket},
+    fair::{Class, FairQueue, Pressing, Ticket, Tier},
     pace::Pacer,
     thread_clock::ThreadClock,
 };
 
 /// How much CPU a quiet team gets ahead of all busy ones.
 const HEAD_START: Duration = Duration::from_millis(10);
+/// How much CPU pages can have in a row while scans wait.
+const MOST_LEAD: Duration = Duration::from_millis(100);
 /// A team with this many runnable tasks for each core has a long queue.
 const LONG_QUEUE: usize = 32;
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
 const SLICE: Duration = Duration::from_micros(500);
-/// While the steps of searches wait longer than this on average, the node has no CPU for doing anything twice.
+/// While the steps of pages wait longer than this on average, the node has no CPU for doing anything twice.
 const LATE: Duration = Duration::from_millis(10);
-/// That mean is forgotten once no search has had a step, or waited for one, for this long.
+/// While pages and writes wait this long on average, though their own teams have no queue, the node is short of CPU.
+const SHORT: Duration = Duration::from_millis(5);
+/// Such a mean is forgotten once there has been no step for this long.
 const DELAY_HOLDS: Duration = Duration::from_millis(100);
 /// The threads have stalled if they leave short steps undone for a tick of this length.
 const STALL: Duration = Duration::from_millis(50);
@@ -86,11 +90,28 @@ struct Job {
     /// Unless it waits only for a thread to wake. Over thousands of steps that would add up to a refusal.
     waiting: Option<InPhase>,
     since: Instant,
+    /// Whether it is a page's or a write's, and found nothing of its team's waiting.
+    is_prompt: bool,
+}
+
+/// A moving mean of how long steps wait, and when the last of them began.
+#[derive(Default, Clone, Copy)]
+struct Delay(Option<(Duration, Instant)>);
+
+impl Delay {
+    /// What the last steps say ends with their queue.
+    fn get(self, has_queue: bool, now: Instant) -> Duration {
+        self.0.filter(|&(_, at)| has_queue || now - at < DELAY_HOLDS).map_or(Duration::ZERO, |(delay, _)| delay)
+    }
+
+    fn add(&mut self, waited: Duration, has_queue: bool, now: Instant) {
+        self.0 = Some(((self.get(has_queue, now) * 31 + waited) / 32, now));
+    }
 }
 
 impl Job {
     fn new(task: Runnable, number: u64, length: Length, account: Arc<Account>) -> Self {
-        Self { task, number, length, account, waiting: None, since: Instant::now() }
+        Self { task, number, length, account, waiting: None, since: Instant::now(), is_prompt: false }
     }
 }
 
@@ -103,18 +124,17 @@ struct State {
     /// How many workers of each kind are in a slice.
     running: [usize; 3],
     /// Whose slices the threads are in.
-    on_threads: Vec<u32>,
+    on_threads: Vec<(Tier, u32)>,
     /// How many workers there are on the loops.
     on_loops: usize,
-    /// How many threads are on upkeep. Its slices are long, so it leaves one for searches and writes if there are two.
-    on_upkeep: usize,
     /// How many threads are on short steps, and whether a task is watching for their stalls.
     on_short_steps: usize,
     is_watched: bool,
     /// Until when the threads get no short steps.
     stalled_until: Option<Instant>,
-    /// The moving mean of how long the steps of searches wait, and when the last began.
-    delay: Option<(Duration, Instant)>,
+    /// That of pages' steps, and that of [prompt](Job::is_prompt) ones.
+    delay: Delay,
+    prompt_delay: Delay,
     waited: Duration,
     spent: [Duration; Cause::ALL.len()],
     outside: Duration,
@@ -132,33 +152,41 @@ impl State {
             job.waiting = Some(job.account.enter(Phase::Waiting));
         }
         let waited = job.waiting.as_ref().map(|_| job.account.waited());
-        let ticket = self.queue.insert(job.account.flow(), job.number, job);
+        let flow = job.account.flow();
+        job.is_prompt =
+            matches!(flow.tier(), Tier::Pages | Tier::Ingest) && self.queue.len_of(flow.tier(), flow.team) == 0;
+        let ticket = self.queue.insert(flow, job.number, job);
         waited.inspect(|&waited| self.pressing.insert(ticket, waited));
     }
 
     /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
-    fn place(&self, Ticket { class, team, .. }: Ticket, job: &Job) -> Worker {
-        let is_alone =
-            || self.queue.len_of(class, team) == 1 && self.running[Worker::Thread as usize] == self.on_upkeep;
+    fn place(&self, Ticket { tier, team, .. }: Ticket, job: &Job) -> Worker {
+        let is_alone = || self.queue.len_of(tier, team) == 1 && self.are_threads_below(tier);
         let fits_loop = !self.closed
             && job.length == Length::Short
-            && (self.queue.is_behind(class, team) || is_alone() || self.stalled_until.is_some());
+            && (self.queue.is_behind(tier, team) || is_alone() || self.stalled_until.is_some());
         if fits_loop { Worker::Loop } else { Worker::Thread }
+    }
+
+    /// Whether the threads have only upkeep, or scans if this is for a page.
+    fn are_threads_below(&self, tier: Tier) -> bool {
+        self.on_threads.iter().all(|&(other, _)| other == Tier::Upkeep || (other, tier) == (Tier::Scans, Tier::Pages))
     }
 
     /// The most deserving job for each kind of worker, and of all.
     fn next(&self) -> ([Option<Ticket>; 2], Option<Ticket>) {
-        let (mut on_upkeep, mut next, mut first) = (self.on_upkeep, [None; 2], None);
+        // The slices of upkeep are long, so it leaves one thread for searches and writes if there are two.
+        let mut on_upkeep = self.on_threads.iter().filter(|(tier, _)| *tier == Tier::Upkeep).count();
+        let (mut next, mut first) = ([None; 2], None);
         let mut pressing = self.pressing.first(&self.queue);
         for (ticket, job) in self.queue.first_heads(self.cores + 1) {
-            if ticket.class == Class::Upkeep {
+            if ticket.tier == Tier::Upkeep {
                 on_upkeep += 1;
                 if on_upkeep > (self.cores - 1).max(1) {
                     continue;
                 }
             }
-            for (ticket, job) in pressing.take_if(|_| ticket.class == Class::Search).into_iter().chain([(ticket, job)])
-            {
+            for (ticket, job) in pressing.take_if(|_| ticket.tier == Tier::Pages).into_iter().chain([(ticket, job)]) {
                 next[self.place(ticket, job) as usize].get_or_insert(ticket);
                 first.get_or_insert(ticket);
             }
@@ -170,11 +198,13 @@ impl State {
         if self.on_threads.len() < self.cores || self.running[Worker::Spare as usize] > 0 {
             return None;
         }
-        let is_held_up = |&(Ticket { class, team, .. }, job): &(Ticket, &Job)| {
+        let is_held_up = |&(Ticket { tier, team, .. }, job): &(Ticket, &Job)| {
+            let is_page = tier == Tier::Pages;
+            let is_own = |&(other, whose): &(Tier, u32)| whose == team && !(is_page && other == Tier::Scans);
             job.length == Length::Long
-                && class != Class::Upkeep
-                && self.queue.is_behind(class, team)
-                && !self.on_threads.contains(&team)
+                && tier != Tier::Upkeep
+                && (self.queue.is_behind(tier, team) || (is_page && job.is_prompt && self.are_threads_below(tier)))
+                && !self.on_threads.iter().any(is_own)
         };
         self.queue.first_heads(self.cores + 1).find(is_held_up).map(|(ticket, _)| ticket)
     }
@@ -185,7 +215,7 @@ impl State {
         self.on_short_steps > 0 || next().is_some_and(|job| job.length == Length::Short)
     }
 
-    fn pop(&mut self, worker: Worker) -> Option<Job> {
+    fn pop(&mut self, worker: Worker) -> Option<(Ticket, Job)> {
         let ticket = match worker {
             Worker::Spare => self.next_for_spare(),
             // A thread that is awake can start a short step sooner than a loop can be told to.
@@ -197,20 +227,16 @@ impl State {
         self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
         let waited = job.since.elapsed();
         self.running[worker as usize] += 1;
-        self.on_threads.extend((worker == Worker::Thread).then_some(job.account.team));
+        self.on_threads.extend((worker == Worker::Thread).then_some((ticket.tier, ticket.team)));
         self.turns[worker as usize] += 1;
-        self.on_upkeep += usize::from(job.account.class == Class::Upkeep);
         self.waited += waited;
-        if job.account.class == Class::Search {
-            self.delay = Some(((self.delay(job.since + waited) * 31 + waited) / 32, job.since + waited));
+        if ticket.tier == Tier::Pages {
+            self.delay.add(waited, self.queue.has_any(Tier::Pages), job.since + waited);
         }
-        Some(job)
-    }
-
-    /// How long the steps of searches wait. What the last ones say ends with their queue.
-    fn delay(&self, now: Instant) -> Duration {
-        let holds = |at| self.queue.has_any(Class::Search) || now - at < DELAY_HOLDS;
-        self.delay.filter(|&(_, at)| holds(at)).map_or(Duration::ZERO, |(delay, _)| delay)
+        if job.is_prompt {
+            self.prompt_delay.add(waited, false, job.since + waited);
+        }
+        Some((ticket, job))
     }
 }
 
@@ -234,7 +260,8 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>, searches: Arc<Doors>) -> io::Result<Self> {
-        let (queue, loops) = (FairQueue::new(HEAD_START.as_nanos()), runtime.metrics().num_workers());
+        let (mut queue, loops) = (FairQueue::new(HEAD_START.as_nanos()), runtime.metrics().num_workers());
+        queue.limit_lead(MOST_LEAD.as_nanos());
         let state = State { queue, cores, loops, ..State::default() };
         let (state, (idle, idle_spare, after_slice)) = (Mutex::new(state), Default::default());
         let shared = Arc::new(Shared { state, idle, idle_spare, runtime: runtime.clone(), after_slice, pacer });
@@ -313,13 +340,21 @@ impl Pool {
     }
 
     /// Whether the team already has more to compute than the pool will get through soon.
-    pub fn is_backed_up(&self, class: Class, team: u32) -> bool {
-        self.shared.state.lock().queue.len_of(class, team) > LONG_QUEUE * self.cores
+    pub fn is_backed_up(&self, account: &Account) -> bool {
+        self.shared.state.lock().queue.len_of(account.tier(), account.team) > LONG_QUEUE * self.cores
     }
 
-    /// Whether searches wait so long for their turns that doing anything twice would only add to that.
+    /// Whether pages wait so long for their turns that doing anything twice would only add to that.
     pub fn is_late(&self) -> bool {
-        self.searches.has_backlog() || self.shared.state.lock().delay(Instant::now()) > LATE
+        self.searches.has_backlog() || {
+            let state = self.shared.state.lock();
+            state.delay.get(state.queue.has_any(Tier::Pages), Instant::now()) > LATE
+        }
+    }
+
+    /// Whether pages and writes wait for the CPU, and not because one team floods it.
+    pub fn is_short(&self) -> bool {
+        self.shared.state.lock().prompt_delay.get(false, Instant::now()) > SHORT
     }
 
     pub fn usage(&self) -> Usage {
@@ -470,8 +505,8 @@ impl Shared {
     }
 
     /// Runs a slice and charges for it. `clock` is that of a thread of the pool.
-    fn run(&self, worker: Worker, job: Job, clock: Option<ThreadClock>) -> MutexGuard<'_, State> {
-        let Job { task, number, length, account, waiting, since } = job;
+    fn run(&self, worker: Worker, (ticket, job): (Ticket, Job), clock: Option<ThreadClock>) -> MutexGuard<'_, State> {
+        let Job { task, number, length, account, waiting, since, .. } = job;
         let served = account.enter(Phase::Served);
         drop(waiting);
         let (start, before) = (Instant::now(), thread_cpu());
@@ -480,25 +515,26 @@ impl Shared {
         let took = start.elapsed();
         account.spend_cpu(cpu, took);
         if account.class != Class::Upkeep {
-            self.pacer.note_slice(start - since, took, cpu, worker == Worker::Loop);
+            // Scans wait by design, which says nothing of how promptly the node serves others.
+            let waited = if ticket.tier == Tier::Scans { Duration::ZERO } else { start - since };
+            self.pacer.note_slice(waited, took, cpu, worker == Worker::Loop);
         }
         if let Some(chore) = clock.and(self.after_slice.get()) {
             chore();
         }
         drop(served);
         // The account goes before the lock is taken: dropping it may free memory, and so wake a task.
-        let (flow, team, cause) = (account.flow(), account.team, account.cause());
+        let (flow, cause) = (account.flow(), account.cause());
         let awake = awake.map(move |task| Job::new(task, number, length, account));
 
         let mut state = self.state.lock();
         state.running[worker as usize] -= 1;
         if worker == Worker::Thread
-            && let Some(at) = state.on_threads.iter().position(|&other| other == team)
+            && let Some(at) = state.on_threads.iter().position(|&other| other == (ticket.tier, ticket.team))
         {
             state.on_threads.swap_remove(at);
         }
         state.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
-        state.on_upkeep -= usize::from(flow.class == Class::Upkeep);
         state.spent[cause as usize] += cpu;
         state.queue.charge(flow, cpu.as_nanos());
         if let Some(job) = awake {

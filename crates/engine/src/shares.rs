@@ -151,7 +151,11 @@ impl Shares {
             Share::Downloads => (main / 4).max(self.search / 4 * 3),
             _ => usize::MAX,
         };
-        Size { main, headroom, light: headroom / 2, heavy }
+        let scans = match share {
+            Share::Marks | Share::Replies | Share::Steps => for_scans(main),
+            _ => usize::MAX,
+        };
+        Size { main, headroom, light: headroom / 2, heavy, scans }
     }
 
     /// How much of its main part a share may grant even if the root has nothing left. What finishes work that was let
@@ -174,9 +178,15 @@ impl Shares {
     }
 }
 
+/// The part of a budget that scans may hold, if pages need it too.
+fn for_scans(main: usize) -> usize {
+    main / 4 * 3
+}
+
 /// How many requests to the store may be in flight. Each has a socket and its buffers.
 pub(crate) fn read_slots(limit: usize) -> Size {
     let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let slots = (limit / MIB).min(4096).min(usize::try_from(files / 2).unwrap_or(usize::MAX)).max(128);
-    Size { main: slots - slots / 8, headroom: slots / 8, light: slots / 16, heavy: usize::MAX }
+    let main = slots - slots / 8;
+    Size { headroom: slots / 8, light: slots / 16, scans: for_scans(main), ..Size::plain(main) }
 }

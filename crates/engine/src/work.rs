@@ -397,6 +397,11 @@ impl Work {
         self.engine.0.reader.read(&self.account, (id, len), ranges, reuse, self.is_urgent).await
     }
 
+    /// Whether scans wait for the link to the store, and other requests' reads have a good part of it.
+    pub fn shares_the_link(&self) -> bool {
+        self.engine.0.reader.flights.link.is_shared(&self.account)
+    }
+
     /// Whether reading a range of an object would need the store.
     pub fn lacks(&self, id: u128, range: &Range<u64>) -> bool {
         self.engine.0.reader.lacks(id, range)

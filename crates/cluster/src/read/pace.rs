@@ -112,8 +112,9 @@ impl Pace {
             }
             let (own, all) = spent();
             let (own, all) = (own - before.0, all.saturating_sub(before.1));
-            let is_crowded =
-                all.saturating_sub(own) > own.max(self.began.elapsed() / 4) || engine.store().is_pushing_back();
+            let is_crowded = all.saturating_sub(own) > own.max(self.began.elapsed() / 4)
+                || engine.store().is_pushing_back()
+                || work.shares_the_link();
             if self.computes_beyond(limit) {
                 return Late::TooLong(LONGEST_READ).into();
             }

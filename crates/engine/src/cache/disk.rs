@@ -37,7 +37,7 @@ const PAGES: &str = "pages";
 const WRITE_BACKLOG: usize = 8 << 20;
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
-const READERS: Size = Size { main: 12, headroom: 4, light: 2, heavy: usize::MAX };
+const READERS: Size = Size { headroom: 4, light: 2, ..Size::plain(12) };
 
 pub(crate) struct DiskCache {
     shared: Arc<Shared>,

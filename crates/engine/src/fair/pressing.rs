@@ -11,7 +11,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use super::{Class, FairQueue, Ticket};
+use super::{FairQueue, Ticket, Tier};
 
 /// A search is pressing once its waits on all nodes add up to this.
 const PRESSING_AFTER: Duration = Duration::from_millis(300);
@@ -20,7 +20,7 @@ const CROWD: (usize, Duration) = (4, Duration::from_secs(1));
 /// One of the searches' turns in so many goes by fair order all the same.
 const FAIR_EVERY: u64 = 4;
 
-/// The searches in a [`FairQueue`], by when each would have begun to wait if all its waits had come in a row.
+/// The pages in a [`FairQueue`], by when each would have begun to wait if all its waits had come in a row.
 #[derive(Default)]
 pub(crate) struct Pressing {
     order: BTreeSet<(Instant, Ticket)>,
@@ -34,7 +34,7 @@ impl Pressing {
     /// Notes a new item, whose request has already `waited` so long.
     pub fn insert(&mut self, ticket: Ticket, waited: Duration) {
         let now = Instant::now();
-        let Some(since) = now.checked_sub(waited).filter(|_| ticket.class == Class::Search) else { return };
+        let Some(since) = now.checked_sub(waited).filter(|_| ticket.tier == Tier::Pages) else { return };
         self.order.insert((since, ticket));
         self.since.insert(ticket, since);
         if waited > PRESSING_AFTER {
@@ -51,7 +51,7 @@ impl Pressing {
 
     /// Notes that an item has had its turn.
     pub fn take(&mut self, ticket: Ticket) {
-        self.turns += u64::from(ticket.class == Class::Search);
+        self.turns += u64::from(ticket.tier == Tier::Pages);
         self.withdraw(ticket);
     }
 

@@ -6,7 +6,7 @@ use super::*;
 use crate::account::{Account, Phase};
 
 fn flow(class: Class, team: u32, work: u64, level: u8) -> Flow {
-    Flow { class, team, work, level, price: if class == Class::Upkeep { 2 } else { 1 }, is_seal: false }
+    Flow { class, team, work, level, price: if class == Class::Upkeep { 2 } else { 1 }, is_seal: false, is_scan: false }
 }
 
 fn serve(queue: &mut FairQueue<(Flow, u128)>) -> (Flow, u128) {

@@ -3,8 +3,8 @@
 //! A flight can be joined only once it has its slots, so nobody waits in another team's queue. It keeps trying for as
 //! long as anyone waits for it, and each waiter has its own patience.
 //!
-//! The link and the event loop take bytes in order of arrival, so fair turns at the slots don't keep a count's reads from
-//! delaying a page's. While pages are reading, other searches therefore have only so many bytes in flight.
+//! The flights of scans and of prefetch are in the background. They wait for room on the [`Link`], and are sent again only
+//! if they are stuck. No other read joins one, since it would take on that pace.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -27,11 +27,13 @@ use tokio::{
 use super::{
     allowance::Allowance,
     hedge::{Hedging, transfer},
+    link::Link,
 };
 use crate::{
-    Class, Store, StoreError, Wait,
+    Cause, Store, StoreError, Wait,
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
+    deadline::LONGEST_ROUND,
     page::{PAGE, Run},
     pool::Pool,
     store::{MOST_DAMAGED, Turn},
@@ -39,9 +41,8 @@ use crate::{
 
 /// A request takes one slot, and one more for each so many bytes, which bounds the bytes in flight too.
 const BYTES_PER_SLOT: usize = 48 << 10;
-/// What other searches have in flight beside pages, for each core. An event loop takes that in within 20 ms, and at usual
-/// latencies it brings 130 MB/s. See `journal/counts-at-full-size.md`.
-const BYTES_BESIDE_PAGES: usize = 8 << 20;
+/// A background read is stuck once it has taken so many times as long as nearly all do.
+const STUCK: u32 = 3;
 /// The most copies of one request in flight.
 const MOST_COPIES: usize = 3;
 /// A read that has failed so often may be of an object that the store can't give out.
@@ -59,6 +60,26 @@ const GRACE: Duration = Duration::from_millis(200);
 pub(super) type Landed = (u64, Bytes);
 type Outcome = Option<Result<Landed, StoreError>>;
 type Call = oneshot::Sender<watch::Receiver<Outcome>>;
+
+/// The pages of a flight, or of a read that needs one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Key {
+    id: u128,
+    first: u64,
+    end: u64,
+    is_background: bool,
+}
+
+impl Key {
+    /// Sorts before all that start at this page of its object.
+    fn at(self, page: u64) -> Self {
+        Self { id: self.id, first: page, end: 0, is_background: false }
+    }
+
+    fn serves(self, read: Key) -> bool {
+        self.first <= read.first && read.end <= self.end && (read.is_background || !self.is_background)
+    }
+}
 
 /// An object that a read found missing or damaged. It may only have been replaced, or the store may have been wrong.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -84,15 +105,10 @@ pub(crate) struct Flights {
     pool: Option<Arc<Pool>>,
     pub slots: Arc<Budget>,
     pub counters: Counters,
-    beside_pages: Arc<Budget>,
-    /// When a page last asked for a read.
-    last_urgent: Mutex<Option<Instant>>,
-    /// When a read that had waited for room beside pages last got it.
-    last_let_go: Mutex<Option<Instant>>,
-    /// By object, first page and end.
-    airborne: Mutex<BTreeMap<(u128, u64, u64), watch::Sender<Outcome>>>,
-    /// The reads that wait for a turn or for slots: the same, and a ticket.
-    standing_by: Mutex<BTreeMap<(u128, u64, u64, u64), Call>>,
+    pub link: Link,
+    airborne: Mutex<BTreeMap<Key, watch::Sender<Outcome>>>,
+    /// The reads that wait for room, a turn or slots, each with a ticket.
+    standing_by: Mutex<BTreeMap<(Key, u64), Call>>,
     tickets: AtomicU64,
     hedging: Mutex<Hedging>,
     pub allowance: Mutex<Allowance>,
@@ -104,10 +120,6 @@ fn slots_for(run: &Run) -> usize {
     1 + run.stored_len() / BYTES_PER_SLOT
 }
 
-fn is_recent(time: &Mutex<Option<Instant>>) -> bool {
-    time.lock().is_some_and(|time| time.elapsed() < STALLED)
-}
-
 impl Flights {
     pub fn new(store: Store, pool: Option<Arc<Pool>>, slots: Size, cores: usize) -> Arc<Self> {
         let (counters, airborne, standing_by, tickets, last_failure, suspects) = Default::default();
@@ -115,17 +127,10 @@ impl Flights {
         let allowance = Mutex::new(Allowance::new(cores));
         Arc::new(Self {
             store,
+            link: Link::new(cores, pool.clone()),
             pool,
             slots,
             counters,
-            beside_pages: Budget::new(Size {
-                main: BYTES_BESIDE_PAGES * cores,
-                headroom: 0,
-                light: 0,
-                heavy: usize::MAX,
-            }),
-            last_urgent: Mutex::default(),
-            last_let_go: Mutex::default(),
             airborne,
             standing_by,
             tickets,
@@ -162,56 +167,46 @@ impl Flights {
         run: Run,
         is_urgent: bool,
     ) -> Result<Landed, StoreError> {
-        let mut _room = None;
-        let mut flight = match self.join(&run) {
+        let (cause, asked, mut _room) = (account.cause(), Instant::now(), None);
+        let is_background = cause.is_background();
+        let key = Key { id: run.id, first: run.pages.start, end: run.pages.end, is_background };
+        let mut flight = match self.join(key) {
             Some(flight) => flight,
             None => tokio::select! {
                 biased;
                 leave = async {
-                    _room = self.make_way_for_pages(account, &run, is_urgent).await;
-                    let turn = self.store.throttle.turn(account, slots_for(&run), is_urgent).await;
+                    if is_background {
+                        _room = Some(self.link.enter(account, run.stored_len()).await);
+                    }
+                    let turn = self.store.throttle.turn(account, slots_for(&run)).await;
                     (turn, self.slots.acquire(account, slots_for(&run)).await)
-                } => self.join(&run).unwrap_or_else(|| self.launch(account.clone(), run, leave, is_urgent)),
-                flight = self.stand_by(&run) => flight,
+                } => self.join(key).unwrap_or_else(|| self.launch(account.clone(), (key, run), cause, leave, is_urgent)),
+                flight = self.stand_by(key) => flight,
             },
         };
-        let (_served, step) = (account.enter(Phase::Served), account.trail.step());
+        let (_served, step, let_go) = (account.enter(Phase::Served), account.trail.step(), Instant::now());
         let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         step.waited_for(Wait::Store);
+        // It was this node that slowed it, and not the store.
+        if is_background && let_go.elapsed() <= LONGEST_ROUND && matches!(outcome, Some(Ok(_))) {
+            account.held_back(asked);
+        }
         outcome.unwrap_or_else(|| Err(StoreError::stopping()))
     }
 
-    /// This counts as waiting for the store and not for a turn, so it narrows no door.
-    async fn make_way_for_pages(&self, account: &Arc<Account>, run: &Run, is_urgent: bool) -> Option<Permit> {
-        if is_urgent {
-            *self.last_urgent.lock() = Some(Instant::now());
-        }
-        if is_urgent || account.class != Class::Search || !is_recent(&self.last_urgent) {
-            return None;
-        }
-        if let Some(room) = self.beside_pages.try_acquire(account, run.stored_len()) {
-            return Some(room);
-        }
-        let (_served, step) = (account.enter(Phase::Served), account.trail.step());
-        let room = self.beside_pages.acquire(account, run.stored_len()).await;
-        step.waited_for(Wait::Store);
-        *self.last_let_go.lock() = Some(Instant::now());
-        Some(room)
-    }
-
     /// Joins the first flight that is launched with these pages. It may well have landed before this read's turn comes.
-    async fn stand_by(&self, run: &Run) -> watch::Receiver<Outcome> {
+    async fn stand_by(&self, key: Key) -> watch::Receiver<Outcome> {
         let (call, called) = oneshot::channel();
-        let key = (run.id, run.pages.start, run.pages.end, self.tickets.fetch_add(1, Relaxed));
+        let key = (key, self.tickets.fetch_add(1, Relaxed));
         self.standing_by.lock().insert(key, call);
         scopeguard::defer!(drop(self.standing_by.lock().remove(&key)));
         called.await.expect("a call is dropped only once it is made, or with this future")
     }
 
-    fn join(&self, run: &Run) -> Option<watch::Receiver<Outcome>> {
+    fn join(&self, key: Key) -> Option<watch::Receiver<Outcome>> {
         let airborne = self.airborne.lock();
-        let mut nearest = airborne.range((run.id, 0, 0)..=(run.id, run.pages.start, u64::MAX)).rev().take(4);
-        let (_, flight) = nearest.find(|((_, _, end), _)| *end >= run.pages.end)?;
+        let mut nearest = airborne.range(key.at(0)..key.at(key.first + 1)).rev().take(4);
+        let (_, flight) = nearest.find(|(flight, _)| flight.serves(key))?;
         self.counters.shared.fetch_add(1, Relaxed);
         Some(flight.subscribe())
     }
@@ -219,33 +214,32 @@ impl Flights {
     fn launch(
         self: &Arc<Self>,
         account: Arc<Account>,
-        run: Run,
+        (key, run): (Key, Run),
+        cause: Cause,
         (turn, slots): (Turn, Permit),
         is_urgent: bool,
     ) -> watch::Receiver<Outcome> {
-        let key = (run.id, run.pages.start, run.pages.end);
         let (sender, receiver) = watch::channel(None);
         match self.airborne.lock().entry(key) {
             Entry::Occupied(rival) => return rival.get().subscribe(),
             Entry::Vacant(place) => _ = place.insert(sender.clone()),
         }
-        let (first, last) = ((run.id, run.pages.start, 0, 0), (run.id, run.pages.end, 0, 0));
-        for (_, call) in self.standing_by.lock().extract_if(first..last, |key, _| key.2 <= run.pages.end) {
+        let (first, last) = ((key.at(key.first), 0), (key.at(key.end), 0));
+        for (_, call) in self.standing_by.lock().extract_if(first..last, |(read, _), _| key.serves(*read)) {
             self.counters.shared.fetch_add(1, Relaxed);
             call.send(sender.subscribe()).ok();
         }
-        let (flights, for_copy) =
-            (self.clone(), is_urgent.then(|| self.slots_for_copy(&account, &run, &slots)).flatten());
-        let payer = account.clone();
+        let for_copy = (is_urgent && !key.is_background).then(|| self.slots_for_copy(&account, &run, &slots)).flatten();
+        let (flights, payer) = (self.clone(), account.clone());
         let flight = async move {
             let first_turn = Mutex::new(Some(turn));
             let attempt = |patience, is_copy| {
-                flights.attempt(&account, &run, first_turn.lock().take(), patience, (is_urgent, is_copy))
+                flights.attempt(&account, &run, first_turn.lock().take(), patience, (cause, is_copy))
             };
             let mut copies = FuturesUnordered::new();
             tokio::select! {
                 biased;
-                outcome = flights.race(&run, &mut copies, attempt, for_copy.is_some()) => {
+                outcome = flights.race(&run, &mut copies, attempt, (key.is_background, for_copy.is_some())) => {
                     flights.airborne.lock().remove(&key);
                     if outcome.is_ok() && sender.is_closed() {
                         account.note_unused_read(run.stored_len());
@@ -277,7 +271,7 @@ impl Flights {
     }
 
     /// Ends once nobody waits for the flight, and nobody can start to.
-    async fn abandoned(&self, key: (u128, u64, u64), sender: &watch::Sender<Outcome>) {
+    async fn abandoned(&self, key: Key, sender: &watch::Sender<Outcome>) {
         loop {
             sender.closed().await;
             sleep(GRACE).await;
@@ -295,11 +289,12 @@ impl Flights {
         run: &Run,
         copies: &mut FuturesUnordered<F>,
         attempt: impl Fn(Duration, bool) -> F,
-        is_copied: bool,
+        (is_background, is_copied): (bool, bool),
     ) -> Result<Bytes, StoreError> {
         self.allowance.lock().earn();
         let delay = self.hedging.lock().delay(run.stored_len());
         let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
+        let delay = if is_background { stalled.min(STUCK * delay) } else { delay };
         let (mut failures, mut damaged) = (0, 0);
         copies.extend((0..=u8::from(is_copied)).map(|copy| attempt(2 * stalled, copy > 0)));
         let mut sent = Instant::now();
@@ -346,7 +341,7 @@ impl Flights {
 
     /// Whether reads are being answered, and take turns because they would queue on the way.
     pub fn is_congested(&self) -> bool {
-        self.store.throttle.is_congested() || is_recent(&self.last_let_go)
+        self.store.throttle.is_congested() || self.link.is_holding_back()
     }
 
     /// Whether a request that is late may be sent again now. If so, that is paid for.
@@ -364,19 +359,19 @@ impl Flights {
         run: &Run,
         turn: Option<Turn>,
         patience: Duration,
-        (is_urgent, is_copy): (bool, bool),
+        (cause, is_copy): (Cause, bool),
     ) -> Result<Bytes, StoreError> {
         let _turn = match turn {
             Some(turn) => turn,
-            None => self.store.throttle.turn(account, slots_for(run), is_urgent).await,
+            None => self.store.throttle.turn(account, slots_for(run)).await,
         };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
-        let start = Instant::now();
-        let traffic = if is_copy { &self.store.costs.copies } else { self.store.costs.of(account.cause()) };
-        let reply = timeout(patience, self.store.get(run.id, run.stored(), traffic)).await;
+        let (start, sent) = (Instant::now(), self.link.send(cause.is_background()));
+        let reply = timeout(patience, self.store.get(run.id, run.stored(), cause, is_copy)).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
-        self.hedging.lock().observe(stored.len(), start.elapsed());
+        let took = self.link.landed(sent, stored.len());
+        self.hedging.lock().observe(stored.len(), took);
         account.record(|stats| stats.store_bytes += stored.len() as u64);
         account.attain(Duration::from_nanos(stored.len() as u64));
         if !run.verify(&stored) {

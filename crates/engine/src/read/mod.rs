@@ -4,6 +4,7 @@ mod allowance;
 mod flight;
 mod gather;
 mod hedge;
+mod link;
 mod prefetch;
 
 use std::{
@@ -316,7 +317,7 @@ impl Read {
             return;
         };
         for _ in 0..MOST_PAUSES {
-            if !pool.is_backed_up(self.account.class, self.account.team) {
+            if !pool.is_backed_up(&self.account) {
                 return;
             }
             let _waiting = self.account.enter(Phase::Waiting);

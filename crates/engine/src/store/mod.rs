@@ -60,7 +60,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Cause,
-    costs::{Costs, Traffic},
+    costs::Costs,
     page::{Run, pages_of},
 };
 
@@ -350,12 +350,19 @@ impl Store {
         self.throttle.window().is_some()
     }
 
-    /// One request for stored bytes, neither retried nor verified. It is counted in `traffic`.
-    pub(crate) async fn get(&self, id: u128, range: Range<u64>, traffic: &Traffic) -> Result<Bytes, StoreError> {
+    /// One request for stored bytes, neither retried nor verified.
+    pub(crate) async fn get(
+        &self,
+        id: u128,
+        range: Range<u64>,
+        cause: Cause,
+        is_copy: bool,
+    ) -> Result<Bytes, StoreError> {
+        let traffic = if is_copy { &self.costs.copies } else { self.costs.of(cause) };
         traffic.requests.fetch_add(1, Relaxed);
         let (index, name) = self.name(id);
         let (endpoint, asked) = (&self.endpoints[index], Unanswered::new(id, &range));
-        let flying = self.throttle.send((range.end - range.start) as usize);
+        let flying = self.throttle.send((range.end - range.start) as usize, cause.is_background());
         endpoint.contact.lock().sent(&asked);
         let read = match &endpoint.ranged {
             Some(client) => client.get(id, &name, range.clone()).await,
@@ -391,7 +398,7 @@ impl Store {
     /// The error is fit for anyone to read.
     pub async fn ping(&self, name: &str, read: Option<Unanswered>) -> Result<(), StoreError> {
         if let Some(Unanswered { id, range }) = read
-            && self.get(id, range, self.costs.of(Cause::Upkeep)).await.is_ok()
+            && self.get(id, range, Cause::Upkeep, false).await.is_ok()
         {
             return Ok(());
         }
@@ -435,7 +442,7 @@ impl Store {
 
     async fn read_run(&self, run: Run) -> Result<Bytes, StoreError> {
         let get = || async {
-            match self.get(run.id, run.stored(), self.costs.of(Cause::Upkeep)).await {
+            match self.get(run.id, run.stored(), Cause::Upkeep, false).await {
                 Err(StoreError::Unavailable(cause)) => {
                     Err(object_store::Error::Generic { store: "read", source: cause.into() })
                 }

@@ -11,6 +11,7 @@ mod memory;
 mod pool;
 mod reads;
 mod replies;
+mod scans;
 mod scripted;
 mod store;
 mod throttling;

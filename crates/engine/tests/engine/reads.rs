@@ -72,26 +72,6 @@ async fn near_pages_share_a_request_and_huge_ranges_are_split() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn long_reads_keep_few_bytes_in_flight_only_while_pages_read() {
-    let (engine, store, _) = start(Limits { cores: 1, ..limits() }).await;
-    let scan = async || {
-        let start = Instant::now();
-        engine.work(1, Class::Search).read(1, LEN, &[0..LEN], Reuse::Never).await.map(|_| start.elapsed())
-    };
-    let page = engine.work(1, Class::Search).urgent();
-    assert_eq!(read(&page, &[0], Reuse::Never).await, Ok(LATENCY));
-    store.take_reads();
-    let beside = async {
-        sleep(LATENCY / 2).await;
-        let flying: u64 = store.take_reads().iter().map(|range| range.end - range.start).sum();
-        (flying / MIB as u64, read(&page, &[2_500], Reuse::Never).await)
-    };
-    assert_eq!(tokio::join!(scan(), beside), (Ok(3 * LATENCY), (7, Ok(LATENCY))));
-    sleep(Duration::from_secs(2)).await;
-    assert_eq!(scan().await, Ok(LATENCY));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_prefetch_can_be_awaited_and_leaves_out_a_spare_range_that_would_fill_the_cache() {
     let (engine, _store, work) = start(Limits { memory_cache: Some(4 << 20), ..limits() }).await;
     let [needed, spare] = [0..20, 20..400].map(|pages| pages.start * PAGE as u64..pages.end * PAGE as u64);

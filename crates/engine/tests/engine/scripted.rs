@@ -29,6 +29,11 @@ pub enum Fate {
 
 pub trait Judge: std::fmt::Debug + Send {
     fn fate(&mut self) -> Fate;
+
+    /// That of a request for so many bytes.
+    fn fate_of(&mut self, _bytes: u64) -> Fate {
+        self.fate()
+    }
 }
 
 type Reads = fn(&str, &Range<u64>) -> bool;
@@ -57,7 +62,11 @@ impl Scripted {
     }
 
     fn fate(&self) -> Fate {
-        let judged = || self.judge.lock().as_mut().map(|judge| judge.fate());
+        self.fate_of(0)
+    }
+
+    fn fate_of(&self, bytes: u64) -> Fate {
+        let judged = || self.judge.lock().as_mut().map(|judge| judge.fate_of(bytes));
         self.next.lock().pop_front().or_else(judged).or(*self.always.lock()).unwrap_or(Fate::Take(LATENCY))
     }
 }
@@ -75,8 +84,9 @@ impl std::fmt::Display for Scripted {
 #[async_trait::async_trait]
 impl ObjectStore for Scripted {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let mut fate = self.fate();
-        if let Some(GetRange::Bounded(range)) = &options.range {
+        let range = if let Some(GetRange::Bounded(range)) = &options.range { Some(range) } else { None };
+        let mut fate = self.fate_of(range.map_or(0, |range| range.end - range.start));
+        if let Some(range) = range {
             self.reads.lock().push(range.clone());
             fate = self.only.lock().filter(|(is_met, _)| is_met(path.as_ref(), range)).map_or(fate, |(_, fate)| fate);
         }

@@ -1,7 +1,7 @@
 //! Sends a store only what it and the way to it will take, and lets in only the searches that this can finish.
 //!
 //! Reads take turns in fair order, as many at once as the [`Window`] allows, and new searches pass the
-//! [`Door`]. Until the store refuses or its answers queue, all are wide open.
+//! [`Door`] of their tier. Until the store refuses or its answers queue, all are wide open.
 
 mod door;
 mod probe;
@@ -24,9 +24,10 @@ use tokio::time::{Instant, sleep};
 use window::Window;
 
 use crate::{
-    Class, Map, Overloaded, Permit,
+    Map, Overloaded, Permit,
     account::{Account, Phase},
     budget::{Budget, Size},
+    fair::Tier,
     read::transfer,
 };
 
@@ -45,20 +46,39 @@ pub(crate) struct Throttle {
     pub shed: AtomicU64,
 }
 
-struct State {
-    window: Window,
+/// Where the searches of one tier come in.
+struct Entrance {
+    tier: Tier,
     /// There is one while there is a proven window.
     door: Option<Door>,
-    /// The team that reads most for searches, and whether short answers wait for those reads.
-    reader: Vote<(u32, bool)>,
+    /// The team and the request that have most of the reads that they wait behind.
+    team: Vote<u32>,
+    request: Vote<u32>,
+}
+
+impl Entrance {
+    fn waits_behind(&self, tier: Tier) -> bool {
+        tier == Tier::Pages || tier == self.tier
+    }
+
+    /// The door that a team's search must pass. Reads take fair turns, so nobody waits long behind one other team or request.
+    fn door_for(&mut self, team: u32) -> Option<&mut Door> {
+        let is_aside = self.team.leader().is_some_and(|busiest| busiest != team) || self.request.leader().is_some();
+        self.door.as_mut().filter(|_| !is_aside)
+    }
+}
+
+struct State {
+    window: Window,
+    entrances: [Entrance; 2],
     /// How many searches each team has had let in since its last read.
     unread: Map<u32, u8>,
     /// Whether a task lets a probe's reads go.
     is_pacing: bool,
     /// The reads in flight that began before there was a window.
     unpermitted: usize,
-    /// The reads that wait for a turn, by class.
-    waiting: [usize; 3],
+    /// The reads that wait for a turn, by tier.
+    waiting: [usize; Tier::ALL.len()],
     /// The size that `turns` has.
     turns: usize,
 }
@@ -76,30 +96,30 @@ pub(crate) struct Turn {
     permit: Option<Permit>,
 }
 
-fn sized(main: usize) -> Size {
-    Size { main, headroom: 0, light: 0, heavy: usize::MAX }
-}
-
 impl Throttle {
     pub fn new() -> Arc<Self> {
         let (window, turns, (unpermitted, waiting)) = (Window::new(Instant::now()), usize::MAX, Default::default());
         let state = Mutex::new(State {
             window,
-            door: None,
-            reader: Vote::new(READING),
+            entrances: [Tier::Pages, Tier::Scans].map(|tier| Entrance {
+                tier,
+                door: None,
+                team: Vote::new(READING),
+                request: Vote::new(READING),
+            }),
             unread: Map::default(),
             is_pacing: false,
             unpermitted,
             waiting,
             turns,
         });
-        Arc::new(Self { state, turns: Budget::new(sized(turns)), refused: 0.into(), shed: 0.into() })
+        Arc::new(Self { state, turns: Budget::new(Size::plain(turns)), refused: 0.into(), shed: 0.into() })
     }
 
     /// How many reads may be in flight, if the store is asking for less or searches compete for a full link.
     pub fn window(&self) -> Option<f64> {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let is_contested = state.door.as_ref().is_some_and(|door| door.is_refusing(now));
+        let is_contested = state.entrances.iter().flat_map(|entrance| &entrance.door).any(|door| door.is_refusing(now));
         state.window.size(now).filter(|_| is_contested || state.window.is_refused)
     }
 
@@ -114,11 +134,13 @@ impl Throttle {
     }
 
     /// Waits until a read that takes so many slots may be sent.
-    pub async fn turn(self: &Arc<Self>, account: &Arc<Account>, slots: usize, is_urgent: bool) -> Turn {
+    pub async fn turn(self: &Arc<Self>, account: &Arc<Account>, slots: usize) -> Turn {
+        let tier = account.tier();
         let is_on = self.change(|state, now| {
-            if account.class == Class::Search {
+            for entrance in state.entrances.iter_mut().filter(|entrance| entrance.waits_behind(tier)) {
                 state.unread.remove(&account.team);
-                state.reader.vote((account.team, is_urgent), slots as u32);
+                entrance.team.vote(account.team, slots as u32);
+                entrance.request.vote(account.request.name, slots as u32);
             }
             state.limit(now).is_some()
         });
@@ -135,9 +157,10 @@ impl Throttle {
 
     /// This counts as waiting for the store and not for a turn, so a search that was let in is not refused for it.
     async fn wait(self: &Arc<Self>, account: &Arc<Account>) -> Permit {
+        let tier = account.tier();
         let count = |change| {
             self.change(|state, now| {
-                let waiting = &mut state.waiting[account.class as usize];
+                let waiting = &mut state.waiting[tier as usize];
                 *waiting = waiting.wrapping_add_signed(change);
                 state.window.held_back(now);
             })
@@ -165,21 +188,20 @@ impl Throttle {
     }
 
     /// Notes a request for so many bytes, until the result is dropped.
-    pub fn send(&self, bytes: usize) -> Flying<'_> {
-        let read = self.change(|state, now| state.window.send(now));
-        Flying { throttle: self, read, transfer: transfer(bytes) }
+    pub fn send(&self, bytes: usize, is_background: bool) -> Flying<'_> {
+        let read = self.change(|state, now| state.window.send(is_background, now));
+        Flying { throttle: self, read, is_background, transfer: transfer(bytes) }
     }
 
-    /// Refuses a new search whose reads would wait too long. A slight one is quick, and has few others beside it.
-    /// The team has so many `under_way` here.
-    pub fn admit(&self, team: u32, is_slight: bool, under_way: usize) -> Result<(), Overloaded> {
+    /// Refuses a new search whose reads would wait too long. Its team has so many `under_way` here.
+    pub fn admit(&self, account: &Account, under_way: usize) -> Result<(), Overloaded> {
+        let (tier, team) = (account.tier(), account.team);
         let admitted = self.change(|state, now| {
-            // Reads take fair turns, so nobody waits long behind one team's few large requests.
-            let is_aside = |(busiest, is_urgent): (u32, bool)| busiest != team || (is_slight && !is_urgent);
             let unread = state.unread.get(&team).copied().unwrap_or(0);
-            if let Some(((_, gap), door)) = state.limit(now).zip(state.door.as_mut())
+            if let Some((_, gap)) = state.limit(now)
+                && let Some(door) =
+                    state.entrances.iter_mut().find(|it| it.tier == tier).and_then(|it| it.door_for(team))
                 && (unread < READS_NOTHING.0 || under_way >= READS_NOTHING.1)
-                && !state.reader.leader().is_some_and(is_aside)
             {
                 door.admit(team, gap, now).inspect_err(|_| state.window.held_back(now))?;
             }
@@ -189,23 +211,27 @@ impl Throttle {
         admitted.inspect_err(|_| _ = self.shed.fetch_add(1, Relaxed))
     }
 
-    /// Changes the state, and then the door and the number of turns to fit it.
+    /// Changes the state, and then the doors and the number of turns to fit it.
     fn change<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.window.review(now);
         let result = change(&mut state, now);
-        let (size, searching) = (state.limit(now).map(|(size, _)| size), state.waiting[Class::Search as usize] as f64);
-        match size.filter(|_| state.window.is_proven()) {
-            Some(size) if state.door.is_none() && searching < size && !state.window.is_refused => {}
-            Some(size) => {
-                let wait = searching / size * state.window.stretch();
-                state.door.get_or_insert_with(|| Door::new(now)).note(wait, now);
+        let size = state.limit(now).map(|(size, _)| size);
+        let State { window, entrances, waiting, .. } = &mut *state;
+        for entrance in entrances {
+            let ahead = Tier::ALL.into_iter().filter(|&tier| entrance.waits_behind(tier));
+            let ahead = ahead.map(|tier| waiting[tier as usize] as f64).sum::<f64>();
+            match size.filter(|_| window.is_proven()) {
+                Some(size) if entrance.door.is_none() && ahead < size && !window.is_refused => {}
+                Some(size) => {
+                    entrance.door.get_or_insert_with(|| Door::new(now)).note(ahead / size * window.stretch(), now)
+                }
+                None => entrance.door = None,
             }
-            None => state.door = None,
         }
         let turns = size.map_or(usize::MAX, |size| (size as usize).saturating_sub(state.unpermitted).max(1));
         if std::mem::replace(&mut state.turns, turns) != turns {
-            self.turns.resize(sized(turns));
+            self.turns.resize(Size::plain(turns));
         }
         result
     }
@@ -215,6 +241,7 @@ impl Throttle {
 pub(crate) struct Flying<'a> {
     throttle: &'a Throttle,
     read: Sent,
+    is_background: bool,
     /// What its bytes may take without a queue.
     transfer: Duration,
 }
@@ -222,7 +249,8 @@ pub(crate) struct Flying<'a> {
 impl Flying<'_> {
     /// Its connection's round trips take so much longer than they can.
     pub fn answered(self, queued: Duration) {
-        let sent = self.read.0;
+        // Background reads yield to a queue by themselves, so theirs is no cause to limit the others.
+        let (sent, queued) = (self.read.0, if self.is_background { Duration::ZERO } else { queued });
         self.throttle.change(|state, now| {
             state.window.answered(
                 self.read,

@@ -17,6 +17,8 @@ pub(super) type Sent = (Instant, u64);
 
 pub(super) struct Reads {
     flying: BTreeSet<Sent>,
+    /// Those that are not in the background. The others yield to a queue by themselves.
+    unpaced: BTreeSet<Sent>,
     count: u64,
     /// The last to be sent of the reads that have been answered, and when it was.
     newest: (Sent, Instant),
@@ -28,15 +30,15 @@ pub(super) struct Reads {
 
 impl Reads {
     pub fn new(now: Instant) -> Self {
-        let (flying, count, scatter, lone) = Default::default();
-        Self { flying, count, newest: ((now, 0), now), scatter, lone }
+        let (flying, unpaced, count, scatter, lone) = Default::default();
+        Self { flying, unpaced, count, newest: ((now, 0), now), scatter, lone }
     }
 
     pub fn flying(&self) -> &BTreeSet<Sent> {
         &self.flying
     }
 
-    pub fn send(&mut self, now: Instant) -> Sent {
+    pub fn send(&mut self, is_background: bool, now: Instant) -> Sent {
         self.count += 1;
         let read = (now, self.count);
         self.lone.extend((self.flying.len() < FEW).then_some((read, None)));
@@ -44,6 +46,7 @@ impl Reads {
             self.lone.pop_first();
         }
         self.flying.insert(read);
+        self.unpaced.extend((!is_background).then_some(read));
         read
     }
 
@@ -55,6 +58,7 @@ impl Reads {
     /// Notes that a read has ended, in whatever way.
     pub fn ended(&mut self, read: Sent, now: Instant) {
         self.flying.remove(&read);
+        self.unpaced.remove(&read);
         self.lone.entry(read).and_modify(|ended| *ended = Some(now));
     }
 
@@ -76,9 +80,9 @@ impl Reads {
         let is_overdue = |read: &&Sent| now - read.0 > overdue;
         if self.is_in_order() {
             // Those that a later one has passed are then only unlucky.
-            return self.flying.range(self.newest.0..).take_while(is_overdue).nth(few - 1).is_some();
+            return self.unpaced.range(self.newest.0..).take_while(is_overdue).nth(few - 1).is_some();
         }
-        let late = self.flying.iter().take_while(is_overdue).nth(few.max(self.flying.len() / 8));
+        let late = self.unpaced.iter().take_while(is_overdue).nth(few.max(self.unpaced.len() / 8));
         late.is_some_and(|read| window.is_some() || now - read.0 > self.time_alone(now) * 3 / 2)
     }
 }

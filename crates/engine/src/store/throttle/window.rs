@@ -149,8 +149,8 @@ impl Window {
         self.last_full = now;
     }
 
-    pub fn send(&mut self, now: Instant) -> Sent {
-        self.reads.send(now)
+    pub fn send(&mut self, is_background: bool, now: Instant) -> Sent {
+        self.reads.send(is_background, now)
     }
 
     /// Notes that a read has ended, in whatever way.
@@ -269,7 +269,7 @@ mod tests {
     fn is_proof(took_ms: u64, queued_ms: u64) -> bool {
         let (start, [took, queued]) = (Instant::now(), [took_ms, queued_ms].map(Duration::from_millis));
         let mut window = Window::new(start);
-        for read in Vec::from_iter((0..20).map(|_| window.send(start))) {
+        for read in Vec::from_iter((0..20).map(|_| window.send(false, start))) {
             window.answered(read, took, queued, 0, start + took);
             window.ended(read, start + took);
         }

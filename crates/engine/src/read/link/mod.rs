@@ -1,0 +1,124 @@
+//! Keeps the reads of scans and of prefetch from delaying anything else.
+//!
+//! The link, the store and the event loop take bytes in order of arrival. Calls, pings and pages' reads wait there behind
+//! whatever is in flight, in queues that no scheduler sees. So background reads pass a [`Window`] of bytes, in fair order.
+
+mod usual;
+mod window;
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use self::window::{Landing, Window};
+use super::STALLED;
+use crate::{
+    Wait,
+    account::{Account, Phase},
+    budget::{Budget, Permit, Size, Usage},
+    pool::Pool,
+};
+
+/// A request costs the way as much as so many of its bytes.
+const REQUEST_BYTES: usize = 16 << 10;
+
+pub(crate) struct Link {
+    room: Arc<Budget>,
+    pool: Option<Arc<Pool>>,
+    state: Mutex<State>,
+}
+
+struct State {
+    window: Window,
+    /// The size that `room` has.
+    size: usize,
+    /// The last two requests whose reads got room after a wait, and when. The latest is first.
+    let_go: [Option<(Instant, u32)>; 2],
+}
+
+impl State {
+    fn is_holding_back(&self) -> bool {
+        self.let_go[0].is_some_and(|(at, _)| at.elapsed() < STALLED)
+    }
+}
+
+/// The headroom lets a quiet team's short scan start at once.
+fn sized(bytes: usize) -> Size {
+    Size { headroom: bytes / 4, light: bytes / 8, ..Size::plain(bytes) }
+}
+
+/// A request on its way to the store.
+pub(super) struct Sent {
+    at: Instant,
+    is_background: bool,
+    /// The background bytes that were in flight.
+    beside: usize,
+}
+
+impl Link {
+    pub fn new(cores: usize, pool: Option<Arc<Pool>>) -> Self {
+        let window = Window::new(cores, Instant::now());
+        let size = window.size();
+        Self { room: Budget::even(sized(size)), pool, state: Mutex::new(State { window, size, let_go: [None; 2] }) }
+    }
+
+    /// Waits for room for a background read. That counts as waiting for the store and not for a turn, so it narrows no door.
+    pub(super) async fn enter(&self, account: &Arc<Account>, bytes: usize) -> Permit {
+        self.change(Window::age);
+        if let Some(room) = self.room.try_acquire(account, bytes + REQUEST_BYTES) {
+            return room;
+        }
+        let (_served, step) = (account.enter(Phase::Served), account.trail.step());
+        let room = self.room.acquire(account, bytes + REQUEST_BYTES).await;
+        step.waited_for(Wait::Store);
+        let (let_go, request) = (&mut self.state.lock().let_go, account.request.name);
+        *let_go =
+            [Some((Instant::now(), request)), let_go.iter().flatten().copied().find(|&(_, other)| other != request)];
+        room
+    }
+
+    /// Notes a request of any kind.
+    pub(super) fn send(&self, is_background: bool) -> Sent {
+        if !is_background {
+            self.change(Window::make_way);
+        }
+        Sent { at: Instant::now(), is_background, beside: self.room.usage().used }
+    }
+
+    /// Learns from a request that has brought so many bytes, and returns how long it took.
+    pub(super) fn landed(&self, Sent { at, is_background, beside }: Sent, bytes: usize) -> Duration {
+        let (took, cost) = (at.elapsed(), if is_background { bytes + REQUEST_BYTES } else { 0 });
+        let is_full = is_background && self.room.usage().waiting > 0;
+        let is_cpu_short = is_background && self.pool.iter().any(|pool| pool.is_short());
+        let landing = Landing { took, bytes, cost, beside, is_full, is_cpu_short };
+        self.change(|window, now| window.landed(landing, now));
+        took
+    }
+
+    /// Whether reads wait for room, and get it.
+    pub fn is_holding_back(&self) -> bool {
+        self.state.lock().is_holding_back()
+    }
+
+    /// Whether that goes for the reads of another request than this one, or it has lately made way for others.
+    pub fn is_shared(&self, account: &Account) -> bool {
+        let (state, own) = (self.state.lock(), account.request.name);
+        let is_other = |&(at, request): &(Instant, u32)| request != own && at.elapsed() < STALLED;
+        state.let_go.iter().flatten().any(is_other)
+            || (state.is_holding_back() && !state.window.is_alone(Instant::now()))
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.room.usage()
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Window, Instant)) {
+        let mut state = self.state.lock();
+        change(&mut state.window, Instant::now());
+        let size = state.window.size();
+        if std::mem::replace(&mut state.size, size) != size {
+            self.room.resize(sized(size));
+        }
+    }
+}

@@ -1,0 +1,133 @@
+//! How many bytes background reads may have in flight, with no clock of its own.
+//!
+//! It starts small, and grows quickly while reads take their [usual](Usual) time. From the first sign of a queue it moves
+//! gently, and settles where about half of all reads are late. That keeps the link busy with a queue of a fraction of a round trip.
+//! See `journal/pages-before-scans.md`.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::usual::{Company, Usual};
+use crate::read::transfer;
+
+const MIB: f64 = (1 << 20) as f64;
+/// What it starts with for each core, and in all.
+const START: (f64, f64) = (MIB, 4.0 * MIB);
+/// The scans' share of the link, whatever else happens.
+const LEAST: f64 = MIB / 2.0;
+/// The share of late reads is a moving mean over so many. Without a queue it is about the second figure.
+const LATE_SHARE: (f64, f64) = (16.0, 0.2);
+/// Below the first share it grows, and the second proves a queue.
+const BALANCE: f64 = 0.4;
+const QUEUING: f64 = 0.55;
+/// A round of reads changes it by this part of the share's distance from the balance. It also adds so many bytes, so
+/// that nodes which share a link come to have equal windows.
+const GAIN: (f64, f64) = (0.7, MIB / 16.0);
+/// A round multiplies it by so much while it is under the size that last made a queue: beside other reads, and alone.
+/// A queue shows a round late, so the first is overshot by as much.
+const RAMP: (f64, f64) = (2.0, 3.0);
+/// That size is forgotten once the window has been so many times larger without a queue.
+const OUTGROWN: f64 = 2.0;
+/// Another read is taken to have followers for this long. A window that has not been full for as long is out of date.
+const RECENT: Duration = Duration::from_secs(1);
+/// One that is out of date loses half in this time.
+const HALF_LIFE: Duration = Duration::from_secs(2);
+
+/// A request that has been answered.
+pub(super) struct Landing {
+    pub took: Duration,
+    pub bytes: usize,
+    /// The room that it had, if it is a background read, and what all those had when it was sent.
+    pub cost: usize,
+    pub beside: usize,
+    /// Whether background reads wait for room.
+    pub is_full: bool,
+    /// Whether pages and writes wait for the CPU. Taking bytes in costs some that no team's turn covers, also outside the process.
+    pub is_cpu_short: bool,
+}
+
+pub(super) struct Window {
+    size: f64,
+    start: f64,
+    usual: Usual,
+    late: f64,
+    /// Its size when reads last queued.
+    ceiling: f64,
+    last_other: Option<Instant>,
+    last_full: Instant,
+    aged: Instant,
+}
+
+impl Window {
+    pub fn new(cores: usize, now: Instant) -> Self {
+        let (start, usual) = ((START.0 * cores as f64).min(START.1), Usual::new(now));
+        Self {
+            size: start,
+            start,
+            usual,
+            late: LATE_SHARE.1,
+            ceiling: f64::INFINITY,
+            last_other: None,
+            last_full: now,
+            aged: now,
+        }
+    }
+
+    pub fn size(&self) -> usize {
+        self.size as usize
+    }
+
+    /// Goes back towards the start while nothing fills it.
+    pub fn age(&mut self, now: Instant) {
+        let idle = now.saturating_duration_since(std::mem::replace(&mut self.aged, now).max(self.last_full + RECENT));
+        self.size = self.start + (self.size - self.start) * 0.5_f64.powf(idle.div_duration_f64(HALF_LIFE));
+    }
+
+    /// Notes a read that is not in the background. What an earlier scan had to itself is not safe beside that.
+    pub fn make_way(&mut self, now: Instant) {
+        self.last_other = Some(now);
+        if now - self.last_full > RECENT {
+            self.size = self.size.min(self.start);
+        }
+    }
+
+    /// Whether all reads have lately been in the background.
+    pub fn is_alone(&self, now: Instant) -> bool {
+        self.last_other.is_none_or(|at| now - at > RECENT)
+    }
+
+    pub fn landed(&mut self, Landing { took, bytes, cost, beside, is_full, is_cpu_short }: Landing, now: Instant) {
+        // One connection is seldom as slow as a hedge allows for.
+        let took = took.saturating_sub(transfer(bytes) / 4);
+        let company = match beside {
+            0 => Company::None,
+            _ if beside <= cost.max((1.25 * LEAST) as usize) => Company::Least,
+            _ => Company::More,
+        };
+        self.usual.observe(took, company, now);
+        if is_full {
+            self.last_full = now;
+        }
+        let Some(in_time) = self.usual.in_time() else {
+            // Reads that queue from the first would make that seem usual.
+            self.size = if is_full { LEAST } else { self.size };
+            return;
+        };
+        let is_late = took > in_time || (is_cpu_short && self.size > self.start / 2.0);
+        self.late += (f64::from(is_late) - self.late) / LATE_SHARE.0;
+        if self.late > QUEUING {
+            self.ceiling = self.size;
+        } else if self.size > OUTGROWN * self.ceiling {
+            self.ceiling = f64::INFINITY;
+        }
+        let growth = match self.size < self.ceiling && self.late < BALANCE {
+            true if self.is_alone(now) => RAMP.1 - 1.0,
+            true => RAMP.0 - 1.0,
+            false => GAIN.0 * (BALANCE - self.late) + GAIN.1 / self.size,
+        };
+        if is_full || growth < 0.0 {
+            self.size = LEAST.max(self.size + growth * self.size.min(cost as f64));
+        }
+    }
+}
