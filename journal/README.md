@@ -169,5 +169,6 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left |
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes |
+| [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round |
 | [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared |

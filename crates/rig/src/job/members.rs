@@ -1,6 +1,6 @@
 //! What the conductor knows of the machines.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -120,19 +120,22 @@ impl Members {
     }
 
     async fn ping(self: Arc<Self>) {
-        let (mut ticks, mut silent) = (interval(Duration::from_secs(1)), vec![false; self.job.places.len()]);
+        let (mut ticks, mut were_silent) = (interval(Duration::from_secs(1)), BTreeSet::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            for ((member, place), was_silent) in self.lock().iter().zip(&self.job.places).zip(&mut silent) {
-                let now = self.job.now();
-                member.cue(Cue::Ping(now));
-                let is_silent = member.cues.is_some() && now.saturating_sub(member.heard) > NOTED;
-                if is_silent != std::mem::replace(was_silent, is_silent) && member.gone.is_none() {
-                    let state = if is_silent { "IS SILENT" } else { "answers again" };
-                    self.say(format_args!("{} ({:?}) {state}", place.name, place.role));
+            let View { all, now, .. } = self.view();
+            all.iter().for_each(|member| member.cue(Cue::Ping(self.job.now())));
+            let is_there = |at: &usize| all[*at].cues.is_some();
+            let is_silent = |at: &usize| now.saturating_sub(all[*at].heard) > NOTED;
+            let silent = BTreeSet::from_iter((0..all.len()).filter(is_there).filter(is_silent));
+            for (state, changed) in [("SILENT", &silent - &were_silent), ("heard again", &were_silent - &silent)] {
+                let names = self.job.names(changed.into_iter().filter(is_there));
+                if !names.is_empty() {
+                    self.say(format_args!("{state}: {names}"));
                 }
             }
+            were_silent = silent;
         }
     }
 

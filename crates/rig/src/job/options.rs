@@ -287,8 +287,14 @@ impl Job {
         (0..self.places.len()).filter(move |&at| self.places[at].role == role)
     }
 
+    /// Those of the first few, and how many others there are.
     pub fn names(&self, places: impl IntoIterator<Item = usize>) -> String {
-        Vec::from_iter(places.into_iter().map(|at| self.places[at].name.as_str())).join(", ")
+        let mut places = places.into_iter();
+        let names = Vec::from_iter(places.by_ref().take(12).map(|at| self.places[at].name.as_str())).join(", ");
+        match places.count() {
+            0 => names,
+            others => format!("{names} and {others} more"),
+        }
     }
 
     /// It differs between machines that were given other options or programs.

@@ -79,8 +79,8 @@ fn a_lane_holds_one_copy_of_each_span_and_none_of_a_deleted_trace() {
     let size = Size::of(&batch.spans);
     let mut manifest = Manifest::default();
     manifest.add(0, std::slice::from_ref(&batch.ends));
-    let log = vec![Sent { ends: batch.ends, size, due: then, sent: then, acknowledged: Some(then), refusals: 0 }];
-    let passes = |total| {
+    let passes = |acknowledged, total| {
+        let log = vec![Sent { ends: batch.ends.clone(), size, due: then, sent: then, acknowledged, refusals: 0 }];
         let result = Ok(Reply { total: Some(total), ..Reply::default() });
         let (tried, now) =
             (Tried { result, attempts: 1, refusals: 0, first_refusal: None }, then + Duration::from_secs(1));
@@ -90,5 +90,8 @@ fn a_lane_holds_one_copy_of_each_span_and_none_of_a_deleted_trace() {
             .wrong
             .is_none()
     };
-    assert_eq!([standing - 1, standing, standing + 1, size.spans].map(passes), [false, true, false, false]);
+    let totals = [standing - 1, standing, standing + 1, size.spans];
+    assert_eq!(totals.map(|total| passes(Some(then), total)), [false, true, false, false]);
+    // A request that was given up may have been saved, or not. Its deleted trace is gone either way.
+    assert_eq!([0, standing, size.spans].map(|total| passes(None, total)), [true, true, false]);
 }

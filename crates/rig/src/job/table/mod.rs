@@ -171,10 +171,10 @@ fn checks(view: &View, record: &Record, problems: &mut Vec<String>) -> Vec<Strin
         accounts().map(|account| account.unacknowledged).sum::<usize>(),
         needles.count(),
     ));
-    for &at in &record.loads {
-        let (name, member) = (&view.job.places[at].name, &view.all[at]);
-        problems.extend(member.account.iter().flat_map(|it| &it.problems).map(|why| format!("On {name}, {why}.")));
-    }
+    let troubled = record.loads.iter().filter_map(|&at| Some((at, view.all[at].account.as_ref()?.problems.join("; "))));
+    let troubled = Vec::from_iter(troubled.filter(|(_, why)| !why.is_empty()));
+    let names = view.job.names(troubled.iter().map(|it| it.0));
+    problems.extend(troubled.first().map(|(_, why)| format!("Sending failed on {names}. On the first, {why}.")));
     problems.extend((right.len() < lanes).then(|| format!("{} lanes are not accounted for.", lanes - right.len())));
     lines
 }

@@ -1,0 +1,61 @@
+# One command for the main job
+
+## The problem
+
+[The first run at full size](full-size-0.4.md) was put together by hand, from a patch to the rig, `fleet`, a shell script for each machine and a script that watched. It showed what such a run lacked:
+
+- Every phase began at a time that was fixed in advance and padded. The 131 machines take 5.7 core-hours a minute.
+- Beside ingest, only the part of an answer that came from the rig was checked.
+- Once `fleet` had given up on a team, no acknowledged span was counted.
+- A store with a bad link looked like a bad build, until someone measured it.
+- The table was worked out afterwards, and the script that watched took 0.08 of each node's two cores.
+
+`tidewrack-rig job` is that run as one program. [The manual](../docs/harness.md#the-main-job) says how to use it.
+
+## How the machines meet
+
+| option | |
+|---|---|
+| Fixed times, as `scale/machine.sh` had | Nothing need be said, but each step waits for its worst case, and warming took from seconds to eight minutes |
+| Objects in the test store | The roll of `machine.sh` did this. But the stores are the last thing to start, since they wait for the rig. They fail and delay requests on purpose, and count them. An earlier run's objects can be taken for this run's |
+| **A connection from each machine to a conductor** | Chosen. A closed connection ends the run at once, an earlier run can't be mistaken for this one, and its pings give round trips and the clocks' differences |
+
+The conductor sends only which step begins and when, and the data for it. What a machine runs follows from its own command line. The conductor is the one machine whose loss ends a run without a table, apart from what it wrote after the last burst.
+
+## Checking whole answers
+
+An answer has a part from the aliases, whose matches the rig has stored, and a part from the spans on top. All aliases are moved to before the first span on top, so the two parts can be told apart.
+The largest team's spans come from ten load machines or more, and none of them knows the others' requests.
+
+| option | |
+|---|---|
+| Each load machine scans its own lanes, as `fleet` does | A total is then bounded only from below, and a hit that nobody sent passes. Each would scan about 5 GB on two cores, while 300 other cores wait |
+| They scan while they send | They use 1.05 of their two cores already, and a late generator is a kinder load |
+| Compute the answers in advance | What a search must see depends on when each request was acknowledged |
+| **Deal the lanes out to all machines afterwards** | Chosen. Spans follow from a seed, so any machine can write them again. It needs only a lane's times of requests and deletions, and its team's answers |
+
+A lane is cut into pieces of 250 MB by its traces' numbers, and the existing oracle judges each piece's share. The conductor adds up what had to match and what could, and requires that every hit is in some piece.
+A piece that is out for 10 s goes to a second machine too, so a slow or lost one costs no more than that.
+
+Two things are weaker than with one machine's oracle. A search's start and end are widened by the measured bound on the two clocks' difference, and by 20 ms more.
+And a hit proves that its request was visible only within its own piece. Both only matter for requests that were in flight, and the table says by how many spans they left a total open.
+
+The spans on top have another seed than the rig's. With the same seed, the largest team would send the ids of traces that its aliases hold, and its deletions would take spans from them.
+
+## Watching
+
+Each machine reads `/proc` and its node's whole `/metrics` on every second, without the buckets of histograms, and keeps only what has changed. That is 120-200 bytes a second for a node, compressed.
+The table lists every series that moved, so a new metric needs no change here. The disk caches are kept out of the page cache, as before, and that is counted as watching.
+
+## What was wrong at first
+
+- The rate of ingest counted what was acknowledged after its end. A cluster that is behind holds 30,000 requests, which is five seconds of the rate.
+- The stores' latency and failures were measured during the final count, where that took 3-5 s of all machines. It is now done while the nodes warm.
+- On a starved machine, a line for each silent part buried the bursts' results in the log.
+
+## What it can't show
+
+- On one machine, the stores, the loads and the conductor share a process, and the kernel's counters are those of all parts together.
+- Replies don't say which node held a search up. The table names the nodes that the slowest were first sent to, and the machines that computed most, lost most to their host or answered last.
+- Counters are read once a second, so a window that ends between two readings is interpolated.
+- The load machines' counts of single requests are left out of the quiet stretch, where the first run made 18 a second.
