@@ -4,7 +4,7 @@ import json
 import time
 from contextlib import closing
 
-from rig import Rig, expect, takes, wait
+from rig import Rig, also_speed, expect, expect_in_time, takes, wait
 from rig.api import ADMIN
 from rig.otlp import batch
 from rig.proxies import HOLD, StoreProxy
@@ -69,6 +69,7 @@ def test_an_export_that_meets_its_teams_limit_keeps_its_pages_large(rig: Rig) ->
     expect(len(asked) == 5, f"it took {len(asked)} requests")
 
 
+@also_speed
 @takes(15)
 def test_flush_is_refused_in_time_by_a_store_that_leaves_only_segments_unanswered(rig: Rig) -> None:
     """Bug 397."""
@@ -79,4 +80,5 @@ def test_flush_is_refused_in_time_by_a_store_that_leaves_only_segments_unanswere
     proxy.rule = lambda method, target: HOLD if method == "PUT" and "/data/" in target else None
     reply = site.once("POST", "/v1/admin/flush", ADMIN, {}, timeout=8)
     assert proxy.held and not reply.ok
-    expect(reply.status == 503 and reply.seconds <= 6, f"flush got {reply}")
+    expect(reply.status in (0, 503), f"flush got {reply}")
+    expect_in_time(reply.status == 503 and reply.seconds <= 6, f"flush got {reply}")

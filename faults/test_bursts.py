@@ -3,12 +3,13 @@
 import random
 import time
 
-from rig import expect, missed, now, side_by_side, sleep_until, takes
+from rig import also_speed, expect, expect_in_time, missed, now, only_speed, side_by_side, sleep_until, takes
 from rig.otlp import WORDS, prose, request, span
 
 TABLE = {"limit": 0, "aggregate": {"by": ["@user"], "measures": ["traces", "p99(@n)"]}}
 
 
+@also_speed
 @takes(50, cores=8, load_cores=2)
 def test_a_burst_of_tables_that_fits_the_cpu_is_answered_by_obeying_the_hints(rig):
     """It comes within 3 s, and is as much as the nodes answer in 12 s to three clients. Each client tries for 30 s."""
@@ -42,7 +43,7 @@ def test_a_burst_of_tables_that_fits_the_cpu_is_answered_by_obeying_the_hints(ri
     began = now()
     failed = side_by_side(count, lambda n: is_answered(n, began + 3 * n / count)).count(False)
     print(f"{count} tables took {now() - began:.0f} s")
-    expect(not failed, f"{failed} of {count} tables were still refused after 30 s")
+    expect_in_time(not failed, f"{failed} of {count} tables were still refused after 30 s")
 
 
 def beside_a_crowd(site, key, clients, query, probe):
@@ -74,6 +75,7 @@ def with_prose(rig, spans):
     return site, key
 
 
+@only_speed
 @takes(25, cores=2)
 def test_a_crowd_of_searches_gets_no_write_refused_that_names_its_team(rig):
     site, key = with_prose(rig, 6000)

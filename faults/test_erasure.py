@@ -8,7 +8,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import also_speed, background, expect, expect_in_time, missed, now, side_by_side, sleep_until, takes, wait
 from rig.api import PATIENCE
 from rig.clock import FastClock
 from rig.files import holding, matches, overwrite
@@ -33,12 +33,15 @@ def expect_both_erased(site, key, later_trace, first_wait, later_wait):
     site.delete(key, 1)
     site.erased("acme", first_wait)
     site.delete(key, later_trace)
-    done = site.erased("acme", later_wait)
+    is_in_time = site.erased("acme", later_wait)
+    done = is_in_time or site.erased("acme", 2 * PATIENCE)
     first, later = in_bucket(site, FIRST), in_bucket(site, LATER)
     said = f"deletions are done: {done}; the first trace is in {first}, the later one in {later}"
     expect(done and not first and not later, said)
+    expect_in_time(is_in_time, f"they were done within {later_wait} s: {is_in_time}")
 
 
+@also_speed
 @takes(160, cores=2)
 def test_a_span_with_a_giant_name_is_erased(rig):
     """Nodes of 1 GiB acknowledge a name of 63 MiB, and have too little memory for an ordinary merge of it."""
@@ -50,6 +53,7 @@ def test_a_span_with_a_giant_name_is_erased(rig):
     expect_both_erased(site, key, 2, 60, 70)
 
 
+@also_speed
 @takes(230, cores=4)
 def test_nodes_erase_from_a_segment_that_larger_nodes_merged(rig):
     """690 MB of text become one segment on nodes of 4 GiB, which then restart with 1 GiB. It needs 3 GB of disk."""

@@ -14,7 +14,19 @@ from collections import Counter, deque
 
 import pytest
 
-from rig import background, expect, missed, now, side_by_side, sleep_until, takes, wait
+from rig import (
+    also_speed,
+    background,
+    expect,
+    expect_in_time,
+    missed,
+    now,
+    only_speed,
+    side_by_side,
+    sleep_until,
+    takes,
+    wait,
+)
 from rig.client import PROTOBUF, call, open_trace, raw_post
 from rig.load import Strangers, burst, expect_within_2x, judge_rounds, searching, steady
 from rig.otlp import prose, random_ids, request, span
@@ -23,6 +35,7 @@ from rig.proxies import HOLD, StoreProxy
 MARK = 0x1122334455667788
 
 
+@also_speed
 @takes(80, cores=4)
 def test_a_burst_that_fills_the_link_to_the_store_is_answered(network, rig):
     """600 searches come within 3 s, obey their hints, and give up after 30 s. The link carries 25 MB/s."""
@@ -45,7 +58,8 @@ def test_a_burst_that_fills_the_link_to_the_store_is_answered(network, rig):
         assert not reply or [int(hit["span_id"], 16) for hit in reply.json["hits"]] == [wanted], "a wrong answer"
     if failed and taken > 0.1:
         missed(f"other programs took {taken:.0%} of the cores, and {figure}")
-    expect(not failed, figure)
+    assert failed < 600, "no answer was checked"
+    expect_in_time(not failed, figure)
 
 
 def loud_team(site):
@@ -60,6 +74,7 @@ def with_new_ids(key, spans):
     return lambda n: sent.replace(MARK.to_bytes(8, "big"), n.to_bytes(8, "big"))
 
 
+@only_speed
 @takes(55, cores=8, load_cores=2)
 def test_searches_that_never_reach_a_door_do_not_slow_other_teams(rig):
     """They have 30,000 `fields`, and get a 400. Each node has cores of its own."""
@@ -68,6 +83,7 @@ def test_searches_that_never_reach_a_door_do_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 48)
 
 
+@only_speed
 @takes(55, cores=4, load_cores=2)
 @pytest.mark.parametrize("mistake", ["revoked_key", "bad_query"])
 def test_a_flood_of_mistakes_does_not_slow_other_teams(rig, mistake):
@@ -79,6 +95,7 @@ def test_a_flood_of_mistakes_does_not_slow_other_teams(rig, mistake):
     expect_within_2x(rig, site, lambda _: sent, 600)
 
 
+@only_speed
 @takes(55, cores=4, load_cores=2)
 def test_a_flood_of_mcp_listings_does_not_slow_other_teams(rig):
     """Three nodes share two cores."""
@@ -88,6 +105,7 @@ def test_a_flood_of_mcp_listings_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 192)
 
 
+@only_speed
 @takes(55, cores=4, load_cores=2)
 def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     """Three nodes share two cores."""
@@ -96,6 +114,7 @@ def test_a_flood_of_valid_searches_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 600)
 
 
+@only_speed
 @takes(35, cores=4, load_cores=2)
 def test_the_start_of_a_flood_does_not_slow_other_teams(rig):
     """Its first second, after each pause in which the nodes forget it. Three nodes share two cores."""
@@ -104,6 +123,7 @@ def test_the_start_of_a_flood_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, lambda _: sent, 600, stretches=[1])
 
 
+@only_speed
 @takes(40, cores=5, load_cores=2)
 def test_the_start_of_a_flood_of_large_writes_does_not_slow_other_teams(rig):
     """Its first second. Three nodes share three cores."""
@@ -112,6 +132,7 @@ def test_the_start_of_a_flood_of_large_writes_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, make, 96, stretches=[1])
 
 
+@only_speed
 @takes(50, cores=6, load_cores=3)
 def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
     """One span a request, 600 at a time. Three nodes share three cores."""
@@ -120,6 +141,7 @@ def test_a_flood_of_small_writes_does_not_slow_other_teams(rig):
     expect_within_2x(rig, site, make, 600, stretches=[1, 3, 6])
 
 
+@only_speed
 @takes(50, cores=5, load_cores=2)
 def test_a_flood_of_repeated_text_does_not_slow_other_teams(rig):
     """0.9 MB a request, 96 at a time. Three nodes share three cores."""
@@ -197,6 +219,7 @@ def test_slow_downloads_keep_neither_their_places_nor_the_room_for_a_giant_span(
     expect(read.ok and places == 0, f"they kept {places:.0f} places, and another team's trace got {read.status}")
 
 
+@also_speed
 @takes(60, cores=4)
 def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
     """Six teams send spans of 20 MB of random ids beside nine quiet ones, and a node is killed."""
@@ -244,7 +267,8 @@ def test_rebuilding_giant_tails_does_not_stall_other_teams(rig):
     for user in users:
         user.result()
     assert not stale, f"counts lacked acknowledged spans: {stale}"
-    expect(max(waits) <= 3 and peak <= 1024, f"a quiet team waited {max(waits):.1f} s; the peak was {peak} MiB")
+    expect(peak <= 1024, f"the peak was {peak} MiB")
+    expect_in_time(max(waits) <= 3, f"a quiet team waited {max(waits):.1f} s")
 
 
 @takes(30, cores=3)
@@ -291,6 +315,7 @@ def test_a_store_that_is_only_slow_gets_no_searches_refused(rig):
     expect(set(statuses) == {200}, f"the searches got {statuses}")
 
 
+@only_speed
 @takes(50, cores=6, load_cores=3)
 def test_a_steady_writer_is_not_refused_for_another_teams_search(rig):
     """Writes of one span go through one node, as fast as this machine takes them while searches hardly slow down.

@@ -5,12 +5,13 @@ import math
 import os
 import time
 
-from rig import background, bug, expect, now, side_by_side, sleep_until, takes
+from rig import background, bug, expect, now, only_speed, side_by_side, sleep_until, takes
 from rig.client import raw_post
 from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
 
 
+@only_speed
 @takes(90, cores=3)
 def test_a_seal_does_not_wait_for_its_own_teams_merge(rig):
     """A node of two cores has one thread for upkeep. One extent is sealed alone, and one beside a merge."""
@@ -38,6 +39,7 @@ def test_a_seal_does_not_wait_for_its_own_teams_merge(rig):
     )
 
 
+@only_speed
 @takes(130, cores=9, load_cores=3)
 def test_one_team_keeps_its_rate_when_its_large_merges_begin(rig):
     """At first, 110 MB/s keep each of six nodes at about 0.65 cores."""
@@ -48,6 +50,7 @@ def test_one_team_keeps_its_rate_when_its_large_merges_begin(rig):
     expect(least >= 0.8 * 110 or p99 <= 5000, f"of 110 MB/s, the worst 10 s saved {least}; the worst p99 was {p99} ms")
 
 
+@only_speed
 @takes(120, cores=9, load_cores=3)
 def test_the_backlog_of_a_freeze_ends_soon_after_it(rig):
     """Two of six nodes are frozen for 20 s, at about four fifths of the rate that all can take."""
@@ -61,6 +64,7 @@ def test_the_backlog_of_a_freeze_ends_soon_after_it(rig):
     expect(row.p99_ms <= 10_000, f"25-35 s after the nodes came back: {row}")
 
 
+@only_speed
 @takes(90, cores=4)
 def test_overlapping_large_requests_get_no_small_ones_refused(rig):
     """Four senders of 9 MB, which are staged, must not keep the ledger's floor from rising beside 20,000 tiny spans a second."""
@@ -101,6 +105,7 @@ def starve(rig, site):
     return lambda at_once, seconds: flood(rig, site, make, at_once, seconds, first=next(floods) * 200_000)()
 
 
+@only_speed
 @takes(45, cores=2)
 def test_starved_nodes_do_not_take_each_other_for_dead(rig):
     """None fails, and none is worse off than the others."""
@@ -119,6 +124,7 @@ def test_starved_nodes_do_not_take_each_other_for_dead(rig):
     )
 
 
+@only_speed
 @bug(88)
 @takes(55, cores=2)
 def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(rig):
@@ -129,6 +135,7 @@ def test_starved_nodes_save_as_much_of_a_flood_as_of_a_load_that_they_can_take(r
     expect(flooded[200] >= usual[200] / 2, f"24 connections got {usual}, and 200 got {flooded}")
 
 
+@only_speed
 @bug(300)
 @takes(20, cores=3)
 def test_a_node_that_begins_to_starve_delays_writes_no_more_than_a_dead_one(rig):

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from rig import background, expect, missed, now, sleep_until, takes, wait
+from rig import also_speed, background, expect, expect_in_time, missed, now, only_speed, sleep_until, takes, wait
 from rig.otlp import NOW, SECOND, prose, random_ids, random_words, span
 from rig.proxies import HOLD, StoreProxy
 
@@ -56,6 +56,7 @@ def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
     expect(seen.count(429) <= 2, f"alone on an idle cluster the search got {seen}")
 
 
+@only_speed
 @takes(60, cores=4)
 def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     """It starts with the few segments that are slow to match, and takes the hundreds of others to cost the same."""
@@ -113,6 +114,7 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
     expect(b"no answer" not in done.stderr, f"the API answered in {seconds:.0f} s; the command says {done.stderr}")
 
 
+@only_speed
 @takes(90, cores=3)
 def test_a_long_count_does_not_start_again_for_a_deletion(rig):
     """Its patterns read 24 MB of text, of which it may read 4.5 MB again. Meanwhile a trace of one span is deleted, and
@@ -262,6 +264,7 @@ def test_a_long_chain_of_reads_is_progress(rig):
     expect(reply.ok and reply.json["total"] == 10, f"after {reply.seconds:.1f} s the count got {reply}")
 
 
+@also_speed
 @takes(40, cores=2)
 def test_a_store_that_is_slow_and_then_fails_gets_no_more_time(rig):
     site, count = long_chain_of_reads(rig)
@@ -270,7 +273,8 @@ def test_a_store_that_is_slow_and_then_fails_gets_no_more_time(rig):
     time.sleep(4)
     site.outage(True)
     reply = counting.result()
-    expect(reply.status == 503 and reply.seconds < 5, f"after {reply.seconds:.1f} s the count got {reply}")
+    expect(reply.status == 503, f"the count got {reply}")
+    expect_in_time(reply.seconds < 5, f"that took {reply.seconds:.1f} s")
 
 
 @takes(30, cores=2)

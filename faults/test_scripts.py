@@ -1,6 +1,6 @@
 """Each script in `scripts/` starts real nodes and judges one promise. `scripts/table.txt` gives its open bug.
 
-It prints a verdict, `ok` or `FAULT`, unless its trigger did not fire. CONTROL=1 leaves the triggers out.
+It prints a verdict, `ok`, `FAULT` or `SLOW`, unless its trigger did not fire. CONTROL=1 leaves the triggers out.
 """
 
 import contextlib
@@ -14,20 +14,21 @@ from pathlib import Path
 
 import pytest
 
-from rig import bug, expect, missed, takes
+from rig import also_speed, bug, expect, expect_in_time, missed, only_speed, takes
 from rig.lane import Lane
 
 SCRIPTS = Path(__file__).with_name("scripts")
 LIMIT_SECONDS = 170
 SETUPS = 3
-VERDICTS = ("ok: ", "FAULT: ")
+VERDICTS = ("ok: ", "FAULT: ", "SLOW: ")
 
 
 def cases():
     for line in (SCRIPTS / "table.txt").read_text().splitlines():
         if line and not line.startswith("#"):
-            number, shows, seconds, cores, name = line.split()
+            number, shows, seconds, cores, speed, name = line.split()
             marks = [takes(int(seconds), int(cores), load_cores=2, ports=100)]
+            marks += {"no": [], "only": [only_speed], "also": [also_speed]}[speed]
             if shows != "never":
                 marks.append(bug(int(number), strict=shows == "always" and not os.environ.get("CONTROL")))
             yield pytest.param(name, shows, marks=marks)
@@ -61,7 +62,8 @@ def test_script(name, shows):
     for _ in range(SETUPS):
         said = outcome(name)
         if said.startswith(VERDICTS):
-            expect(said.startswith("ok"), said)
+            judge = expect_in_time if said.startswith("SLOW") else expect
+            judge(said.startswith("ok"), said)
             return
         if shows == "mostly":
             missed(said.removeprefix("the trigger did not fire: ")[:200])

@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from rig import expect, missed, takes, wait
+from rig import also_speed, expect, expect_in_time, missed, takes, wait
 from rig.api import ADMIN, PATIENCE
 from rig.otlp import NOW, batch, field, request, span
 from rig.proxies import StoreProxy
@@ -111,6 +111,7 @@ def test_a_mistyped_store_list_in_an_upgrade_does_not_lock_out_the_right_one(rig
     expect(served == 8, f"with the right list, {served} of 8 teams are served")
 
 
+@also_speed
 @takes(20, cores=3)
 def test_flush_is_refused_in_time_while_the_second_store_is_down(rig):
     site = rig.site()
@@ -123,9 +124,11 @@ def test_flush_is_refused_in_time_while_the_second_store_is_down(rig):
         site.put(key, batch(1, 10))
     site.outage(True, store=1)
     reply = site.once("POST", "/v1/admin/flush", ADMIN, {}, timeout=150)
-    expect(reply.seconds <= 6, f"flush got {reply}")
+    expect(not reply.ok, f"flush got {reply}")
+    expect_in_time(reply.seconds <= 6, f"flush got {reply}")
 
 
+@also_speed
 @takes(15)
 @pytest.mark.parametrize(("part", "status"), [("/data/", 503), ("/data/", 403), ("/checkpoints/", 503)])
 def test_flush_is_refused_in_time_by_a_store_that_refuses_only_some_writes(rig, part, status):
@@ -136,7 +139,7 @@ def test_flush_is_refused_in_time_by_a_store_that_refuses_only_some_writes(rig, 
     proxy.rule = lambda method, target: (status, b"") if method == "PUT" and part in target else None
     reply = site.once("POST", "/v1/admin/flush", ADMIN, {}, timeout=150)
     assert not reply.ok
-    expect(reply.seconds <= 6, f"flush got {reply}")
+    expect_in_time(reply.seconds <= 6, f"flush got {reply}")
     proxy.rule = lambda *_: None
     site.flush()
 

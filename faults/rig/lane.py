@@ -17,6 +17,8 @@ class Lane:
     """Those of the clients and the stores."""
     format_2: str | None
     """A binary of the release that wrote format 2."""
+    judges_speed: bool | None
+    """Whether the test's verdict on speed counts. None if it is not marked as having one."""
 
     def environment(self) -> dict[str, str]:
         return {"FAULTS_LANE": json.dumps(asdict(self))}

@@ -1,8 +1,7 @@
 """Runs each fault test in a pytest process of its own, with its own ports, the longest first.
 
-Most tests wait more than they work, and share a quarter of the cores, or all if only they run. The timed ones, whose
-verdict depends on speed, get cores to themselves and the optimized binary, and are skipped on a machine with too few.
-When only those of `test_scripts.py` run, they share three quarters.
+Most tests wait more than they work, and share a quarter of the cores, or all if only they run. The others run apart,
+with cores to themselves and the optimized binary, and are skipped on a machine with too few.
 """
 
 import argparse
@@ -38,13 +37,14 @@ class Job:
     cores: int = 0
     load_cores: int = 1
     ports: int = PORTS
+    speed: str = "no"
     misses: int = 0
 
     @property
     def kind(self) -> str:
-        if self.test.startswith("test_scripts.py"):
-            return "scripts"
-        return "timed" if self.cores else "untimed"
+        if self.cores:
+            return "apart"
+        return "scripts" if self.test.startswith("test_scripts.py") else "shared"
 
 
 class Collector:
@@ -53,8 +53,10 @@ class Collector:
 
     def pytest_collection_finish(self, session: pytest.Session) -> None:
         for item in session.items:
-            takes = item.get_closest_marker("takes")
-            self.jobs.append(Job(item.nodeid, *takes.args, **takes.kwargs) if takes else Job(item.nodeid))
+            takes, speed = item.get_closest_marker("takes"), item.get_closest_marker("speed")
+            job = Job(item.nodeid, *takes.args, **takes.kwargs) if takes else Job(item.nodeid)
+            job.speed = speed.args[0] if speed else "no"
+            self.jobs.append(job)
 
 
 def collect(args: argparse.Namespace) -> list[Job]:
@@ -63,14 +65,15 @@ def collect(args: argparse.Namespace) -> list[Job]:
         code = pytest.main([str(FOLDER), "--co", "-k", args.k], [collector])
     if code:
         sys.exit(said.getvalue())
-    jobs = [job for job in collector.jobs if args.only in (None, job.kind)]
+    left_out = {"never": "only", "only": "no"}.get(args.speed)
+    jobs = [job for job in collector.jobs if (not args.only or job.kind in args.only) and job.speed != left_out]
     return sorted(jobs, key=lambda job: -job.seconds * max(job.cores, 1))
 
 
-def cores_of(process: int | None) -> set[int]:
+def cores_of(process: int) -> set[int]:
     """Where a process may run, until it has ended."""
     with contextlib.suppress(ProcessLookupError):
-        return os.sched_getaffinity(process) if process else set()
+        return os.sched_getaffinity(process)
     return set()
 
 
@@ -116,8 +119,8 @@ class Schedule:
         self.args, self.waiting = args, collect(args)
         self.running: list[Running] = []
         self.cores = sorted(os.sched_getaffinity(0))
-        quarters = {"untimed": 4, "scripts": 3}.get(args.only, 1)
-        self.shared = self.cores[: max(4, len(self.cores) * quarters // 4)]
+        is_mixed = any(job.cores for job in self.waiting)
+        self.shared = self.cores[: max(4, len(self.cores) // 4)] if is_mixed else self.cores
         self.tally: Counter[str] = Counter()
         self.failed: list[str] = []
         self.missed: list[str] = []
@@ -126,17 +129,18 @@ class Schedule:
         args, ports = self.args, {each.lane.port + n for each in self.running for n in range(0, each.job.ports, PORTS)}
         port = next(at for at in range(args.port, 1 << 16, PORTS) if ports.isdisjoint(range(at, at + job.ports, PORTS)))
         sharing = sum(not each.job.cores for each in self.running)
+        settings = args.format_2, None if job.speed == "no" else args.speed != "never"
         if not job.cores:
             has_room = sharing < (args.jobs or 2 * len(self.shared))
-            return Lane(args.binary, port, self.shared, self.shared, args.format_2) if has_room else None
+            return Lane(args.binary, port, self.shared, self.shared, *settings) if has_room else None
         taken = {core for each in self.running for core in each.lane.node_cores + each.lane.load_cores}
-        taken.update(cores_of(args.beside))
+        taken.update(*map(cores_of, args.beside))
         if any(not each.cores for each in self.waiting):
             taken.update(self.shared)
         own = [core for core in self.cores if core not in taken][: job.cores]
         if len(own) < job.cores:
             return None
-        return Lane(args.optimized or args.binary, port, own[: -job.load_cores], own[-job.load_cores :], args.format_2)
+        return Lane(args.optimized or args.binary, port, own[: -job.load_cores], own[-job.load_cores :], *settings)
 
     def note(self, job: Job, word: str, detail: str) -> None:
         self.tally[word] += 1
@@ -192,10 +196,24 @@ def main() -> int:
     parser.add_argument("-k", default="", help="only the tests that match, as for pytest")
     parser.add_argument(
         "--only",
-        choices=["scripts", "timed", "untimed"],
-        help="only the scripts, the other tests with cores of their own, or the rest",
+        nargs="+",
+        choices=["apart", "scripts", "shared"],
+        help="only the tests with cores of their own, the other scripts, or the rest",
     )
-    parser.add_argument("--beside", type=int, metavar="PID", help="timed tests keep off its cores while it lives")
+    parser.add_argument(
+        "--speed",
+        choices=["also", "never", "only"],
+        default="also",
+        help="`never` judges no speed, and leaves out the tests of nothing else; `only` runs just the tests that judge it",
+    )
+    parser.add_argument(
+        "--beside",
+        type=int,
+        nargs="*",
+        default=[],
+        metavar="PID",
+        help="tests that run apart keep off these processes' cores while they live",
+    )
     parser.add_argument("--jobs", type=int, help="how many tests share cores at a time (two for each core)")
     parser.add_argument("--port", type=int, default=12000, help=f"each running test takes {PORTS} or more from here on")
     parser.add_argument(

@@ -1,6 +1,6 @@
 """Said to be fixed (bug 495): a second URL that answers reads and takes no writes does not stop `accept-loss`.
 
-Goes wrong: it still does if one of two remaining nodes runs release 0.3.0 (LAST_RELEASE).
+Goes wrong: it still does if one of two remaining nodes runs release 0.3.0 (FORMAT_5).
 
 CONTROL=1 starts both with this release.
 """
@@ -13,7 +13,7 @@ from rigs.base import CONTROL, E, untested, verdict
 refused = []
 
 with Lab() as lab:
-    store, old = Store(lab), E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+    store, old = Store(lab), E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
     proxy = Proxy(lab, store.port, lambda method, *_: method in refused and s3_error(403, "QuotaExceeded"))
     c = Nodes(lab, f"{store.url}/first,{proxy.url}/second", 5, bin=old, flags=["--ledger-groups", 1])
     c.put(c.team("a"), plain(0, 20))

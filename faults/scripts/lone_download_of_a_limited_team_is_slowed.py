@@ -25,5 +25,7 @@ with Teams() as c:
     if used < 70:
         untested(f"the read took only {used} ms of CPU")
 verdict(
-    st != 200 or took > 20, f"the only read got {st} and {len(body or '')} bytes in {took:.1f} s, for {used} ms of CPU"
+    st != 200,
+    f"the only read got {st} and {len(body or '')} bytes in {took:.1f} s, for {used} ms of CPU",
+    slow=took > 20,
 )

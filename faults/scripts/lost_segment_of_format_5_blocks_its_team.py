@@ -1,6 +1,6 @@
 """Promised (docs/promises.md): a request gets a 503 only without data that it needs, and annotations expire as spans do.
 
-Release 0.3.0 (LAST_RELEASE) seals some annotations. Their segment is lost, the cluster is upgraded, and they all expire.
+Release 0.3.0 (FORMAT_5) seals some annotations. Their segment is lost, the cluster is upgraded, and they all expire.
 
 Went wrong: the list of annotations is still refused.
 
@@ -26,7 +26,7 @@ def annotate_and_lose():
 
 
 with Lab() as lab:
-    store, old = Store(lab), E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+    store, old = Store(lab), E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
     c = Nodes(lab, store.url + "/live", 1, bin=old, flags=["--ledger-groups", 1])
     key = c.team("a")
     CONTROL or annotate_and_lose()

@@ -16,7 +16,7 @@ from rigs.base import CONTROL, PORT, E, untested, verdict
 from rigs.members import Site
 
 c, lost = Site(3), threading.Event()
-new, c.bin = c.bin, E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+new, c.bin = c.bin, E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
 
 
 def pipe(x, y):

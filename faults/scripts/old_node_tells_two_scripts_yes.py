@@ -1,6 +1,6 @@
 """Promised (docs/changing.md): `may-stop` is safe for several operators and scripts at once.
 
-Two nodes of three are upgraded. Two scripts ask the third, of release 0.3.0 (LAST_RELEASE), whether node 0 may stop.
+Two nodes of three are upgraded. Two scripts ask the third, of release 0.3.0 (FORMAT_5), whether node 0 may stop.
 
 Goes wrong: both get a yes, so the slower may stop it again after the faster has gone on to the next node.
 
@@ -11,7 +11,7 @@ from rigs.base import CONTROL, E, untested, verdict
 from rigs.members import Site
 
 c = Site(3)
-new, c.bin = c.bin, E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+new, c.bin = c.bin, E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
 with c:
     c.bin = new
     c.stop(0, 1)

@@ -1,6 +1,6 @@
 """Promised (docs/cli.md): `import --keep since-restore` keeps what was sent since the last `accept-loss`.
 
-A cluster of format 5, founded by release 0.3.0 (LAST_RELEASE), keeps its ledger and one holder of an unsealed span.
+A cluster of format 5, founded by release 0.3.0 (FORMAT_5), keeps its ledger and one holder of an unsealed span.
 After `accept-loss` a client sends that span again as it is, and the rescue then brings another version of it.
 
 Goes wrong: that older write replaces the client's.
@@ -12,13 +12,13 @@ import time
 from pathlib import Path
 
 from rigs.base import request, untested, verdict
-from rigs.formats import last_release
+from rigs.formats import format_5
 from rigs.recovery import CONTROL, HOLDING, VOTING, Site, version
 
 flags = ["--ledger-groups", 1, "--replicas", 3, "--seal-after", "10min"]
 c = Site(4, 1, own=lambda i: HOLDING if i else VOTING, flags=flags)
 new = c.bin
-c.bin = new if CONTROL else last_release()
+c.bin = new if CONTROL else format_5()
 with c:
     key = c.team("a")
     time.sleep(3)

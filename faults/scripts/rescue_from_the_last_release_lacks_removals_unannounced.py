@@ -1,5 +1,5 @@
 """Promised (docs/recovery.md): the rescue "moves every span, annotation and removal of one that only the old nodes hold".
-Release 0.3.0 (LAST_RELEASE) lists no removals, so its nodes must first be started with this one.
+Release 0.3.0 (FORMAT_5) lists no removals, so its nodes must first be started with this one.
 
 Goes wrong: `export --unsealed` does not say so, or still lacks the removal afterwards.
 """
@@ -19,7 +19,7 @@ def export():
 
 
 with Lab() as lab:
-    bucket, old = Store(lab).url + "/live", E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+    bucket, old = Store(lab).url + "/live", E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
     c = Nodes(lab, bucket, 1, bin=old, flags=["--ledger-groups", 1, "--seal-after", "10min"])
     key = c.team("a")
     annotate(1)

@@ -2,7 +2,7 @@
 
 The sample is a bucket in which release 0.2.0 saved a span that starts after 2262 and has the end of annotations, beside
 an ordinary one, in two teams. Release 0.3.0 sealed them, in team b with annotations, some of them replaced or removed.
-It is restored and raised. With `write_sample` as its second argument, and those releases in FORMAT_4 and LAST_RELEASE,
+It is restored and raised. With `write_sample` as its second argument, and those releases in FORMAT_4 and FORMAT_5,
 this makes the sample.
 
 Went wrong: no search finds the odd span.
@@ -26,7 +26,7 @@ def write_sample():
         c.put(key, [span(7, 1, {"text": "hello"}, start=2**64 - 1, end=END), span(7, 2, {"text": "hello"})])
         assert c.count(key, "hello") == 2
     c.stop()
-    c.bin = E("LAST_RELEASE")
+    c.bin = E("FORMAT_5")
     c.start()
     assert c.ready()
     for values in [{"n": 1, "kept": "yes", "removed": True}, {"n": 2, "removed": None}]:

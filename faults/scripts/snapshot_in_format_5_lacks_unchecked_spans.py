@@ -1,6 +1,6 @@
 """Promised (docs/promises.md): a search finds every span that was acknowledged before its snapshot.
 
-In a cluster of format 5, founded by release 0.3.0 (LAST_RELEASE), a span waits in the lost and found for a missing
+In a cluster of format 5, founded by release 0.3.0 (FORMAT_5), a span waits in the lost and found for a missing
 segment. A search of other times gives a snapshot. The segment is put back, and the span is saved.
 
 Goes wrong: a search `at` that snapshot gets a 200 without it.
@@ -17,7 +17,7 @@ from rigs.base import NOW, E, untested, verdict
 from rigs.recovery import CONTROL, SECOND, Site, version
 
 c = Site(1, 1, flags=["--ledger-groups", 1, "--memory-cache", 0, "--seal-after", "60s"])
-new, old = c.bin, E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+new, old = c.bin, E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
 c.bin = new if CONTROL else old
 with c:
     key, early = c.team("a"), NOW - 86400 * SECOND

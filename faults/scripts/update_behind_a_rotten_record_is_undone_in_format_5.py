@@ -1,6 +1,6 @@
 """Promised (docs/recovery.md): `accept-loss` keeps the unsealed spans that a remaining node holds.
 
-A cluster of format 5, founded by release 0.3.0 (LAST_RELEASE), keeps its ledger's majority and one holder. There one
+A cluster of format 5, founded by release 0.3.0 (FORMAT_5), keeps its ledger's majority and one holder. There one
 record is rotten, and an acknowledged update lies behind it.
 
 Goes wrong: the update is only listed, and the old version stands.
@@ -17,7 +17,7 @@ from rigs.recovery import CONTROL, HOLDING, VOTING, Site, version
 
 flags = ["--ledger-groups", 1, "--replicas", 3, "--seal-after", "10min"]
 c = Site(6, 3, own=lambda i: VOTING if i < 3 else HOLDING, flags=flags)
-new, old = c.bin, E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+new, old = c.bin, E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
 c.bin = new if CONTROL else old
 with c:
     key, rotten = c.team("a"), random.getrandbits(128)

@@ -325,9 +325,9 @@ def trace(c, key, id, method="GET"):
     return call(c.port(), method, "/v1/traces/%032x" % id, key, headers={"Accept": "application/x-protobuf"})
 
 
-def verdict(bad, figure):
-    print(("FAULT: " if bad else "ok: ") + figure)
-    sys.exit(int(bool(bad)))
+def verdict(bad, figure, slow=False):
+    print(("FAULT: " if bad else "SLOW: " if slow else "ok: ") + figure)
+    sys.exit(int(bool(bad or slow)))
 
 
 CONTROL = bool(E("CONTROL"))

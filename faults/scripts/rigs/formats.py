@@ -1,4 +1,4 @@
-"""For scripts about what goes wrong only before format 6. LAST_RELEASE names a binary of 0.3.0."""
+"""For scripts about what goes wrong only before format 6. FORMAT_5 names a binary of 0.3.0."""
 
 import signal
 
@@ -6,13 +6,13 @@ from rigs.backups import BIN, Nodes
 from rigs.base import CONTROL, E, untested
 
 
-def last_release():
-    return E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.3.0")
+def format_5():
+    return E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
 
 
 def in_format_5(lab, bucket, flags=()):
     """One node of this build, in a cluster of one ledger group that 0.3.0 founded. CONTROL=1 raises its format."""
-    c = Nodes(lab, bucket, 1, bin=last_release(), flags=["--ledger-groups", 1, *flags])
+    c = Nodes(lab, bucket, 1, bin=format_5(), flags=["--ledger-groups", 1, *flags])
     c.stop(how=signal.SIGTERM)
     c.bin = BIN
     c.start()
