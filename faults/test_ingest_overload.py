@@ -5,7 +5,7 @@ import math
 import os
 import time
 
-from rig import background, bug, expect, now, only_speed, side_by_side, sleep_until, takes
+from rig import also_speed, background, bug, expect, expect_in_time, now, only_speed, side_by_side, sleep_until, takes
 from rig.client import raw_post
 from rig.load import Fleet, flood
 from rig.otlp import prose, request, span
@@ -167,6 +167,7 @@ def test_a_node_that_begins_to_starve_delays_writes_no_more_than_a_dead_one(rig)
     expect(slow <= 1.2 * dead, f"the p99 was {1000 * slow:.0f} ms, and {1000 * dead:.0f} ms with the node dead")
 
 
+@also_speed
 @takes(30)
 def test_many_clients_can_update_one_span_with_equal_end_times(rig):
     site = rig.cluster()
@@ -178,4 +179,5 @@ def test_many_clients_can_update_one_span_with_equal_end_times(rig):
             refused.extend([] if reply.ok else [reply])
 
     side_by_side(32, client)
-    expect(not refused, f"{len(refused)} writes were refused: {refused[:3]}")
+    expect(all(reply.status == 503 for reply in refused), f"the refusals were {[reply.status for reply in refused]}")
+    expect_in_time(not refused, f"{len(refused)} writes were refused: {refused[:3]}")

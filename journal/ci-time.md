@@ -1,4 +1,70 @@
-# CI's steps run side by side
+# A landing judges no speed, and its steps run side by side
+
+**Problem.** At release 0.4.0 `.ci/run` took 25 to 27 minutes on 32 cores, and refused two of five changes by chance. About 60 of its tests needed cores of their own, and many of those compared times.
+If each fails once in 100 runs, 45% of runs fail. They also needed a quiet machine, so they ran last, on half of the cores, for 11 minutes. The goal is 15 minutes, with no verdict on speed and no other check lost.
+
+## Which tests judge speed
+
+A verdict judges speed if it compares a time or a rate, or counts the refusals of a load that fills the CPU. Each test with cores of its own was read, as were all comparisons of times in the other tests.
+
+| Tests | In a landing | Only in `.ci/run speed` |
+|---|---|---|
+| Nine floods, the steady writer, the crowd, and four scripts of promise 6 | | All |
+| Ingest beside merges, after a freeze, beside large requests and on starved nodes (seven) | | All |
+| The forecast of a count, the CPU time of a count that starts again, and the rescue that crawls | | All |
+| A burst of tables, and one that fills the link | Each answer is right | All are answered within 30 s |
+| Rebuilding giant tails | No count is stale, and the peak is within 1 GiB | No quiet team waits over 3 s |
+| Two giant rewrites | The text leaves the bucket, with up to 240 s more | It does so within 70 and 75 s |
+| Five refused flushes, and a count on a store that fails | They are refused | They are refused within 6 and 5 s |
+| Many updates of one span | Each gets a 200 or a 503 | None gets a 503 |
+| A limited team's lone download | It gets a 200 | It takes at most 20 s |
+| `limits` and `reservations` | Answers, memory, and the number of steps | The CPU time of the longest step |
+| The history check | Every other rule | The rule `Timely` |
+| The page's marks, and its seventh tab | What is shown | How long that takes |
+
+The other tests with cores of their own judge memory, whole answers, leaked places, or refusals under a light load. They block as before, in the step `apart`.
+
+**A landing is not free of clocks.** Real nodes have deadlines, and tests give up on what never happens. A machine that stalls for seconds can still fail one.
+
+## Where the time is saved
+
+| Change | What it saves |
+|---|---|
+| The tests of speed are left out | The 11 minutes in which most cores had to be idle |
+| The scripts and `apart` run beside the other tests | They ran last. The table overstates the scripts: 73 of them took 169 s and 550 CPU-seconds, twelve at a time on four busy cores |
+| The fault tests that share cores run 21 at a time on twelve, in place of 16 on eight | They wait 8,600 s in all, so about 7 minutes in place of 9 |
+| Steps that fill gaps lower the priority of their session | See the wrong guess below |
+| The simulation's scenarios and the index's tests fill gaps too | The tests with real clocks need 12 cores in place of 20 |
+| Experiments are not linted, and neither the examples nor the optimized rig are built | Not measured, but the rig's program alone took over 500 CPU-seconds |
+| Earlier releases are built side by side, and their programs are kept | Three builds in every run but a machine's first |
+
+Two options were turned down. An optimized build without LTO would save about 50 s of one chain, but `.ci/run speed` would need another build, and no landing would try the program that is released.
+One build for everything, with the profile `quick`, would save that build, but all the tests' triggers were tuned on the present two.
+
+**Wrong guess.** The seeds ran in Linux's idle class, so I took them to disturb nothing. But this kernel shares a core among sessions first, and each fault test is a session.
+A loop in the idle class got 0.8 s of 2 beside an ordinary one in another session. Each step now sets its session's niceness as well.
+
+## Where each step runs
+
+| Step | What it runs | Where, on 32 cores |
+|---|---|---|
+| `tools`, `build`, `release` | Installs Chromium and the other tools; builds the tests, and the optimized programs | Any core |
+| `previous`, `lint` | Builds three earlier commits; rustfmt and clippy | Any core, at low priority |
+| `simulation`, `index`, `throttling` | The scenarios and 300 seeds; the index's tests and the odd spans; a throttled store under 30 and 100 nodes | Any core, at low priority |
+| `faults`, `scripts` | The fault tests and [the scripts of bugs](open-bugs-in-ci.md) that mostly wait | Twelve cores |
+| `tests`, `page`, `interop`, `deploy` | The other Rust tests, with their programs side by side; the page in Chromium; other people's programs; packaging | Twelve others |
+| `upgrade`, `earlier` | The upgrade from 0.4.0; that from 0.3.0, and two tests of format 2 | The same twelve |
+| `apart` | The fault tests with cores of their own | The last eight, and the others once their steps have ended |
+
+`.ci/run speed` names five more. They begin once any of those above have ended.
+
+| Step | What it runs | Where |
+|---|---|---|
+| `timed` | The fault tests of speed that have cores of their own | 18 cores |
+| `erasure`, then `promptness` | The two giant rewrites; the other fault tests of speed, and the history check | Eight |
+| `slices`, then `marking` | `limits` and `reservations`; the page's tests of speed | Four |
+
+## Before: from 39 minutes to 25
 
 **Problem.** `.ci/run` took 39 minutes on 32 cores, one step after another. The goal is under 20, with no check lost and no new chance failures.
 Its filter for 300 seeds also missed the simulation that archives deleted ids.
@@ -50,21 +116,6 @@ now waits for its record, so its revision is older when it arrives. `import` now
 
 **With the scheduler and columns** a cold run took 24:47, with other builds beside parts of it: 7:01 to build, 5:55 for the steps that follow, 8:35 for the timed tests and 3:16 for `erasure`. That rewrite now takes under half as long, so its test could rejoin the others.
 
-## Where each step runs
-
-| Step | What it runs | Where, side by side |
-|---|---|---|
-| `tools`, `build` | Installs Chromium and the other tools; builds the tests | Any core |
-| `lint`, `release` | rustfmt and clippy, on the experiments too; the optimized build | Any core, at low priority |
-| `seeds`, `throttling` | The simulation's seeds up to 300; a throttled store under 30 and 100 nodes, and a full link under 30 | Any core, at low priority |
-| `tests` | `cargo test --workspace`, with the packages side by side | Five eighths of the cores |
-| `faults` | The fault tests that mostly wait | A quarter |
-| `page`, `interop` | The page's checks and its tests in Chromium; `interop/run`, ruff and mypy | A sixteenth each |
-| `deploy` | `deploy/check/run` | After `interop`, on its cores |
-| `timed` | The fault tests whose verdict depends on speed | Once all of the above but `faults` have ended, each on cores of its own, within half of a machine of 32 or more |
-| `limits`, `erasure` | The odd spans, and the rewrite of a large segment on a small node. Both take too long on a busy machine | Beside `timed`, on a quarter of 32 cores or more. Otherwise last |
-| `scripts` | [The scripts of open bugs](open-bugs-in-ci.md) | After all others, on every core |
-
-**At the release** a cold run takes 22 minutes on 32 Xeon cores: 7:09 to build, 6:24 for the steps that follow, and 8:41 for the timed tests. [Halving the compiler's front end](build-time.md) took over a minute off the build, and
+**At release 0.3.0** a cold run takes 22 minutes on 32 Xeon cores: 7:09 to build, 6:24 for the steps that follow, and 8:41 for the timed tests. [Halving the compiler's front end](build-time.md) took over a minute off the build, and
 the timed tests grew by nearly as much. The first 13.5 minutes use three quarters of all the cores' time. What is left is the timed tests' half of the machine, which their limits need.
 In those runs `erasure` and `limits` were beside the timed tests. After [a timed test failed](write-backlog.md#the-freezes-test-has-little-margin) they follow them again, which should add three minutes. It is not shown that they were the cause.

@@ -55,6 +55,9 @@ pub struct Options {
     /// Seeds the requests and the faults. Their timing is still the machine's.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Print late refusals, but don't fail for them. It is for a busy machine, whose lags can't all be measured.
+    #[arg(long)]
+    pub excuse_late_refusals: bool,
     /// Save the record in this file.
     #[arg(long)]
     pub out: Option<PathBuf>,
@@ -71,7 +74,8 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let mut judge = |history: &History| {
         let check::Verdict { violations: found, unjudged } = block_in_place(|| check::check(history));
         report::print_violations(history, &found);
-        violations += found.len();
+        let is_excused = |promise| options.excuse_late_refusals && promise == check::Promise::Timely;
+        violations += found.iter().filter(|violation| !is_excused(violation.promise)).count();
         report.add(history, unjudged);
         if history.faults.is_empty() {
             report::print_gaps(history);

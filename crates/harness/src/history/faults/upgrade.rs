@@ -15,10 +15,11 @@ struct Release {
 }
 
 impl Saboteur<'_> {
+    /// It takes the nodes to the next release, back, and on again, and raises the format if that release has a later one.
     /// It ends with every node killed, so that they start from what they have stored. A second time, that is all it does.
     pub(super) async fn upgrade(&mut self, nodes: &[usize]) -> anyhow::Result<()> {
         if !std::mem::replace(&mut self.has_upgraded, true) {
-            let format = self.format().await? + 1;
+            let format = self.status().await?["format"].as_u64().context("the status has no format")? + 1;
             let this = &Release { program: self.stage.cluster.program(0)?.clone(), plays: None };
             let next = &match self.next_release {
                 Some(program) => Release { program: program.into(), plays: None },
@@ -27,10 +28,12 @@ impl Saboteur<'_> {
             let (most, rest) = nodes.split_at(nodes.len() / 2 + 1);
             self.replace(nodes, next).await?;
             self.stage.cluster.flush().await?;
+            let has_later_format = next.plays.is_some() || self.latest_format().await? >= format;
+            println!("the next release has {} format", if has_later_format { "a later" } else { "the same" });
             self.replace(nodes, this).await?;
             self.replace(most, next).await?;
             self.crash(rest, Kind::Kill).await?;
-            if !rest.is_empty() {
+            if has_later_format && !rest.is_empty() {
                 let early = self.raise(format).await;
                 let cause = format!("unknown to {} of the nodes", rest.len());
                 let is_refused =
@@ -40,7 +43,9 @@ impl Saboteur<'_> {
             self.stage.recover().await?;
             self.replace(rest, next).await?;
             self.crash(rest, Kind::Kill).await?;
-            self.raise(format).await?;
+            if has_later_format {
+                self.raise(format).await?;
+            }
             self.rest(1_000, 2_000).await;
             self.stage.recover().await?;
             self.stage.cluster.flush().await?;
@@ -62,10 +67,16 @@ impl Saboteur<'_> {
         Ok(())
     }
 
-    async fn format(&self) -> anyhow::Result<u64> {
+    async fn status(&self) -> Result<Value, Failure> {
         let cluster = &self.stage.cluster;
-        let status: Value = cluster.client.json(&Call::get("/v1/admin/status", cluster.admin_token())).await?;
-        status["format"].as_u64().context("the status has no format")
+        cluster.client.json(&Call::get("/v1/admin/status", cluster.admin_token())).await
+    }
+
+    /// The latest that any node knows.
+    async fn latest_format(&self) -> anyhow::Result<u64> {
+        let status = self.status().await?;
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        nodes.filter_map(|node| node["latest_format"].as_u64()).max().context("no node tells its latest format")
     }
 
     async fn raise(&self, format: u64) -> Result<Value, Failure> {
