@@ -16,7 +16,7 @@ use tidewrack_harness::cluster::store;
 use tidewrack_harness::commands::fleet::PERIOD;
 use tidewrack_harness::queries::Ask;
 use tidewrack_harness::volley::Shot;
-use tokio::task::{JoinSet, block_in_place, spawn_blocking};
+use tokio::task::{JoinHandle, JoinSet, block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::bursts::{self, Fired};
@@ -27,7 +27,7 @@ use super::members::{Members, Phase};
 use super::options::{Job, Port, Role, SECOND};
 use super::store::ALIASES_END;
 use super::{load, table};
-use crate::answers::Answers;
+use crate::answers::{Answers, Peeled};
 use crate::bucket::{self, Rig};
 use crate::layout::Layout;
 
@@ -75,6 +75,9 @@ struct Conductor {
     job: Arc<Job>,
     members: Arc<Members>,
     record: Record,
+    history: Arc<Option<History>>,
+    /// The check of the answers' part from aliases, which runs beside the final count.
+    peeling: Option<JoinHandle<(Vec<Shot>, Vec<Peeled>)>>,
     /// When the last phase ended.
     mark: u64,
     tasks: JoinSet<()>,
@@ -84,8 +87,8 @@ struct Conductor {
 pub async fn run(job: &Arc<Job>) -> anyhow::Result<()> {
     let (mut tasks, mark) = (JoinSet::new(), job.now());
     let (members, listener) = Members::start(job, &mut tasks).await?;
-    let mut conductor =
-        Conductor { job: job.clone(), members: members.clone(), record: Record::default(), mark, tasks };
+    let (record, history, peeling) = Default::default();
+    let mut conductor = Conductor { job: job.clone(), members: members.clone(), record, history, peeling, mark, tasks };
     for name in ["table.md", "searches.jsonl.gz"] {
         _ = std::fs::remove_file(job.options.out.join(name));
     }
@@ -97,7 +100,9 @@ pub async fn run(job: &Arc<Job>) -> anyhow::Result<()> {
             lost = members.lose_store() => Err(lost),
         }
     };
-    let failure = outcome.await.err().map(|error| format!("{error:#}"));
+    let outcome = outcome.await.inspect_err(|_| conductor.end_phase("the phase that was broken off", Vec::new()));
+    // Answers that came before a failure are checked too, as far as they can be.
+    let failure = outcome.and(conductor.check().await).err().map(|error| format!("{error:#}"));
     conductor.record.problems.extend(failure.as_ref().map(|why| format!("The run was broken off: {why}")));
     let written = conductor.write();
     members.dismiss(failure.clone());
@@ -153,6 +158,7 @@ impl Conductor {
         let job = self.job.clone();
         let (history, backup) = block_in_place(|| self.open_rig())?.unzip();
         let history = Arc::new(history);
+        self.history = history.clone();
         // With the rig's own seed, the spans on top would have the ids of aliases.
         let seed = Option::as_ref(&history).map_or(1, |history| history.rig.originals.model.seed + 1);
         let has_nodes = !job.options.nodes.is_empty();
@@ -197,16 +203,18 @@ impl Conductor {
         self.record.warm = Some(next);
         self.search(&cluster, (&teams, &asks), next).await?;
 
+        self.peeling = Some(self.peel());
+        self.count().await;
+        Ok(())
+    }
+
+    fn peel(&self) -> JoinHandle<(Vec<Shot>, Vec<Peeled>)> {
         let shots = Vec::from_iter(self.record.bursts.iter().flat_map(|burst| burst.shots.iter().cloned()));
-        let peeling = spawn_blocking(move || match &*history {
+        let history = self.history.clone();
+        spawn_blocking(move || match &*history {
             Some(History { rig, layouts, answers: Some(answers) }) => answers.peel((&rig.originals, layouts), &shots),
             _ => shots.into_iter().map(|shot| (shot, (0, None))).unzip(),
-        });
-        self.count().await;
-        self.members.cue_all(&Cue::Stop);
-        let (on_top, peeled) = peeling.await?;
-        self.check(&on_top, peeled).await;
-        Ok(())
+        })
     }
 
     fn open_rig(&mut self) -> anyhow::Result<Option<(History, MadeUp)>> {
@@ -366,8 +374,13 @@ impl Conductor {
         self.end_phase("the final count", finished);
     }
 
-    /// Judges the answers, of which the part from aliases has been peeled off.
-    async fn check(&mut self, on_top: &[Shot], peeled: Vec<(u64, Option<String>)>) {
+    /// Stops the nodes, and judges the answers.
+    async fn check(&mut self) -> anyhow::Result<()> {
+        if self.record.bursts.is_empty() {
+            return Ok(());
+        }
+        self.members.cue_all(&Cue::Stop);
+        let (on_top, peeled) = self.peeling.take().unwrap_or_else(|| self.peel()).await?;
         let mut lanes = Vec::new();
         for member in self.members.lock().iter_mut() {
             let (error, own) = (member.clock_error.unwrap_or(SECOND), member.account.iter_mut());
@@ -391,6 +404,7 @@ impl Conductor {
             }
         }
         self.end_phase("checking the answers", Vec::new());
+        Ok(())
     }
 }
 
