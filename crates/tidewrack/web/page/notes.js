@@ -1,7 +1,7 @@
 /** A trace's annotations. */
 
 import { annotationsOf } from "./api.js";
-import { attempt, button, clip, div, instant, make, paged, span } from "./dom.js";
+import { attempt, button, clip, div, failure, instant, make, paged, span } from "./dom.js";
 import { noteForm } from "./note-form.js";
 import { quoted } from "./query.js";
 import { changes, repeat } from "./repeat.js";
@@ -21,26 +21,26 @@ const REST = 3000;
  * @param {AbortSignal} signal
  */
 export function annotations({ trace: trace_id, team }, spans, onChange, signal) {
-  const [list, failure, isNew] = [div(""), div(""), changes()];
+  const [list, refusal, isNew] = [div(""), div(""), changes()];
   let [asked, drawn] = [0, 0];
   /** @param {AbortSignal} signal */
   const load = async (signal) => {
     const own = ++asked;
-    const all = await annotationsOf(trace_id, team, signal);
-    if (own < drawn) return;
-    if (isNew(all)) {
-      list.replaceChildren(paged(all, 20, line));
+    const all = await annotationsOf(trace_id, team, signal).catch((/** @type {Error} */ error) => error);
+    if (own < drawn || signal.aborted) return;
+    if (isNew(all instanceof Error ? all.message : all)) {
+      list.replaceChildren(all instanceof Error ? failure(all) : paged(all, 20, line));
       if (drawn) onChange();
     }
     drawn = own;
   };
   /** @param {() => {annotation: Annotation, replaces: Annotation[], draft?: import("./unsaved.js").Draft}} read */
   const change = (read) =>
-    attempt(failure, signal, async () => {
-      failure.replaceChildren();
+    attempt(refusal, signal, async () => {
+      refusal.replaceChildren();
       const { draft, ...own } = read();
       await save({ trace_id, team, ...own }, signal, draft).catch((error) => {
-        failure.scrollIntoView({ block: "nearest" });
+        refusal.scrollIntoView({ block: "nearest" });
         throw error;
       });
     });
@@ -70,11 +70,11 @@ export function annotations({ trace: trace_id, team }, spans, onChange, signal) 
     if (detail.trace_id !== trace_id) return;
     if (detail.isDone) form.close();
     if (document.activeElement === document.body || list.contains(document.activeElement)) open.focus();
-    attempt(failure, signal, () => load(signal));
+    load(signal);
   };
   saves.addEventListener("settled", onSettled, { signal });
   const open = button("Annotate", () => form.open(list));
   // The waterfall says what is wrong with an id.
-  if (/^[0-9a-f]{32}$/i.test(trace_id)) attempt(failure, signal, () => repeat(list, REST, signal, load));
-  return { open, list: div("notes", failure, drafts.has(trace_id) && form.element, list) };
+  if (/^[0-9a-f]{32}$/i.test(trace_id)) repeat(list, REST, signal, load);
+  return { open, list: div("notes", refusal, drafts.has(trace_id) && form.element, list) };
 }

@@ -241,3 +241,14 @@ pageTest("a new annotation of the same name does not erase a comment unasked", a
   await lists(page, ["verdict = worse"]);
   assert.match(await list(14), /"worse","comment":"It paid twice"/);
 });
+
+pageTest("a list that can't be read says so in its place, and comes back", async (page, open) => {
+  await demo.annotate({ trace_id: hex(15, 32), name: "z", value: 1 });
+  await openNew(open, 15);
+  await lists(page, ["z = 1"]);
+  await page.route("**/traces/*/annotations", (route) => route.fulfill({ status: 500, body: "" }));
+  await page.locator(".notes .error").waitFor();
+  await lists(page, []);
+  await page.unroute("**/traces/*/annotations");
+  await lists(page, ["z = 1"]);
+});
