@@ -506,6 +506,6 @@ impl Owners {
     }
 
     fn unsure(&self) -> usize {
-        self.maybe.count_outside(&self.sure)
+        if self.maybe.is_empty() { 0 } else { self.maybe.count_outside(&self.sure) }
     }
 }

@@ -152,9 +152,13 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
             walk.through(findings, possible).await?;
             continue;
         }
+        if rest.is_empty() {
+            walk.through(findings, possible).await?;
+            break;
+        }
         let (count, missing) = (possible.count() as u64, walk.missing() as u64);
         // A wave that cannot be the last is not worth the rounds of settling it. The next one covers its rows again.
-        if count >= missing || rest.is_empty() {
+        if count >= missing {
             walk.through(findings, possible).await?;
             scope = rest;
         }

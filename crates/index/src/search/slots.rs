@@ -195,6 +195,10 @@ impl Slots {
         owners.each_in(rows..u32::MAX, |owner| _ = self.origins.insert(owner - rows));
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.origins.is_empty()
+    }
+
     pub fn keep(&mut self, other: &Slots) {
         self.rows.keep(|word| other.rows.word(word));
         self.origins.keep(&other.origins);

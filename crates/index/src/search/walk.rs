@@ -151,13 +151,14 @@ impl<'a, R: Reader> Walk<'a, R> {
             self.claim.cover(self.tally.memory())?;
             pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
         }
-        self.untaken += rows_left.count();
+        self.untaken += if rows_left.all.is_empty() { 0 } else { rows_left.count() };
         Ok(())
     }
 
     /// Rules unsure rows out together, if at least `worth.start` are left. No more than `worth.end` would be settled.
     async fn narrow(&self, findings: &mut Findings<'a, R::Io>, left: &mut Possible, worth: Range<usize>) -> Result<()> {
-        let stake = if worth.is_empty() { 0 } else { (left.count() - left.sure_count()).min(worth.end) };
+        let is_in_vain = worth.is_empty() || self.plan.phrases().all(|(_, phrase)| phrase.is_one_window());
+        let stake = if is_in_vain { 0 } else { (left.count() - left.sure_count()).min(worth.end) };
         if stake > worth.start {
             Box::pin(findings.narrow(self.reader, (self.plan, self.gate), &left.all, stake)).await?;
             let possible = findings.possible(self.plan).await;

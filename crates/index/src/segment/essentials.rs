@@ -46,7 +46,7 @@ impl Essentials {
     pub fn tables(&self, opening: &Bytes) -> Result<Vec<Range<u64>>> {
         let footer = opening.slice(opening.len().saturating_sub(self.footer as usize)..);
         let (footer, before) = (Footer::read(footer, self.object.len)?, self.opening().start);
-        let mut ranges = if footer.is_led_by_map() {
+        let mut ranges = if footer.is_led_by_map {
             BESIDE_MAP.into_iter().map(|table| footer.index(table).extent()).collect()
         } else {
             Vec::from_iter(Some(self.object.len.saturating_sub(self.most)..before))
@@ -60,17 +60,11 @@ impl Essentials {
 const BESIDE_MAP: [Table; 4] = [Table::RowMap, Table::RowOrigins, Table::Fields, Table::Labels];
 
 impl Footer {
-    /// Whether the row map is held in place of the holders. Distinct short values can make it the longer of the two.
-    pub(super) fn is_led_by_map(&self) -> bool {
-        let [map, holders] = [Table::RowMap, Table::Holders].map(|table| self.index(table).extent());
-        !map.is_empty() && map.end - map.start <= holders.end - holders.start
-    }
-
     /// Whether a table is among the [`Essentials`].
     pub(super) fn is_essential(&self, table: Table) -> bool {
         match table {
-            Table::RowMap => self.is_led_by_map(),
-            Table::Holders | Table::Traces => !self.is_led_by_map(),
+            Table::RowMap => self.is_led_by_map,
+            Table::Holders | Table::Traces => !self.is_led_by_map,
             _ => BESIDE_MAP.contains(&table),
         }
     }

@@ -118,6 +118,8 @@ pub(crate) struct Footer {
     /// As [`super::replaced`] stores them, from format 3 on.
     pub(super) replaced: Option<Bytes>,
     pub(super) grams: Option<Grams>,
+    /// Whether the row map is held in place of the holders. Distinct short values can make it the longer of the two.
+    pub(super) is_led_by_map: bool,
     object_len: u64,
 }
 
@@ -145,16 +147,11 @@ impl Footer {
         if !rest.is_empty() {
             return Err(corrupt("a footer is too long"));
         }
-        Ok(Footer {
-            bytes,
-            version,
-            origins,
-            tables,
-            term_keys: keys_end - keys_len..keys_end,
-            replaced,
-            grams,
-            object_len,
-        })
+        let term_keys = keys_end - keys_len..keys_end;
+        let footer =
+            Footer { bytes, version, origins, tables, term_keys, replaced, grams, is_led_by_map: false, object_len };
+        let [map, holders] = [Table::RowMap, Table::Holders].map(|table| footer.index(table).extent());
+        Ok(Footer { is_led_by_map: !map.is_empty() && map.end - map.start <= holders.end - holders.start, ..footer })
     }
 
     #[inline]
@@ -211,6 +208,12 @@ impl Index<'_> {
     #[inline]
     pub fn second_extra(&self, block: u32) -> u64 {
         self.grid.get(self.bytes, block, 3)
+    }
+
+    /// Calls `each` with every block and its second extra. That is several times quicker than asking for each.
+    #[inline]
+    pub fn each_second_extra(&self, each: impl FnMut(u32, u64)) {
+        self.grid.each(self.bytes, 3, each);
     }
 
     /// The length of a compressed block's content.

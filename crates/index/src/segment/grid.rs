@@ -106,6 +106,18 @@ impl<const N: usize> Grid<N> {
         Ok(())
     }
 
+    /// Calls `each` with every row and its number in a column.
+    #[inline]
+    pub fn each(&self, all: &[u8], column: usize, mut each: impl FnMut(u32, u64)) {
+        let Column { base, mask, at, width } = self.columns[column];
+        let (mut rest, mut row) = (&all[at..], 0);
+        while let Some(word) = rest.first_chunk().filter(|_| row < self.rows) {
+            each(row, base.wrapping_add(u64::from_le_bytes(*word) & mask));
+            (rest, row) = (&rest[width.min(8)..], row + 1);
+        }
+        (row..self.rows).for_each(|row| each(row, self.get(all, row, column)));
+    }
+
     /// A row past the end gives some number, not a panic.
     #[inline]
     pub fn get(&self, all: &[u8], row: u32, column: usize) -> u64 {

@@ -12,6 +12,7 @@ use super::grid::partition_point;
 use super::{Layout, Segment, Table};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
+use crate::prefetch::prefetch_all;
 use crate::threshold::Threshold;
 use crate::{Io, Result, Reuse};
 
@@ -97,6 +98,14 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         self.resident(place).or_else(|| self.ahead.lock().blocks.get(&(table, block)).cloned())
     }
 
+    /// A short block, if it is in memory.
+    #[inline]
+    fn short_in_memory(&self, table: Table, block: u32) -> Option<Bytes> {
+        let place =
+            self.footer.index(table).place(block).ok().filter(|place| place.end - place.start <= SHORT_BLOCK)?;
+        self.at_hand(table, block, &place).or_else(|| self.io.in_memory(self.segment.object, &place, self.reuse(table)))
+    }
+
     /// Reads some blocks of a table in one round, and adds them to `claim`.
     pub async fn blocks(&self, table: Table, blocks: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bytes>> {
         let (index, mut found, mut missing) = (self.footer.index(table), Vec::with_capacity(blocks.len()), Vec::new());
@@ -139,15 +148,13 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         mut each: impl FnMut(u32, &Bytes) -> Result<usize> + Send,
     ) -> Result<()> {
         let index = self.footer.index(table);
-        let mut pace = Pace::default();
+        let (mut pace, mut next) = (Pace::default(), None);
         while !blocks.is_empty() {
             // A count looks at a few bytes in each of hundreds of blocks, so copying them all first would be most of its work.
-            let place = index.place(blocks[0])?;
-            if place.end - place.start <= SHORT_BLOCK
-                && let Some(bytes) = self
-                    .at_hand(table, blocks[0], &place)
-                    .or_else(|| self.io.in_memory(self.segment.object, &place, self.reuse(table)))
-            {
+            if let Some(bytes) = next.take().or_else(|| self.short_in_memory(table, blocks[0])) {
+                // The next block comes from main memory while this one is searched.
+                next =
+                    blocks.get(1).and_then(|&block| self.short_in_memory(table, block)).inspect(|it| prefetch_all(it));
                 pace.spent(500 + each(blocks[0], &bytes)?).await;
                 blocks = &blocks[1..];
                 continue;

@@ -67,7 +67,7 @@ impl<I: Io> SegmentReader<'_, I> {
 
     /// Whether finding the owners of plain matches, or of others, in some zones would take a round.
     pub(super) fn lacks_owners_in(&self, zones: &[Range<u32>], are_plain: bool) -> bool {
-        let table = if are_plain && self.footer.is_led_by_map() { Table::RowMap } else { Table::Holders };
+        let table = if are_plain && self.footer.is_led_by_map { Table::RowMap } else { Table::Holders };
         self.lacks(table, &self.footer.index(table).covering(zones)).unwrap_or(false)
     }
 
@@ -76,7 +76,7 @@ impl<I: Io> SegmentReader<'_, I> {
         for judge in judges {
             let lacks_holders = || self.lacks(Table::Holders, &self.holder_blocks(std::slice::from_ref(judge)));
             match judge.plain_matches() {
-                Some(_) if !self.footer.is_led_by_map() && !lacks_holders()? => judged.push(*judge),
+                Some(_) if !self.footer.is_led_by_map && !lacks_holders()? => judged.push(*judge),
                 Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => {
                     gathered.push((judge.leaf, matches))
                 }

@@ -194,11 +194,17 @@ impl<I: Io> Reader for SegmentReader<'_, I> {
             return std::iter::once(0..self.positions()).collect();
         }
         let index = self.footer.index(Table::Holders);
-        let touches = |&block: &u32| {
-            let next = rows.get(rows.partition_point(|rows| u64::from(rows.end) <= index.first_extra(block)));
-            next.is_some_and(|rows| u64::from(rows.start) <= index.second_extra(block))
-        };
-        let mut ranges = (0..index.blocks()).filter(touches).map(|block| index.keys(block, self.positions())).collect();
+        let Some(lowest) = rows.first().map(|rows| u64::from(rows.start)) else { return Vec::new() };
+        let mut ranges = Vec::new();
+        // There are thousands of blocks, and the newest rows are in few.
+        index.each_second_extra(|block, last| {
+            if last >= lowest {
+                let next = rows.get(rows.partition_point(|rows| u64::from(rows.end) <= index.first_extra(block)));
+                ranges.extend(
+                    next.filter(|rows| u64::from(rows.start) <= last).map(|_| index.keys(block, self.positions())),
+                );
+            }
+        });
         coalesce(&mut ranges, self.hole());
         ranges
     }
