@@ -22,6 +22,7 @@ mod ledger_client;
 mod members;
 mod node;
 mod read;
+mod tables;
 mod tails;
 mod upkeep;
 mod views;

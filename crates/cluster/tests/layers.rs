@@ -9,7 +9,7 @@ use std::{
 };
 
 /// Each may use those before it. ARCHITECTURE.md says what they are.
-const LAYERS: [&str; 15] = [
+const LAYERS: [&str; 16] = [
     "api",
     "ledger",
     "base",
@@ -17,13 +17,14 @@ const LAYERS: [&str; 15] = [
     "ledger_client",
     "members",
     "views",
+    "tables",
     "tails",
     "found",
-    "read",
     "duplicates",
     "worker",
     "write",
     "upkeep",
+    "read",
     "node",
 ];
 

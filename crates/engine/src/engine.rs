@@ -12,14 +12,15 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::{
-    Cause, Charge, Class, Meters, Overloaded, Share, Shares, Store, Suspect, Work,
+    Cause, Charge, Class, Meters, Overloaded, Share, Shares, Store, StoreError, Suspect, Work,
     account::Account,
-    cache::{DiskCache, MemoryCache},
+    cache::{DiskCache, MemoryCache, Plan},
     cancel,
     door::{Doors, Kind, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
     lines::Lines,
@@ -27,7 +28,7 @@ use crate::{
     metrics::Metrics,
     pace::Pacer,
     pool::{Length, Pool},
-    read::{Flights, Prefetch, Prefetching, Reader},
+    read::{Flights, PlanMetrics, Prefetch, Reader},
     shares::read_slots,
 };
 
@@ -69,7 +70,6 @@ pub(crate) struct Parts {
     pub pacer: Arc<Pacer>,
     pub reader: Arc<Reader>,
     prefetch: Arc<Prefetch>,
-    runtime: Handle,
     works: AtomicU64,
     /// All are one request, so the oldest goes first. Otherwise new ones would pass those whose signature is made.
     handshakes: Arc<Account>,
@@ -95,7 +95,8 @@ impl Engine {
             ..quick
         };
         let most_cached = limits.memory_cache.unwrap_or(usize::MAX);
-        let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached));
+        let plan = Arc::<Plan>::default();
+        let cache = Arc::new(MemoryCache::new(shares.cache, shares.lendable(), most_cached, plan.clone()));
         let memory = Memory::new(shares, cache.clone());
         let writes = Kind::Writes(memory.branch(Share::Ingest).clone());
         let ingest = Doors::new(writes, Shape { patience: WRITE_PATIENCE, ..quick }, limits.seed ^ 2);
@@ -107,13 +108,14 @@ impl Engine {
             Some(Arc::new(Pool::new(cores, &runtime, pacer.clone(), searches.clone())?))
         };
         let disk = limits.disk_cache.filter(|_| !limits.inline).and_then(|(folder, size)| {
-            let opened = DiskCache::open(&folder, size, limits.memory >> 14);
+            let opened = DiskCache::open(&folder, size, limits.memory >> 14, plan.clone());
             opened.inspect_err(|error| tracing::warn!(%error, ?folder, "running without a disk cache")).ok()?
         });
         // A node's part of a burst has about this many reads in flight at its peaks. See `journal/read-coalescing.md`.
         store.stay_connected((128 * cores).min(read_slots(limits.memory).main / 4));
         let flights = Flights::new(store.clone(), pool.clone(), read_slots(limits.memory), cores);
-        let reader = Arc::new(Reader { memory: cache, disk, flights, pool: pool.clone(), sources: Default::default() });
+        let reader =
+            Arc::new(Reader { memory: cache, disk, plan, flights, pool: pool.clone(), sources: Default::default() });
         Ok(Engine(Arc::new(Parts {
             store,
             shares,
@@ -127,7 +129,6 @@ impl Engine {
             pacer,
             prefetch: Prefetch::new(reader.clone()),
             reader,
-            runtime,
             works: AtomicU64::new(0),
             handshakes: Account::new(Class::Search, CONNECTING, 0),
             meters: Meters::default(),
@@ -186,7 +187,9 @@ impl Engine {
 
     /// Adds metrics of each budget's use, queueing and refusals.
     pub fn register(&self, registry: &mut Registry) {
-        registry.sub_registry_with_prefix("tidewrack").register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
+        let registry = registry.sub_registry_with_prefix("tidewrack");
+        registry.register_collector(Box::new(Metrics(Arc::downgrade(&self.0))));
+        registry.register_collector(Box::new(PlanMetrics(Arc::downgrade(&self.0.prefetch))));
     }
 
     pub(crate) fn door(&self, class: Class) -> &Arc<Doors> {
@@ -276,26 +279,30 @@ impl Engine {
         self.work(team, Cause::Seal)
     }
 
-    /// Brings ranges of an object into the caches, in the background and as upkeep: the `needed` one, and the `spare` one
-    /// too if there is room for it. The first comes with the length of its end that is [read whole](crate::Reuse::Whole).
-    pub fn prefetch(
-        &self,
-        team: u32,
-        object: (u128, u64),
-        needed: (Range<u64>, u64),
-        spare: Range<u64>,
-    ) -> Prefetching {
-        self.0.prefetch.add((&self.0.runtime, self.account(team, Cause::Prefetch)), object, needed, spare)
+    /// The most bytes that may be [planned](Self::plan). It follows from the caches' sizes, and not from the load.
+    pub fn room_for_plan(&self) -> u64 {
+        self.0.reader.room_for_plan()
     }
 
-    /// The longest range that searches can do without, and that a cache has room for.
+    /// The part of that which is not planned.
     pub fn spare_room(&self) -> u64 {
-        self.0.reader.spare_room()
+        self.room_for_plan().saturating_sub(self.0.reader.plan.bytes())
     }
 
-    /// Whether prefetched tables would only push others out of the caches.
-    pub fn is_full_of_tables(&self) -> bool {
-        self.0.reader.is_full_of_tables()
+    /// Replaces the planned ranges of some objects. The caches evict a planned range for nothing else, and one that is no longer
+    /// planned before all else. That takes a look at every planned page in memory, so it is work for the pool.
+    pub fn plan(&self, changes: Vec<(u128, Vec<Range<u64>>)>) {
+        self.0.reader.replan(changes);
+    }
+
+    /// Brings a planned range into the caches, with the capacity that searches and writes leave.
+    pub async fn prefetch(&self, team: u32, object: (u128, u64), range: Range<u64>) -> Result<(), StoreError> {
+        self.0.prefetch.range(&self.account(team, Cause::Prefetch), object, range).await
+    }
+
+    /// The same for a range that is [read whole](crate::Reuse::Whole). Returns its bytes.
+    pub async fn prefetch_whole(&self, team: u32, object: (u128, u64), range: Range<u64>) -> Result<Bytes, StoreError> {
+        self.0.prefetch.whole(&self.account(team, Cause::Prefetch), object, range).await
     }
 
     /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.

@@ -51,7 +51,7 @@ pub use pace::Pace;
 pub use page::{PAGE, STORED_PAGE, checksum};
 pub use path::{Path, Stage, Step, Trail, Wait};
 pub use priority::hasten_thread;
-pub use read::{Prefetching, Reuse, Suspect};
+pub use read::{Reuse, Suspect};
 pub use request::{Requests, Served};
 pub use shares::{Share, Shares};
 pub use shortage::Resident;

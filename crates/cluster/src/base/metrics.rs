@@ -39,6 +39,7 @@ pub struct Metrics {
     pub tail_bytes: Gauge,
     pub journal_bytes: Gauge,
     pub fingerprint_bytes: Gauge,
+    pub tables_listed_bytes: Gauge,
     pub runway: Runway,
 }
 
@@ -95,6 +96,8 @@ impl Metrics {
         registry.register("tail_bytes", "Memory of unsealed extents", self.tail_bytes.clone());
         registry.register("journal_bytes", "Disk used by unsealed extents", self.journal_bytes.clone());
         registry.register("fingerprint_bytes", "Memory for recognizing resent spans", self.fingerprint_bytes.clone());
+        let about = "The tables that this node would hold if its caches had room";
+        registry.register("tables_listed_bytes", about, self.tables_listed_bytes.clone());
         let about =
             "Time until a team's unsealed spans fill its share and its writes are refused, at the last minute's pace";
         registry.register("write_runway_seconds", about, self.runway.seconds.clone());

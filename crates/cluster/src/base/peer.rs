@@ -71,6 +71,7 @@ pub enum Service {
     Timeline,
     Uptime,
     HoldsSound,
+    Lists,
 }
 
 impl Service {

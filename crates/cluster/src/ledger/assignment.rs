@@ -1,4 +1,4 @@
-//! How the root leader has shared out the work: the homes of the large teams, and the weights of the slow nodes.
+//! How the root leader has shared out the work: the homes of the large teams, the writers of the fast ones, and the weights of the slow nodes.
 //!
 //! It is part of the root group's state, but has a version of its own. It changes often and only steers work, so it must not
 //! outdate the commands that name a version of the roster.
@@ -13,13 +13,21 @@ use super::{TeamId, epoch};
 /// The weight of a node that takes its whole share of work.
 pub const FULL_WEIGHT: u8 = 16;
 
-/// The nodes that work for a team.
+/// The nodes that search for a team.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
-    /// Its writers come first. There are none once the team is small again.
+    /// The last are its coordinators. There are none once the team is small again.
     pub nodes: Vec<Addr>,
     /// After a change, the searchers that go on serving until the new ones have fetched their segments' tables.
     pub until_warm: Option<Vec<Addr>>,
+}
+
+impl Home {
+    /// A team's writers are listed like the home of the team with the opposite bits, which release 0.4.0 passes over. That release
+    /// has the first of the home write. Should a team have that number, the two only steer each other's work.
+    pub fn of_writers(team: TeamId, nodes: Vec<Addr>) -> (TeamId, Self) {
+        (!team, Self { nodes, until_warm: None })
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -42,6 +50,16 @@ pub enum Reassignment {
 impl Assignment {
     pub fn home(&self, team: TeamId) -> Option<&Home> {
         self.homes.get(&team).map(|(home, _)| &**home).filter(|home| !home.nodes.is_empty())
+    }
+
+    /// See [`Home::of_writers`].
+    pub fn writers(&self, team: TeamId) -> Option<&Vec<Addr>> {
+        self.home(!team).map(|home| &home.nodes)
+    }
+
+    /// Whether the team has a home or listed writers.
+    pub fn lists(&self, team: TeamId) -> bool {
+        self.home(team).is_some() || self.writers(team).is_some()
     }
 
     pub fn weight(&self, node: &Addr) -> u8 {

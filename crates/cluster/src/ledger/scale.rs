@@ -74,7 +74,7 @@ fn the_records_of_400_tb_fit_in_one_group() {
         ledger.apply(Command::Tick(Tick { from: 0, elapsed: 1_000, now: None, budget: 1, writer_rate: 1, trims: true }))
     })
     .unwrap();
-    timed("largest team's catalog", || Catalog::new(&largest));
+    timed("largest team's catalog", || Catalog::after(None, &largest));
     timed("largest team's merge plan", || policy::merges(&largest, &Caps { spans: 1_000_000, memory: 500 << 20 }));
     println!("{segments} segments, each with a directory of its own: {checkpoint} bytes");
     assert!(segments > 99_000 && checkpoint < 50 << 20);

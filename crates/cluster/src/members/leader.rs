@@ -37,6 +37,8 @@ struct Term {
     chosen: (u64, Instant),
     /// The last report on each large team. It stands while the team's group elects a leader.
     demands: BTreeMap<TeamId, Demand>,
+    /// Since when every group has been known to have a leader.
+    all_led: Option<Instant>,
     weights: Weights,
     planning: Option<AbortOnDropHandle<()>>,
 }
@@ -64,6 +66,7 @@ pub async fn keep_roster(members: Arc<Members>) {
             changed: (0, now),
             chosen: (0, now),
             demands: BTreeMap::new(),
+            all_led: None,
             weights: Weights::default(),
             planning: None,
         });
@@ -107,17 +110,27 @@ impl Members {
 
     /// Proposes better homes, and waits until all have heard of them.
     fn plan_homes(self: Arc<Self>, roster: &Roster, term: &mut Term) -> impl Future<Output = ()> + use<> {
-        term.demands.retain(|&team, _| roster.assignment.home(team).is_some());
+        term.demands.retain(|&team, _| roster.assignment.lists(team));
+        let mut led = BTreeSet::new();
         for heard in self.heard.lock().values().filter(|heard| heard.at.elapsed() < SILENCE) {
             term.demands.extend(heard.heartbeat.demands.iter().cloned());
+            led.extend(heard.heartbeat.led.iter().map(|&(group, _)| group));
         }
-        let dead = BTreeSet::from_iter(roster.members.keys().filter(|node| self.is_dead(node, term)).cloned());
+        // Homes are sized and balanced against each other, so a missing report would move them.
+        term.all_led = term.all_led.or((led.len() >= self.ledger.group_count as usize).then(Instant::now));
+        let has_all = term.all_led.is_some_and(|since| since.elapsed() > 3 * HEARTBEAT);
+        let is_gone = |node: &&Addr| self.silence(node, term) > self.patience_with_owners();
+        let gone = BTreeSet::from_iter(roster.members.keys().filter(is_gone).cloned());
         let (roster, demands, replicas) = (roster.clone(), term.demands.clone(), self.charter.replicas);
         async move {
             if !demands.is_empty() {
                 let seen_at = roster.assignment.version;
-                let plan =
-                    async move { homes::next(&Placement::new(roster, replicas), &demands, |node| dead.contains(node)) };
+                let plan = async move {
+                    let placement = Placement::new(roster, replicas);
+                    let homes =
+                        has_all.then(|| homes::next_searchers(&placement, &demands, |node| gone.contains(node)));
+                    [homes.unwrap_or_default(), homes::next_writers(&placement, &demands)].concat()
+                };
                 let homes = self.cx.engine.work(0, Class::Upkeep).run(plan).await;
                 if !homes.is_empty() {
                     tracing::debug!(?homes, "teams move");

@@ -59,6 +59,8 @@ use crate::{
 
 /// How often a node that is slow to answer a call looks at whether it is cut off.
 const CUT_OFF_POLL: Duration = Duration::from_millis(100);
+/// Tables wait so many times as long for a node as its votes do. Moving them takes minutes, and others cache what searches need meanwhile.
+const OWNERS_PATIENCE: u32 = 10;
 
 /// The node's picture of the cluster.
 pub struct Members {
@@ -206,6 +208,11 @@ impl Members {
     /// Has heartbeats report what the large teams of a group need.
     pub fn note_demands(&self, group: u32, demands: Vec<(TeamId, Demand)>) {
         self.demands.lock().insert(group, demands);
+    }
+
+    /// A node that has been down for this long loses its tables to others.
+    pub fn patience_with_owners(&self) -> Duration {
+        OWNERS_PATIENCE * self.cx.config.replace_after.max(HEARTBEAT)
     }
 
     /// Whether a node is worth trying first.

@@ -1,7 +1,8 @@
 //! Which nodes a team's work goes to. Every node works that out alone, from the roster.
 //!
-//! A team has one ranking of the nodes: those of its [home](super::homes) if it is large, and then the others by
-//! rendezvous hashing, over the zones. Its writers, searchers and compactors are the first that have those roles.
+//! A team has one lasting ranking of the nodes: those of its [home](super::homes) if it is large, and then the others by
+//! rendezvous hashing, over the zones. Its searchers are the first of that. For its writers and compactors, its listed writers go
+//! before all, and a slow node may fall back.
 
 use std::{
     collections::BTreeMap,
@@ -28,7 +29,7 @@ use crate::{
 pub const SMALLEST_HOME: usize = 6;
 /// A larger home has a coordinator for each so many nodes. Each keeps the team's view, and pages of its directories.
 const NODES_PER_COORDINATOR: usize = 3;
-const CACHED_RANKINGS: usize = 2_000;
+const CACHED_RANKINGS: usize = 4_000;
 
 /// A roster, prepared for ranking its members.
 pub struct Placement {
@@ -41,9 +42,24 @@ pub struct Placement {
     pub(super) serving: Arc<Vec<Node>>,
     pub(super) contacts: Arc<OnceLock<Contacts>>,
     /// Indexes into those.
-    rankings: Mutex<Cache<TeamId, Arc<[u32]>>>,
+    rankings: Mutex<Cache<(TeamId, Basis), Arc<[u32]>>>,
     /// Whether the serving nodes that are not gateways can take all copies.
     spares_gateways: bool,
+}
+
+/// What a ranking follows.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Basis {
+    /// Only the members and the homes, so that it moves no tables.
+    Lasting,
+    /// The weights and the listed writers too.
+    Present,
+}
+
+impl Basis {
+    fn weight(self, node: &Node) -> u8 {
+        if self == Self::Lasting { FULL_WEIGHT } else { node.weight }
+    }
 }
 
 #[derive(Clone)]
@@ -144,7 +160,7 @@ impl Placement {
     }
 
     /// All serving nodes in their order for `key`. Zones take turns, each as often as its number of nodes gives it.
-    fn order(&self, key: u64) -> Vec<u32> {
+    fn order(&self, key: u64, basis: Basis) -> Vec<u32> {
         let mut scored = Vec::from_iter(self.serving.iter().zip(0..).map(|(node, at)| (mix(node.hash, key), at, node)));
         scored.sort_unstable_by_key(|&(score, ..)| score);
         // Each zone's nodes, and how many of them have a place.
@@ -154,7 +170,7 @@ impl Placement {
             let (size, placed) = &mut zones[node.zone];
             let turn: u64 = (*placed << 32 | mix(key, node.zone as u64) >> 32) / *size;
             *placed += 1;
-            (!takes(node.weight, score), turn, at)
+            (!takes(basis.weight(node), score), turn, at)
         }));
         placed.sort_unstable();
         placed.into_iter().map(|(.., at)| at).collect()
@@ -162,29 +178,43 @@ impl Placement {
 
     /// Those of some nodes that should do a role's work: those with the role, followed by others if too few are up and
     /// have any weight to survive failures. Nodes that are down keep their rank, so that their return changes little.
-    fn for_role(&self, nodes: Arc<[u32]>, role: fn(Roles) -> bool) -> impl Iterator<Item = usize> {
+    fn for_role(&self, nodes: Arc<[u32]>, role: fn(Roles) -> bool, basis: Basis) -> impl Iterator<Item = usize> {
         let (nodes, mut up) = ((0..nodes.len()).map(move |at| nodes[at] as usize), 0);
         let has_role = move |node: &usize| role(self.serving[*node].roles);
         nodes.clone().filter(has_role).chain(nodes.filter(move |node| !has_role(node))).take_while(move |node| {
             let is_needed = has_role(node) || up < self.replicas;
-            up += usize::from(self.serving[*node].up && self.serving[*node].weight > 0);
+            up += usize::from(self.serving[*node].up && basis.weight(&self.serving[*node]) > 0);
             is_needed
         })
     }
 
-    /// The team's ranking, for one role.
-    pub(super) fn ranked(&self, team: TeamId, role: fn(Roles) -> bool) -> impl Iterator<Item = usize> {
-        let mut rankings = self.rankings.lock();
-        let ranking = rankings.get(&team).cloned().unwrap_or_else(|| {
-            let (mut nodes, mut places) = (self.order(team.into()), vec![usize::MAX; self.serving.len()]);
-            let listed = self.roster.assignment.home(team).into_iter().flat_map(|home| &home.nodes);
-            listed.filter_map(|node| self.index(node)).enumerate().for_each(|(place, node)| places[node] = place);
+    fn ranking(&self, team: TeamId, role: fn(Roles) -> bool, basis: Basis) -> impl Iterator<Item = usize> {
+        let (mut rankings, assignment) = (self.rankings.lock(), &self.roster.assignment);
+        let ranking = rankings.get(&(team, basis)).cloned().unwrap_or_else(|| {
+            let (mut nodes, mut places) = (self.order(team.into(), basis), vec![usize::MAX; self.serving.len()]);
+            let writers = assignment.writers(team).filter(|_| basis == Basis::Present).into_iter().flatten();
+            let home = assignment.home(team).into_iter().flat_map(|home| &home.nodes).filter_map(|it| self.index(it));
+            let takes_it =
+                |&node: &usize| takes(basis.weight(&self.serving[node]), mix(self.serving[node].hash, team.into()));
+            for (place, node) in writers.filter_map(|node| self.index(node)).chain(home.filter(takes_it)).enumerate() {
+                places[node] = place.min(places[node]);
+            }
             nodes.sort_by_key(|&node| places[node as usize]);
             let ranking = Arc::<[u32]>::from(nodes);
-            rankings.insert(team, ranking.clone());
+            rankings.insert((team, basis), ranking.clone());
             ranking
         });
-        self.for_role(ranking, role)
+        self.for_role(ranking, role, basis)
+    }
+
+    /// The team's ranking for a role's work that can move at any time.
+    pub(super) fn ranked(&self, team: TeamId, role: fn(Roles) -> bool) -> impl Iterator<Item = usize> {
+        self.ranking(team, role, Basis::Present)
+    }
+
+    /// The same whatever the weights and rates.
+    pub(super) fn lasting(&self, team: TeamId, role: fn(Roles) -> bool) -> impl Iterator<Item = usize> {
+        self.ranking(team, role, Basis::Lasting)
     }
 
     /// Those of the listed nodes that search. If there are none, the first in the team's ranking.
@@ -192,7 +222,7 @@ impl Placement {
         let listed = listed.into_iter().flatten().filter_map(|node| self.index(node));
         let mut nodes = Vec::from_iter(listed.filter(|&node| self.serving[node].roles.search));
         if nodes.is_empty() {
-            nodes.extend(self.ranked(team, |roles| roles.search).take(SMALLEST_HOME));
+            nodes.extend(self.lasting(team, |roles| roles.search).take(SMALLEST_HOME));
         }
         nodes.into_iter()
     }
@@ -218,16 +248,20 @@ impl Placement {
         self.roster.assignment.home(team)?.until_warm.as_ref().map(|_| self.addresses(self.home(team)))
     }
 
-    /// The last of the team's searchers. The first are its writers, which have a part in every search already.
     pub fn coordinators(&self, team: TeamId) -> Vec<Addr> {
-        let mut nodes = self.searchers(team);
-        nodes.split_off(nodes.len().saturating_sub(nodes.len().div_ceil(NODES_PER_COORDINATOR).max(SMALLEST_HOME)))
+        Self::coordinators_among(&self.searchers(team)).to_vec()
     }
 
-    /// The nodes for a merge that needs this much memory: those of the team's home, and then the others, each in an
+    /// The last of a team's searchers. Its writers begin as the first, and have a part in every search already.
+    pub fn coordinators_among(searchers: &[Addr]) -> &[Addr] {
+        &searchers[searchers.len().saturating_sub(searchers.len().div_ceil(NODES_PER_COORDINATOR).max(SMALLEST_HOME))..]
+    }
+
+    /// The nodes for a merge that needs this much memory: as many as the team has searchers or writers, and then the others, each in an
     /// order that `random` decides. One that is too large for most goes to the larger half.
     pub fn compactors(&self, team: TeamId, random: u64, memory: usize) -> Vec<Addr> {
-        let (needed, home) = (memory.min(self.merge_memory().unwrap_or(0)), self.home(team).count());
+        let home = self.home(team).count().max(self.roster.assignment.writers(team).map_or(0, Vec::len));
+        let needed = memory.min(self.merge_memory().unwrap_or(0));
         let mut nodes = Vec::from_iter(self.ranked(team, |roles| roles.compact).enumerate());
         nodes.sort_by_cached_key(|&(rank, node)| {
             let score = mix(self.serving[node].hash, random);
@@ -256,9 +290,9 @@ impl Placement {
     /// count toward its majority. A [spare](Self::is_spare) gateway fills in only for a role with too few nodes up.
     pub fn holders(&self, writer: &Addr, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
         // A writer has one set of peers for all its teams, so their records share calls and fsyncs.
-        let order = Arc::<[u32]>::from(self.order(Self::hash(writer)));
+        let order = Arc::<[u32]>::from(self.order(Self::hash(writer), Basis::Present));
         let mut is_meant = vec![false; order.len()];
-        self.for_role(order.clone(), |roles| roles.ingest).for_each(|node| is_meant[node] = true);
+        self.for_role(order.clone(), |roles| roles.ingest, Basis::Present).for_each(|node| is_meant[node] = true);
         let others = order.iter().map(|&node| (is_meant[node as usize], &self.serving[node as usize].addr));
         let mut holders = vec![writer.clone()];
         while holders.len() < self.replicas {

@@ -38,6 +38,9 @@ const TOO_FAR: Duration = Duration::from_millis(100);
 const STARVING: (f64, Duration) = (0.25, Duration::from_millis(100));
 /// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
 const SPARE: usize = 5;
+/// A node with no weight is not even asked for its own segments, and others search those cold. So only one node in so many may have
+/// none, or two in a small cluster.
+const IDLE: (usize, usize) = (20, 2);
 /// The first raise comes so long after a cut. That doubles, up to the second, with each cut that follows a raise.
 const HOLD: (Duration, Duration) = (Duration::from_secs(8), Duration::from_secs(256));
 
@@ -57,6 +60,15 @@ pub struct Weights {
 enum Step {
     Cut,
     Raise,
+}
+
+/// What the cluster can still do without.
+#[derive(Clone, Copy)]
+struct Room {
+    /// So much weight.
+    spare: usize,
+    /// All the weight of one more node.
+    may_idle: bool,
 }
 
 struct Node {
@@ -96,16 +108,19 @@ impl Weights {
         let (full, limit) = (usize::from(FULL_WEIGHT), limit(self.median_delay));
         let working: usize = reports.iter().map(|(addr, ..)| usize::from(self.nodes[*addr].weight)).sum();
         let mut spare = (working + full.max(full * self.nodes.len() / SPARE)).saturating_sub(full * self.nodes.len());
+        let idle = reports.iter().filter(|(addr, ..)| self.nodes[*addr].weight == 0).count();
+        let mut may_idle = (self.nodes.len() / IDLE.0).max(IDLE.1).saturating_sub(idle);
         for (addr, pace, at) in reports.into_iter().rev() {
             let Some(node) = self.nodes.get_mut(addr) else { continue };
-            let before = node.weight;
+            let (before, room) = (node.weight, Room { spare, may_idle: may_idle > 0 });
             let sudden = pace.sudden.filter(|&speed| speed < STARVING.0 && are_most_well);
             node.starving = sudden.and(node.starving.or(Some(at)));
             match sudden.zip(node.starving).filter(|(_, since)| at - *since >= STARVING.1) {
-                Some((speed, _)) if before > node.least(speed, spare) => node.take(Step::Cut, node.least(speed, spare)),
-                _ => node.judge(pace.delay.div_duration_f64(limit), pace.speed / median_speed, at, spare),
+                Some((speed, _)) if before > node.least(speed, room) => node.take(Step::Cut, node.least(speed, room)),
+                _ => node.judge(pace.delay.div_duration_f64(limit), pace.speed / median_speed, at, room),
             }
             spare = spare.saturating_sub(before.saturating_sub(node.weight).into());
+            may_idle -= usize::from(before > 0 && node.weight == 0);
         }
         let cut = self.nodes.iter().filter(|(_, node)| node.weight < FULL_WEIGHT);
         cut.map(|(addr, node)| (addr.clone(), node.weight)).collect()
@@ -113,12 +128,12 @@ impl Weights {
 }
 
 impl Node {
-    /// `delay` is against the limit, and `speed` against the median. `spare` is the weight that the cluster can do without.
-    fn judge(&mut self, delay: f64, speed: f64, at: Instant, spare: usize) {
+    /// `delay` is against the limit, and `speed` against the median.
+    fn judge(&mut self, delay: f64, speed: f64, at: Instant, room: Room) {
         if self.due.is_some_and(|(_, last)| at < last + HEARTBEAT * 9 / 10) {
             return;
         }
-        let (least, is_slow) = (self.least(speed, spare), speed < Pace::SLOW);
+        let (least, is_slow) = (self.least(speed, room), speed < Pace::SLOW);
         let is_held = self.last.0 == Step::Cut && self.last.1.elapsed() < self.hold;
         let step = if delay > 1.0 && is_slow && self.weight > least {
             Some(Step::Cut)
@@ -137,8 +152,8 @@ impl Node {
     }
 
     /// The weight that it keeps at some speed.
-    fn least(&self, speed: f64, spare: usize) -> u8 {
-        worth(speed).min(usize::from(self.weight).saturating_sub(spare) as u8)
+    fn least(&self, speed: f64, Room { spare, may_idle }: Room) -> u8 {
+        worth(speed).min(usize::from(self.weight).saturating_sub(spare) as u8).max((!may_idle).into())
     }
 
     fn take(&mut self, step: Step, weight: u8) {
@@ -308,6 +323,13 @@ mod tests {
             [[8, 8, 0, 0, 16], [8, 8, 0, 0, 16], [10, 10, 2, 2, 16]]
         );
         assert_eq!(seen[59], [FULL_WEIGHT; 10]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn when_many_nodes_dip_only_one_in_twenty_loses_its_segments() {
+        let seen = play(100, 6, |_, node, _| if node < 30 { (400, 0.6) } else { WELL }).await;
+        let count = |test: fn(&&u8) -> bool| seen[5].iter().filter(test).count();
+        assert_eq!([count(|&&weight| weight == 0), count(|&&weight| weight < FULL_WEIGHT)], [5, 30]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -35,6 +35,7 @@ use crate::{
     ledger_client::{LedgerClient, check_copy},
     members::{self, Members},
     read::Reading,
+    tables::Tables,
     tails::{Records, Replica, Tails},
     upkeep::Upkeep,
     views::{Expiry, Views},
@@ -136,6 +137,7 @@ impl Node {
         parts.cx.tasks.keep_running(upgrade::follow(parts.clone()));
         parts.cx.tasks.keep_running(parts.views.clone().renew_controls());
         parts.cx.tasks.keep_running(parts.views.clone().check_doubted_keys());
+        Arc::new(Tables::new(&parts.cx, &parts.views)).start();
         parts.writing.start();
         parts.reading.start();
         parts.upkeep.start();

@@ -80,17 +80,7 @@ impl<'a> Directories<'a> {
                 },
                 passes = &mut read, if is_beyond || self.is_being_read(directory) => return passes,
             }
-            // A keeper fetches what it lacks only when a confirmed view names it.
-            let again = async {
-                self.started.kept(self.directory(directory)).filter(|kept| !kept.is_confirmed)?;
-                self.started.forget_lacking();
-                self.kept(directory).await
-            };
-            tokio::select! {
-                biased;
-                Some(passes) = again, if self.snapshot.is_confirmed && !is_beyond => Ok(passes),
-                passes = read => passes,
-            }
+            read.await
         };
         Ok(self.answers[directory as usize].get_or_try_init(ask).await?)
     }

@@ -22,7 +22,6 @@ use super::{
     Reading,
     gathered::hits_memory,
     searcher::{Response, is_plain},
-    warm::Tables,
 };
 use crate::{
     base::{
@@ -38,7 +37,7 @@ pub struct FirstWave {
     pub tails: Option<Arc<OfTails>>,
     /// The node gives no answer for one that it would have to read.
     pub directories: Arc<[Directory]>,
-    /// Whether they are from a confirmed view, so that those that are not cached are worth fetching.
+    /// Whether they are from a confirmed view, in which case release 0.4.0 fetches those that it lacks.
     pub is_confirmed: bool,
 }
 
@@ -77,10 +76,7 @@ impl Reading {
                 Ok(Response { sifted, tails: wanted.pages(&tails, &wave.search, &io).await?, ..Response::default() })
             }
         };
-        let response = metered_where(!is_plain(&wave.search.query), work, USUAL_MEMORY, answer).await?;
-        let lacking = wave.directories.iter().zip(&response.sifted).filter(|(_, it)| wave.is_confirmed && it.is_none());
-        lacking.for_each(|(directory, _)| self.warming.hurry(Tables::of_kept(directory)));
-        Ok(response)
+        metered_where(!is_plain(&wave.search.query), work, USUAL_MEMORY, answer).await
     }
 }
 

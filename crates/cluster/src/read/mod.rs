@@ -4,7 +4,6 @@
 mod across;
 mod aside;
 mod best;
-mod bounded_set;
 mod by_trace;
 mod changes;
 mod coordinator;
@@ -44,7 +43,6 @@ mod token;
 mod totals;
 mod trace;
 mod verdicts;
-mod warm;
 mod waves;
 
 use std::sync::Arc;
@@ -52,7 +50,6 @@ use std::sync::Arc;
 pub use fields::FieldCursor;
 pub use notes::NoteReader;
 pub use trace::TraceReader;
-pub use warm::{warm, warm_outputs};
 
 use crate::{base::Context, members::Members, tails::Replica, views::Views};
 
@@ -76,7 +73,6 @@ pub struct Reading {
     coordinating: hedge::Usual,
     searching: hedge::Usual,
     first_waves: hedge::Usual,
-    warming: warm::Queue,
 }
 
 impl Reading {
@@ -95,16 +91,13 @@ impl Reading {
             coordinating: hedge::Usual::default(),
             searching: hedge::Usual::default(),
             first_waves: hedge::Usual::default(),
-            warming: warm::Queue::default(),
         }
     }
 
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<route::Coordinate>(self);
         self.cx.serve::<searcher::Asked>(self);
-        self.cx.serve::<warm::Warm>(self);
         self.cx.serve::<changes::Changed>(self);
         self.cx.tasks.keep_running(changes::watch(self.clone()));
-        self.cx.tasks.keep_running(warm::prefetch(self.clone()));
     }
 }

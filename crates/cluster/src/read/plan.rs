@@ -127,7 +127,6 @@ impl<'a> Plan<'a> {
 
     /// The page of hits, each with its source. By trace, only the first page can be had here; [`Snapshot::page`] has the others.
     pub async fn page(&self) -> Outcome<Hits> {
-        self.snapshot.warm_stand_ins();
         if self.search.limit == 0 {
             return Ok(Vec::new());
         }

@@ -14,7 +14,6 @@ use super::{
     searcher::{Ask, Operation, Question, Response},
     snapshot::Snapshot,
     target::{Stored, Target, places},
-    warm::is_large,
 };
 use crate::{
     base::fault::{Fault, Outcome},
@@ -25,6 +24,7 @@ use crate::{
 const HEDGE_AFTER: Duration = Duration::from_millis(270);
 /// With a large segment it would take five rounds and megabytes, so it is asked only if the first is far too slow.
 const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(600);
+const LARGE_TABLES: u64 = 1 << 20;
 const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are hedged only if their node falls quiet.
 const HEDGE_TARGETS: usize = 64;
@@ -171,7 +171,7 @@ impl Snapshot {
                 outcome => return outcome,
             }
         }
-        let has_large = ask.segments().any(|segment| is_large(&segment.hot()));
+        let has_large = ask.segments().any(|segment| segment.essentials().most >= LARGE_TABLES);
         let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
         let timing = (tried.is_empty() && is_cheap_to_repeat(&ask)).then_some((&reading.searching, least));
         let work = if tried.is_empty() { self.work.clone() } else { self.work.repeated() };

@@ -22,7 +22,6 @@ use super::{
     pace::Pace,
     recall::Recalling,
     target::{Stored, Target, places},
-    warm::is_large,
 };
 use crate::{
     base::{
@@ -246,11 +245,6 @@ impl Reading {
     }
 
     async fn answer_targets(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Response> {
-        if ask.is_first_choice && matches!(&ask.question.operation, Operation::Search(search) if search.limit > 0) {
-            // Tables that are missing would cost every search a round each, so the first has them all fetched.
-            let large = ask.segments().filter(|segment| is_large(&segment.hot()));
-            large.for_each(|segment| self.warming.hurry(segment.into()));
-        }
         let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
         // Small sources are the next to be merged away, so a long count takes them while they are still there.
         let mut targets = Vec::from_iter(&ask.targets);

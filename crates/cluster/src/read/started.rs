@@ -64,7 +64,6 @@ pub struct Kept {
     /// The directory's place in it.
     pub at: usize,
     pub sent: Instant,
-    pub is_confirmed: bool,
 }
 
 /// A question to some segments of the last view.
@@ -114,7 +113,7 @@ impl Started {
         };
         let (reply, sent) = (call.boxed().shared(), Instant::now());
         for (at, directory) in wave.directories.iter().enumerate() {
-            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent, is_confirmed });
+            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent });
         }
         if wave.tails.is_some() {
             of_tails.insert(node.clone(), reply);
@@ -155,13 +154,6 @@ impl Started {
 
     pub fn kept(&self, directory: &Directory) -> Option<Kept> {
         self.kept.lock().get(&directory.object.id).cloned()
-    }
-
-    /// Lets keepers be asked again about what they lacked before the view was confirmed.
-    pub fn forget_lacking(&self) {
-        self.kept.lock().retain(|_, Kept { reply, at, is_confirmed, .. }| {
-            *is_confirmed || !matches!(reply.peek(), Some(Ok(response)) if response.sifted.get(*at) == Some(&None))
-        });
     }
 
     /// Asks segments of the last view.

@@ -1,17 +1,15 @@
-//! A leader's part in its teams' homes: it reports what they demand, has their searchers fetch their tables, and has former
+//! A leader's part in its teams' homes: it reports what they demand, tells their searchers which tables to hold, and has former
 //! writers seal their tails.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{FutureExt, StreamExt, stream};
 use tokio::time::sleep;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Upkeep;
 use crate::{
     ledger::View,
-    members::{Demand, HEARTBEAT, Placement, mix},
-    read::warm,
+    members::{Demand, HEARTBEAT},
+    tables::{Warmed, tell_lists},
     worker::Assign,
 };
 
@@ -26,7 +24,7 @@ const TOLERANCE: f64 = 0.2;
 /// A former writer's extent is sealed once it has had no commit for this long. Until then a gateway may be falling back on it.
 const DESERTED: Duration = Duration::from_secs(2);
 
-/// A team's rate, in writers that it would fill. Homes move only when a report changes, so reports ignore noise.
+/// A team's rate, in writers that it would fill. Writers move only when a report changes, so reports ignore noise.
 #[derive(Default)]
 struct Rate {
     /// Its number of writers when the mean began, and the rounds since. A surge begins it anew.
@@ -47,15 +45,19 @@ impl Rate {
         if (self.mean - self.reported).abs() > TOLERANCE * self.reported {
             self.reported = self.mean;
         }
-        // Clients that catch up send several times their rate for some seconds, which should leave no home too large.
+        // Clients that catch up send several times their rate for some seconds, which should not stay in the peak.
         self.peak = (self.peak * PEAK_KEPT).max(if self.rounds == SPAN { self.reported } else { 0.0 });
         Demand { writers, rate: self.reported, peak: self.peak.max(self.reported), ..Demand::default() }
     }
 }
 
-pub async fn report_demands(upkeep: Arc<Upkeep>, group: u32) {
-    // For each team, its next searchers and the task that warms them.
-    let mut warming = BTreeMap::<_, (Arc<[_]>, AbortOnDropHandle<bool>)>::new();
+pub async fn tend(upkeep: Arc<Upkeep>, group: u32) {
+    let (warmed, views) = (Warmed::default(), || upkeep.ledger.led_views(group));
+    let telling = tell_lists(&upkeep.cx, &upkeep.members, (group, views), &warmed);
+    futures::join!(telling, report_demands(&upkeep, group, &warmed), seal_deserted(&upkeep, group));
+}
+
+async fn report_demands(upkeep: &Upkeep, group: u32, warmed: &Warmed) {
     let mut rates = BTreeMap::<_, Rate>::new();
     scopeguard::defer!(upkeep.members.note_demands(group, Vec::new()));
     loop {
@@ -64,22 +66,9 @@ pub async fn report_demands(upkeep: Arc<Upkeep>, group: u32) {
         let teams = upkeep.ledger.groups.leading(group).map(|ledger| Vec::from_iter(ledger.rates()));
         for (view, writers, rate) in teams.unwrap_or_default() {
             let (team, rate) = (view.team, rate as f64 / upkeep.writing.writer_rate() as f64);
-            let (mut demand, begun) = (
-                Demand { bulk: bulk(&view), ..rates.entry(team).or_default().follow(rate, writers) },
-                warming.remove(&team),
-            );
-            if let Some(mut next) = placement.next_searchers(team) {
-                next.sort();
-                let (next, task) = begun.filter(|(nodes, _)| **nodes == next).unwrap_or_else(|| {
-                    let (cx, placement, nodes) = (upkeep.cx.clone(), placement.clone(), Arc::from(&next[..]));
-                    let had = placement.searchers(team);
-                    let task = tokio::spawn(async move { warm(&cx, placement, view, had, next).await });
-                    (nodes, AbortOnDropHandle::new(task))
-                });
-                demand.warm = task.is_finished().then(|| next.clone());
-                warming.insert(team, (next, task));
-            }
-            if demand.matters() || placement.roster.assignment.home(team).is_some() {
+            let (bulk, warm) = (bulk(&view), warmed.lock().get(&team).cloned());
+            let demand = Demand { bulk, warm, ..rates.entry(team).or_default().follow(rate, writers) };
+            if demand.matters() || placement.roster.assignment.lists(team) {
                 demands.push((team, demand));
             }
         }
@@ -88,14 +77,14 @@ pub async fn report_demands(upkeep: Arc<Upkeep>, group: u32) {
 }
 
 /// Every search of a team calls each node that has one of its tails, so one that is no longer a writer should have none.
-pub async fn seal_deserted(upkeep: Arc<Upkeep>, group: u32) {
+async fn seal_deserted(upkeep: &Upkeep, group: u32) {
     let mut before = Vec::new();
     loop {
         sleep(DESERTED).await;
         let (placement, mut strays) = (upkeep.members.placement(), Vec::new());
         let teams = upkeep.ledger.groups.leading(group).map(|ledger| Vec::from_iter(ledger.rates()));
         for (view, width, _) in teams.unwrap_or_default() {
-            if placement.roster.assignment.home(view.team).is_some() {
+            if placement.roster.assignment.lists(view.team) {
                 let writers =
                     Vec::from_iter(placement.writers(view.team).filter(|it| placement.is_fit(it)).take(width));
                 for (id, extent) in view.extents.open() {
@@ -115,28 +104,6 @@ pub async fn seal_deserted(upkeep: Arc<Upkeep>, group: u32) {
 fn bulk(view: &View) -> f64 {
     let stored: u64 = view.segments.values().map(|sealed| sealed.segment.object.len).sum();
     view.segments.len() as f64 / PER_SEARCHER.0 + stored as f64 / PER_SEARCHER.1
-}
-
-/// When searchers come, go or restart, tells them all which segments are now theirs, until all have heard.
-pub async fn rewarm(upkeep: Arc<Upkeep>, group: u32) {
-    let (mut seen, mut warmed) = (0, 0);
-    loop {
-        sleep(Duration::from_secs(5)).await;
-        let placement = upkeep.members.placement();
-        let searchers =
-            placement.roster.members.iter().filter(|(_, member)| member.takes_work() && member.profile.roles.search);
-        let now = searchers.fold(1, |all, (node, member)| mix(all, Placement::hash(node) ^ member.profile.boot));
-        if std::mem::replace(&mut seen, now) == now && warmed != now && upkeep.ledger.groups.leads(group) {
-            let all = |view: View| {
-                let searchers = placement.searchers(view.team);
-                warm(&upkeep.cx, placement.clone(), view, Vec::new(), searchers)
-            };
-            let told = stream::iter(upkeep.ledger.led_views(group)).map(all).buffer_unordered(16);
-            if !told.collect::<Vec<_>>().boxed().await.contains(&false) {
-                warmed = now;
-            }
-        }
-    }
 }
 
 #[test]

@@ -41,9 +41,7 @@ pub async fn lead(upkeep: Arc<Upkeep>) {
                 duties.spawn(upkeep.cx.tasks.watched(collector::collect(upkeep.clone(), group, cleared, obstacles)));
                 duties.spawn(upkeep.cx.tasks.watched(purge::forgo_copies(upkeep.clone(), group)));
                 duties.spawn(upkeep.cx.tasks.watched(kept::follow_holders(upkeep.clone(), group)));
-                duties.spawn(upkeep.cx.tasks.watched(homes::rewarm(upkeep.clone(), group)));
-                duties.spawn(upkeep.cx.tasks.watched(homes::report_demands(upkeep.clone(), group)));
-                duties.spawn(upkeep.cx.tasks.watched(homes::seal_deserted(upkeep.clone(), group)));
+                duties.spawn(upkeep.cx.tasks.watched(homes::tend(upkeep.clone(), group)));
                 if group == 0 {
                     duties.spawn(upkeep.cx.tasks.watched(old_cursors::delete(upkeep.cx.clone())));
                 }

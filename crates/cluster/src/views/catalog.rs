@@ -3,7 +3,7 @@
 mod outlines;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
@@ -17,7 +17,7 @@ pub use self::outlines::Outlines;
 use super::{Searchers, owners::Placed};
 use crate::{
     ledger::{Listing, TeamId, View},
-    members::{Members, Placement, mix},
+    members::{Members, Placement},
 };
 
 /// Searches share one look at their searchers' health for this long.
@@ -31,8 +31,6 @@ pub struct Catalog {
     /// For each directory that is kept, the index of its keeper and its own there.
     pub kept: Vec<Option<(usize, usize)>>,
     pub team: TeamId,
-    /// The nodes that have its tails.
-    writers: BTreeSet<Addr>,
     chosen: Mutex<Option<Chosen>>,
 }
 
@@ -66,27 +64,15 @@ struct Chosen {
     checked: Instant,
 }
 
-/// A small directory is kept by one of the team's writers, since every search calls those anyway. That is its maker if it
-/// can be, or if there are none.
-fn keeper<'a>(writers: &'a BTreeSet<Addr>, directory: &Directory, maker: &'a Addr) -> &'a Addr {
-    let id = mix(directory.object.id as u64, (directory.object.id >> 64) as u64);
-    writers.get(maker).or_else(|| writers.iter().max_by_key(|node| mix(Placement::hash(node), id))).unwrap_or(maker)
-}
-
 impl Catalog {
-    pub fn new(view: &View) -> Self {
-        Self::after(None, view)
-    }
-
-    /// The same, with the help of an earlier view's.
-    fn after(earlier: Option<&Self>, view: &View) -> Self {
+    /// A view's, with the help of an earlier view's.
+    pub fn after(earlier: Option<&Self>, view: &View) -> Self {
         let segments = earlier.map_or(&Outlines::default(), |earlier| &earlier.segments).updated(view);
         let listings: Vec<_> = view.directories.values().cloned().collect();
         let (mut by_keeper, mut kept) = (BTreeMap::<_, Vec<_>>::new(), vec![None; listings.len()]);
-        let writers = view.extents.values().filter_map(|extent| extent.replicas.first().cloned()).collect();
         for (at, listing) in listings.iter().enumerate() {
-            if let Some(maker) = &listing.keeper {
-                by_keeper.entry(keeper(&writers, &listing.directory, maker)).or_default().push(at);
+            if let Some(keeper) = &listing.keeper {
+                by_keeper.entry(keeper).or_default().push(at);
             }
         }
         let mut keepers = Vec::new();
@@ -94,12 +80,7 @@ impl Catalog {
             own.iter().enumerate().for_each(|(place, &at)| kept[at] = Some((keepers.len(), place)));
             keepers.push((node.clone(), own.iter().map(|&at| listings[at].directory.clone()).collect()));
         }
-        Self { segments, listings, keepers, kept, team: view.team, writers, chosen: Mutex::default() }
-    }
-
-    /// The node that will keep a new directory.
-    pub fn keeper<'a>(&'a self, directory: &Directory, maker: &'a Addr) -> &'a Addr {
-        keeper(&self.writers, directory, maker)
+        Self { segments, listings, keepers, kept, team: view.team, chosen: Mutex::default() }
     }
 
     /// How some nodes would share the team's segments.
@@ -109,7 +90,7 @@ impl Catalog {
     }
 
     /// What decides each segment's owners.
-    pub fn placed(&self) -> impl Iterator<Item = Placed> + Clone {
+    fn placed(&self) -> impl Iterator<Item = Placed> + Clone {
         self.segments.outlines().iter().map(|it| Placed { object: it.object, last_start: it.bounds.starts.1 })
     }
 

@@ -1,4 +1,7 @@
 //! Which of a team's searchers own a segment. That only keeps caches warm: any node can search any segment.
+//!
+//! A search of a segment costs a node that lacks its tables a round more, and a count there reads tens of times the bytes. So
+//! weights only choose among a segment's owners, and another node stands in only when none of those may be asked.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -87,11 +90,6 @@ impl Searchers {
         self.weighted(|node| if test(node) { FULL_WEIGHT } else { 0 })
     }
 
-    /// Those that may not be asked.
-    pub fn failed(&self) -> impl Iterator<Item = &Addr> {
-        self.nodes.iter().filter(|searcher| searcher.weight == 0).map(|searcher| &searcher.node)
-    }
-
     /// Most searches of the team read its newest and its largest segments, so a single owner would limit them however
     /// large the cluster is, and its loss would find all of them cold.
     fn count(&self, Placed { object, last_start }: Placed) -> usize {
@@ -99,7 +97,7 @@ impl Searchers {
         ((object.len / self.share) as usize).max(if is_hot { self.hot_owners } else { 1 })
     }
 
-    /// What ranks the searchers for a segment.
+    /// What ranks the searchers for a segment. Segments with one key have the same owners.
     fn key(&self, Object { id, len }: Object) -> u64 {
         let (team, job) = object_maker(id);
         match self.nodes.len() >= SLICES.0 && len <= LEAST_SHARE {
@@ -148,11 +146,8 @@ impl Searchers {
 }
 
 impl Searcher {
-    /// The next in rank is cold, so a node loses segments only once it is under half of the full weight. One that may not be
-    /// asked keeps its rank, and gets stand-ins.
-    fn rank(&self, key: u64) -> Reverse<(bool, u64)> {
-        let score = mix(self.hash, key);
-        Reverse((self.weight == 0 || takes(2 * self.weight, score), score))
+    fn rank(&self, key: u64) -> Reverse<u64> {
+        Reverse(mix(self.hash, key))
     }
 }
 
@@ -210,14 +205,10 @@ mod tests {
     }
 
     #[test]
-    fn a_searcher_under_half_weight_keeps_only_a_part_of_its_segments() {
+    fn a_searcher_with_any_weight_keeps_all_its_segments() {
         let all = searchers(3, 3_000);
-        let slow = &all.nodes[0].node;
-        for (weight, share) in [(FULL_WEIGHT / 2, 900..1_100), (1, 90..160)] {
-            let weighted = all.weighted(|node| if node == slow { weight } else { FULL_WEIGHT });
-            let owned = (1..=3_000).filter(|&time| weighted.owners(segment(1, time)).contains(&slow)).count();
-            assert!(share.contains(&owned), "{owned} at {weight}");
-        }
+        let weighted = all.weighted(|node| if *node == all.nodes[0].node { 1 } else { FULL_WEIGHT });
+        assert!((1..=3_000).all(|time| weighted.owners(segment(1, time)) == all.owners(segment(1, time))));
     }
 
     #[test]

@@ -27,7 +27,7 @@ use crate::{
         TeamId, View, archive::by_leaf, policy,
     },
     members::Uploaded,
-    read::warm_outputs,
+    tables::announce,
     tails::stream,
 };
 
@@ -176,7 +176,7 @@ impl RunningJob {
         };
         let shown = async {
             let outputs = work.await?;
-            let warm = warm_outputs(&worker.members, &worker.cx, current.catalog(), &outputs).map(Ok);
+            let warm = announce(&worker.members, &worker.cx, current.catalog(), &outputs).map(Ok);
             futures::try_join!(worker.members.show(Uploaded::by(&outputs)), warm)?;
             Outcome::Ok(outputs)
         };

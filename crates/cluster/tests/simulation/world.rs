@@ -67,6 +67,8 @@ pub struct Machine {
     pub memory: Cell<usize>,
     /// Whether it has room to cache pages, if that is not left to chance.
     pub caches: Cell<Option<bool>>,
+    /// If so, the most that it caches.
+    pub cache_bytes: Cell<Option<usize>>,
     run: RefCell<Option<Run>>,
 }
 
@@ -175,6 +177,7 @@ impl World {
             roles: Cell::new(self.config.roles),
             memory: Cell::new(1 << 30),
             caches: Cell::new(None),
+            cache_bytes: Cell::new(None),
             run: RefCell::default(),
         });
         machines.push(machine.clone());
@@ -241,7 +244,8 @@ impl World {
         });
         let (seed, random) = self.random(|rng| (std::array::from_fn(|_| rng.bits() as u8), rng.bits()));
         // Half the nodes have no room to cache pages, so that they notice objects that are gone.
-        let memory_cache = (!machine.caches.get().unwrap_or(random % 2 == 1)).then_some(0);
+        let memory_cache =
+            (!machine.caches.get().unwrap_or(random % 2 == 1)).then_some(0).or(machine.cache_bytes.get());
         let limits = Limits {
             memory: machine.memory.get(),
             cores: 2,

@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::{
+    Plan,
     ring::Ring,
     saved::{INDEX, Saved, Zones},
     writer::{BATCH, Shared, Write, Writer},
@@ -29,7 +30,7 @@ use crate::{
     Reuse,
     account::{Account, Phase},
     budget::{Budget, Size},
-    page::{Run, STORED_PAGE},
+    page::{PAGE, Run, STORED_PAGE},
 };
 
 const PAGES: &str = "pages";
@@ -49,12 +50,12 @@ pub(crate) struct DiskCache {
 
 impl DiskCache {
     /// With no capacity there is no cache, and what an earlier one left is removed.
-    pub fn open(folder: &Path, capacity: u64, most_runs: usize) -> io::Result<Option<Self>> {
+    pub fn open(folder: &Path, capacity: u64, most_runs: usize, plan: Arc<Plan>) -> io::Result<Option<Self>> {
         if capacity == 0 {
             let mut files = [PAGES, INDEX].map(|name| folder.join(name)).into_iter().filter(|file| file.exists());
             return files.try_for_each(std::fs::remove_file).map(|()| None);
         }
-        let ((shared, open), (writes, queued)) = (reopen(folder, capacity, most_runs)?, mpsc::channel());
+        let ((shared, open), (writes, queued)) = (reopen(folder, capacity, most_runs, plan)?, mpsc::channel());
         let writer = Writer::new(shared.clone(), folder.into(), open);
         let writer = thread::Builder::new().name("disk-cache".into()).spawn(move || writer.serve(&queued))?;
         let (backlog, readers) = (Arc::new(Semaphore::new(WRITE_BACKLOG)), Budget::new(READERS));
@@ -79,12 +80,8 @@ impl DiskCache {
         self.shared.ring.lock().find(id, page, now)
     }
 
-    pub fn has_room_for_tables(&self) -> bool {
-        self.shared.ring.lock().has_room_for_tables()
-    }
-
-    pub fn is_full_of_tables(&self) -> bool {
-        self.shared.ring.lock().is_full_of_tables()
+    pub fn room_for_plan(&self) -> u64 {
+        self.shared.ring.lock().slots_for_plan() * PAGE as u64
     }
 
     pub fn holds(&self, id: u128, pages: Range<u64>) -> bool {
@@ -123,9 +120,14 @@ impl DiskCache {
         timeout(READ_PATIENCE, read).await.ok()?
     }
 
-    /// Writes verified pages in the background, unless the disk is behind.
-    pub fn offer(&self, run: Run, stored: Bytes, team: u32, reuse: Reuse) {
-        if let Ok(_backlog) = self.backlog.clone().try_acquire_many_owned(stored.len().max(STORED_PAGE) as u32) {
+    /// Writes verified pages in the background. While the disk is behind, those that were fetched ahead wait, and others are dropped.
+    pub async fn offer(&self, run: Run, stored: Bytes, team: u32, reuse: Reuse) {
+        let (backlog, len) = (self.backlog.clone(), stored.len().max(STORED_PAGE) as u32);
+        let room = match reuse {
+            Reuse::Ahead => backlog.acquire_many_owned(len).await.ok(),
+            _ => backlog.try_acquire_many_owned(len).ok(),
+        };
+        if let Some(_backlog) = room {
             _ = self.writes.send(Write { run, stored, team, reuse, now: Instant::now(), _backlog });
         }
         if WRITE_BACKLOG - self.backlog.available_permits() >= BATCH {
@@ -135,14 +137,19 @@ impl DiskCache {
 }
 
 /// Opens the files, and returns with them the zones that may have been written after the index.
-pub(super) fn reopen(folder: &Path, capacity: u64, most_runs: usize) -> io::Result<(Arc<Shared>, Zones)> {
+pub(super) fn reopen(
+    folder: &Path,
+    capacity: u64,
+    most_runs: usize,
+    plan: Arc<Plan>,
+) -> io::Result<(Arc<Shared>, Zones)> {
     std::fs::create_dir_all(folder)?;
     let file =
         OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(folder.join(PAGES))?;
     let (Saved { open, cursor, runs }, slots) =
         (Saved::read(folder).unwrap_or_default(), capacity / STORED_PAGE as u64);
     file.set_len(file.metadata()?.len().min(if runs.is_empty() { 0 } else { slots * STORED_PAGE as u64 }))?;
-    let mut ring = Ring::new(slots, most_runs);
+    let mut ring = Ring::new(slots, most_runs, plan);
     ring.load(cursor, runs, Instant::now());
     Ok((Arc::new(Shared::new(file, ring)), open))
 }

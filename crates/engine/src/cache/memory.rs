@@ -1,15 +1,18 @@
 //! Pages in memory.
 //!
 //! A page read once waits in a probation queue, and moves to the protected queue only if it is read again, so a scan
-//! displaces little but itself. Footers and tables have a queue of their own, which gives way only when it has three
-//! quarters of the cache: each one that is missing costs a search a round. The cache grows into memory that the budgets
-//! are not using, and gives it back before a reservation returns. Up to half of it holds long footers in one piece.
+//! displaces little but itself. The pages of the [plan](Plan) have a queue of their own, which gives way only when the plan has
+//! over three quarters of the cache. The cache grows into memory that the budgets are not using, and gives it back before a
+//! reservation returns. Up to half of it holds long footers in one piece.
 
 use std::{
     collections::{BTreeSet, HashSet, VecDeque},
     hash::BuildHasher,
     ops::Range,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -17,15 +20,15 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{HOG_SHARE, STALE_AFTER, whole::Wholes};
-use crate::{Map, PAGE, Reuse};
+use super::{HOG_SHARE, Plan, STALE_AFTER, whole::Wholes};
+use crate::{Map, PAGE, Reuse, page::pages_of};
 
 const SHARDS: usize = 16;
 /// What a page takes, with its entries in the map and a queue.
 const PAGE_COST: usize = PAGE + 240;
 const PROBATION: usize = 0;
 const PROTECTED: usize = 1;
-const TABLES: usize = 2;
+const PLANNED: usize = 2;
 
 type Key = (u128, u64);
 
@@ -72,22 +75,35 @@ struct Shard {
     queues: [Queue; 3],
 }
 
+/// How many pages a shard may have, and how many of those may be planned ones while others need room.
+#[derive(Clone, Copy)]
+struct Room {
+    pages: usize,
+    planned: usize,
+}
+
+fn is_planned(plan: &Plan, (id, page): Key) -> bool {
+    plan.has(id, page..page + 1)
+}
+
 impl Shard {
     /// Takes out one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page
     /// while a hog has others in the same queue, so it ends.
-    fn evict(&mut self, team: Option<u32>, now: Instant) -> Option<Bytes> {
+    fn evict(&mut self, plan: &Plan, room: Room, team: Option<u32>, now: Instant) -> Option<Bytes> {
         while !self.entries.is_empty() {
             let from = match self.queues.each_ref().map(|queue| queue.len) {
-                [probation, protected, tables] if tables > 3 * (probation + protected) => TABLES,
+                [probation, protected, planned] if planned > room.planned || probation + protected == 0 => PLANNED,
                 [probation, protected, _] if 3 * probation >= protected => PROBATION,
                 _ => PROTECTED,
             };
             let queue = &mut self.queues[from];
             let key = queue.keys.pop_front()?;
             let entry = self.entries.get_mut(&key)?;
-            if entry.chances > 0 {
-                entry.chances -= 1;
-                entry.queue = from.max(PROTECTED);
+            // It may have been read before it was planned.
+            let is_misplaced = from != PLANNED && is_planned(plan, key);
+            if entry.chances > 0 || is_misplaced {
+                entry.chances = entry.chances.saturating_sub(1);
+                entry.queue = if is_misplaced { PLANNED } else { from.max(PROTECTED) };
                 queue.subtract(entry.team);
                 self.queues[entry.queue].add(key, entry.team);
             } else if team.is_some_and(|team| queue.is_hog(team))
@@ -101,6 +117,23 @@ impl Shard {
             }
         }
         None
+    }
+
+    /// Makes the pages of these objects that are no longer planned the next to go.
+    fn release(&mut self, plan: &Plan, objects: &BTreeSet<u128>) {
+        let [probation, _, planned] = &mut self.queues;
+        let mut keys = std::mem::take(&mut planned.keys);
+        keys.retain(|&key| {
+            let is_released = objects.contains(&key.0) && !is_planned(plan, key);
+            if is_released && let Some(entry) = self.entries.get_mut(&key) {
+                (entry.queue, entry.chances) = (PROBATION, 0);
+                planned.subtract(entry.team);
+                probation.add(key, entry.team);
+                probation.keys.rotate_right(1);
+            }
+            !is_released
+        });
+        planned.keys = keys;
     }
 
     fn forget(&mut self, objects: &BTreeSet<u128>) {
@@ -119,13 +152,15 @@ pub(crate) struct MemoryCache {
     /// What the budgets of memory have granted.
     reserved: AtomicUsize,
     pages: AtomicUsize,
-    wholes: Mutex<Wholes>,
-    whole_bytes: AtomicUsize,
+    plan: Arc<Plan>,
+    /// The ranges in one piece that are not planned, and those that are.
+    wholes: Mutex<[Wholes; 2]>,
+    whole_bytes: [AtomicUsize; 2],
 }
 
 impl MemoryCache {
     /// A cache of `own` bytes, and as much of `lendable` as is not reserved, up to `most` in all.
-    pub fn new(own: usize, lendable: usize, most: usize) -> Self {
+    pub fn new(own: usize, lendable: usize, most: usize, plan: Arc<Plan>) -> Self {
         Self {
             shards: Default::default(),
             own,
@@ -134,7 +169,8 @@ impl MemoryCache {
             reserved: AtomicUsize::new(0),
             pages: AtomicUsize::new(0),
             wholes: Mutex::default(),
-            whole_bytes: AtomicUsize::new(0),
+            whole_bytes: Default::default(),
+            plan,
         }
     }
 
@@ -142,46 +178,78 @@ impl MemoryCache {
         self.most.min(self.own + self.lendable.saturating_sub(self.reserved.load(Relaxed)))
     }
 
+    /// It counts on half of what it may borrow, and leaves room for shards that get more than their share.
+    pub fn room_for_plan(&self) -> u64 {
+        self.most.min(self.own + self.lendable / 2) as u64 / 8 * 5
+    }
+
     pub fn bytes(&self) -> usize {
-        self.pages.load(Relaxed) * PAGE_COST + self.whole_bytes.load(Relaxed)
+        self.pages.load(Relaxed) * PAGE_COST + self.whole_bytes().iter().sum::<usize>()
     }
 
-    fn shard_pages(&self) -> usize {
-        self.capacity().saturating_sub(self.whole_bytes.load(Relaxed)) / PAGE_COST / SHARDS
+    fn whole_bytes(&self) -> [usize; 2] {
+        self.whole_bytes.each_ref().map(|bytes| bytes.load(Relaxed))
     }
 
-    /// Whether footers and tables fill less than half of it.
-    pub fn has_room_for_tables(&self) -> bool {
-        2 * (self.table_pages() * PAGE_COST + self.whole_bytes.load(Relaxed)) < self.capacity()
+    fn shard_room(&self) -> Room {
+        let (capacity, [others, planned]) = (self.capacity(), self.whole_bytes());
+        let pages = |bytes: usize| bytes.saturating_sub(planned) / PAGE_COST / SHARDS;
+        Room { pages: pages(capacity.saturating_sub(others)), planned: pages(capacity / 4 * 3) }
     }
 
-    /// Whether tables have the three quarters of its pages from which on they give way.
-    pub fn is_full_of_tables(&self) -> bool {
-        4 * self.table_pages() >= 3 * SHARDS * self.shard_pages()
+    /// For ranges in one piece that are not planned, and for those that are.
+    fn whole_rooms(&self) -> [usize; 2] {
+        let (capacity, [_, planned]) = (self.capacity(), self.whole_bytes());
+        let unplanned = capacity.saturating_sub(self.plan.bytes() as usize).max(capacity / 4);
+        [(unplanned / 2).min((capacity / 2).saturating_sub(planned)), capacity / 2]
     }
 
-    fn table_pages(&self) -> usize {
-        self.shards.iter().map(|shard| shard.lock().queues[TABLES].len).sum()
-    }
-
-    fn change_wholes(&self, change: impl FnOnce(&mut Wholes)) {
+    fn change_wholes(&self, change: impl FnOnce(&mut [Wholes; 2])) {
         let mut wholes = self.wholes.lock();
         change(&mut wholes);
-        self.whole_bytes.store(wholes.bytes, Relaxed);
+        self.whole_bytes.iter().zip(&*wholes).for_each(|(bytes, wholes)| bytes.store(wholes.bytes, Relaxed));
     }
 
     pub fn whole(&self, id: u128, range: &Range<u64>, now: Instant) -> Option<Bytes> {
-        self.wholes.lock().get(id, range, now)
+        self.wholes.lock().iter_mut().rev().find_map(|wholes| wholes.get(id, range, now))
     }
 
-    /// Whether a range of this length would be kept whole, with room left for the cache to shrink.
-    pub fn has_room_for_whole(&self, len: u64) -> bool {
-        self.whole_bytes.load(Relaxed) + len as usize <= self.capacity() / 5 * 2
+    pub fn has_whole(&self, id: u128, range: &Range<u64>) -> bool {
+        self.wholes.lock().iter().any(|wholes| wholes.has(id, range))
+    }
+
+    /// Whether a range would be kept whole, with room left for the cache to shrink.
+    pub fn has_room_for_whole(&self, id: u128, range: &Range<u64>) -> bool {
+        let kind = usize::from(self.plan.has(id, pages_of(range)));
+        self.whole_bytes()[kind] + (range.end - range.start) as usize <= self.whole_rooms()[kind] / 5 * 4
     }
 
     pub fn offer_whole(&self, id: u128, start: u64, bytes: Bytes, now: Instant) {
-        self.change_wholes(|wholes| wholes.offer(id, start, bytes, self.capacity() / 2, now));
+        let kind = usize::from(self.plan.has(id, pages_of(&(start..start + bytes.len() as u64))));
+        let room = self.whole_rooms()[kind];
+        self.change_wholes(|wholes| wholes[kind].offer(id, start, bytes, room, now));
+        self.trim_wholes();
         self.shrink();
+    }
+
+    fn trim_wholes(&self) {
+        for kind in [1, 0] {
+            let room = self.whole_rooms()[kind];
+            self.change_wholes(|wholes| wholes[kind].shrink(room, |_| true));
+        }
+    }
+
+    /// Sorts what it has anew after a change of the plan, in which these objects have lost ranges.
+    pub fn follow_plan(&self, shrunk: &BTreeSet<u128>) {
+        let is_planned = |id, range| self.plan.has(id, pages_of(&range));
+        self.change_wholes(|[others, planned]| {
+            others.give(planned, is_planned);
+            planned.give(others, |id, range| shrunk.contains(&id) && !is_planned(id, range));
+        });
+        self.trim_wholes();
+        if !shrunk.is_empty() {
+            self.shards.iter().for_each(|shard| shard.lock().release(&self.plan, shrunk));
+        }
     }
 
     fn shard(&self, key: &Key) -> &Mutex<Shard> {
@@ -202,27 +270,30 @@ impl MemoryCache {
         let Some(entry) = shard.entries.get_mut(&key) else { return false };
         match reuse {
             Reuse::Whole | Reuse::Always => (entry.chances, entry.used) = (3, now),
-            Reuse::Spare | Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
-            Reuse::Never => {}
+            Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
+            Reuse::Ahead | Reuse::Never => {}
         }
         read(&entry.payload);
         true
     }
 
     pub fn insert(&self, key: Key, payload: &[u8], team: u32, reuse: Reuse, now: Instant) {
-        let room = self.shard_pages();
+        let room = self.shard_room();
         let (queue, chances) = match reuse {
-            Reuse::Whole | Reuse::Always if room > 0 => (TABLES, 2),
-            Reuse::Spare if room > 0 => (TABLES, 0),
-            Reuse::Maybe if room > 0 => (PROBATION, 0),
-            _ => return,
+            _ if room.pages == 0 => return,
+            Reuse::Never => return,
+            Reuse::Whole | Reuse::Always => (PROTECTED, 2),
+            Reuse::Ahead | Reuse::Maybe => (PROBATION, 0),
         };
+        let queue = if is_planned(&self.plan, key) { PLANNED } else { queue };
         self.change(self.shard(&key), |shard| {
-            // It may have been fetched for the disk's sake, and must not take the room of tables here.
-            if shard.entries.contains_key(&key) || (reuse == Reuse::Spare && 2 * shard.queues[TABLES].len > room) {
+            // A plan that is on disk may be larger than memory, and its worthiest pages came first.
+            if shard.entries.contains_key(&key) || (reuse == Reuse::Ahead && shard.queues[PLANNED].len >= room.planned)
+            {
                 return;
             }
-            let evicted = (room..=shard.entries.len()).fold(None, |_, _| shard.evict(Some(team), now));
+            let evicted =
+                (room.pages..=shard.entries.len()).fold(None, |_, _| shard.evict(&self.plan, room, Some(team), now));
             let payload =
                 match evicted.filter(|buffer| buffer.len() == payload.len()).and_then(|it| it.try_into_mut().ok()) {
                     Some(mut buffer) => {
@@ -240,13 +311,13 @@ impl MemoryCache {
     pub fn objects(&self) -> BTreeSet<u128> {
         let mut objects = HashSet::with_hasher(FixedState::default());
         self.shards.iter().for_each(|shard| objects.extend(shard.lock().entries.keys().map(|&(id, _)| id)));
-        objects.into_iter().chain(self.wholes.lock().objects()).collect()
+        objects.into_iter().chain(self.wholes.lock().iter().flat_map(Wholes::objects)).collect()
     }
 
     /// Drops every page of these objects.
     pub fn forget(&self, objects: &BTreeSet<u128>) {
         self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.forget(objects)));
-        self.change_wholes(|wholes| wholes.forget(objects));
+        self.change_wholes(|wholes| wholes.iter_mut().for_each(|wholes| wholes.forget(objects)));
     }
 
     /// Notes a reservation, and frees what the cache had borrowed of it.
@@ -259,10 +330,11 @@ impl MemoryCache {
         if self.bytes() <= self.capacity() {
             return;
         }
-        self.change_wholes(|wholes| wholes.shrink(self.capacity() / 2, |_| true));
-        let (room, now) = (self.shard_pages(), Instant::now());
+        self.trim_wholes();
+        let (room, now) = (self.shard_room(), Instant::now());
+        let evict = |shard: &mut Shard| _ = shard.evict(&self.plan, room, None, now);
         for shard in &self.shards {
-            self.change(shard, |shard| (room..shard.entries.len()).for_each(|_| _ = shard.evict(None, now)));
+            self.change(shard, |shard| (room.pages..shard.entries.len()).for_each(|_| evict(shard)));
         }
     }
 

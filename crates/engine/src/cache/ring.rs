@@ -1,20 +1,20 @@
 //! Where the disk cache keeps each run of pages. Its file is a ring of page-sized slots, written in order, except that
-//! the cursor steps over runs worth keeping.
+//! the cursor steps over runs worth keeping. It always steps over those of the [plan](Plan).
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use tokio::time::Instant;
 
 use super::{
-    HOG_SHARE, STALE_AFTER,
+    HOG_SHARE, Plan, STALE_AFTER,
     saved::{Placed, Saved, Zones},
 };
 use crate::{Map, Reuse, page::Run};
 
-/// How many runs one write may step over before it is dropped instead.
+/// How many runs one write may step over before it is dropped instead. A planned one may go round the ring.
 const MOST_STEPS: usize = 256;
-/// A table is not dropped so soon. After this many steps it takes the place of another, since the free ones may be scattered.
-const TABLE_STEPS: usize = 2_048;
+/// The plan may have half of the index, in runs of about so many pages.
+const PLANNED_RUN: u64 = 64;
 
 struct Entry {
     id: u128,
@@ -42,9 +42,7 @@ pub(super) struct Ring {
     /// From an object and a run's first page to its slot. One object's runs never overlap.
     by_page: BTreeMap<(u128, u64), u64>,
     by_team: Map<u32, u64>,
-    /// The slots of tables, and of what was fetched ahead beside them.
-    always: u64,
-    spare: u64,
+    plan: Arc<Plan>,
     used: u64,
     /// The number of the batch of runs that is being written.
     batch: u64,
@@ -53,9 +51,9 @@ pub(super) struct Ring {
 }
 
 impl Ring {
-    pub fn new(slots: u64, most_runs: usize) -> Self {
+    pub fn new(slots: u64, most_runs: usize, plan: Arc<Plan>) -> Self {
         let (by_slot, by_page, by_team, vacated) = Default::default();
-        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, always: 0, spare: 0, used: 0, batch: 0, vacated }
+        Self { slots, most_runs, cursor: 0, by_slot, by_page, by_team, plan, used: 0, batch: 0, vacated }
     }
 
     pub fn used_slots(&self) -> u64 {
@@ -74,13 +72,9 @@ impl Ring {
         (self.slots, self.cursor) = (slots, self.cursor.min(slots));
     }
 
-    /// Whether footers, tables and what was fetched ahead fill less than half of it.
-    pub fn has_room_for_tables(&self) -> bool {
-        2 * (self.always + self.spare) < self.slots
-    }
-
-    pub fn is_full_of_tables(&self) -> bool {
-        self.always * 4 >= self.slots * 3
+    /// Searches keep a quarter.
+    pub fn slots_for_plan(&self) -> u64 {
+        (self.slots / 4 * 3).min(self.most_runs as u64 / 2 * PLANNED_RUN)
     }
 
     fn holding(&self, id: u128, page: u64) -> Option<(u64, &Entry)> {
@@ -112,33 +106,36 @@ impl Ring {
         self.by_team.get(&team).is_some_and(|slots| slots * HOG_SHARE as u64 > self.used)
     }
 
-    fn is_kept(&self, entry: &Entry, team: u32, (reuse, steps): (Reuse, usize), now: Instant) -> bool {
-        let has_priority = match entry.reuse {
-            Reuse::Always => steps < TABLE_STEPS && !self.is_full_of_tables(),
-            Reuse::Spare => reuse != Reuse::Always && (self.always + self.spare) * 4 < self.slots * 3,
-            _ => false,
-        };
+    fn is_worth_keeping(&self, entry: &Entry, team: u32, now: Instant) -> bool {
         let is_fresh = now.saturating_duration_since(entry.used) < STALE_AFTER;
-        entry.read_again || has_priority || (is_fresh && self.is_hog(team) && !self.is_hog(entry.team))
+        entry.read_again || (is_fresh && self.is_hog(team) && !self.is_hog(entry.team))
     }
 
-    /// Clears `len` consecutive slots for a team's new run.
-    pub fn make_room(&mut self, len: u64, team: u32, reuse: Reuse, now: Instant) -> Option<u64> {
-        let mut steps = 0;
-        let most_steps = MOST_STEPS + if reuse == Reuse::Always { TABLE_STEPS } else { 0 };
+    /// Clears consecutive slots for a team's new run. A planned run gives way to no other, and may get slots for only its first
+    /// pages, since the gaps between planned runs may be short.
+    pub fn make_room(&mut self, id: u128, pages: Range<u64>, team: u32, now: Instant) -> Option<Range<u64>> {
+        let (len, is_planned, mut steps) = (pages.end - pages.start, self.plan.has(id, pages), 0);
+        let most_steps = MOST_STEPS + if is_planned { self.by_slot.len() } else { 0 };
         while steps < most_steps && len <= self.slots {
             // With a full index a run has to go even if there is space, so the cursor moves on to the next one.
-            let end = if self.by_slot.len() >= self.most_runs { u64::MAX } else { self.cursor + len };
-            let in_the_way = self.by_slot.range(self.cursor..end).next();
-            match in_the_way.map(|(&slot, entry)| (slot, self.is_kept(entry, team, (reuse, steps), now))) {
-                None if end <= self.slots => return Some(std::mem::replace(&mut self.cursor, end)),
-                None => (self.cursor, steps) = (0, steps + 1),
-                Some((slot, false)) => self.remove(slot),
-                Some((slot, true)) => {
-                    let entry = self.by_slot.get_mut(&slot)?;
-                    entry.read_again = false;
-                    (self.cursor, steps) = (slot + entry.len(), steps + 1);
-                }
+            let is_full = self.by_slot.len() >= self.most_runs;
+            let in_the_way = self.by_slot.range(self.cursor..if is_full { u64::MAX } else { self.cursor + len }).next();
+            if let Some((&slot, entry)) = in_the_way
+                && !self.plan.has(entry.id, entry.pages.clone())
+                && (is_planned || !self.is_worth_keeping(entry, team, now))
+            {
+                self.remove(slot);
+                continue;
+            }
+            let kept = in_the_way.map(|(&slot, _)| slot);
+            let gap = self.cursor..kept.unwrap_or(self.slots).min(self.cursor + len);
+            if !is_full && gap.end - gap.start >= if is_planned { 1 } else { len } {
+                self.cursor = gap.end;
+                return Some(gap);
+            }
+            (self.cursor, steps) = (0, steps + 1);
+            if let Some((slot, entry)) = kept.and_then(|slot| Some((slot, self.by_slot.get_mut(&slot)?))) {
+                (self.cursor, entry.read_again) = (slot + entry.len(), false);
             }
         }
         None
@@ -146,20 +143,12 @@ impl Ring {
 
     /// Gives absent pages slots from [`Self::make_room`]. They are not found there before [`Self::publish`].
     pub fn insert(&mut self, slot: u64, Run { id, len, pages }: Run, team: u32, reuse: Reuse, now: Instant) {
-        let entry = Entry { id, object_len: len, pages, team, reuse, read_again: false, used: now, batch: self.batch };
+        let read_again = reuse == Reuse::Always;
+        let entry = Entry { id, object_len: len, pages, team, reuse, read_again, used: now, batch: self.batch };
         self.used += entry.len();
-        self.slots_of(reuse).into_iter().for_each(|slots| *slots += entry.len());
         *self.by_team.entry(team).or_default() += entry.len();
         self.by_page.insert((id, entry.pages.start), slot);
         self.by_slot.insert(slot, entry);
-    }
-
-    fn slots_of(&mut self, reuse: Reuse) -> Option<&mut u64> {
-        match reuse {
-            Reuse::Always => Some(&mut self.always),
-            Reuse::Spare => Some(&mut self.spare),
-            _ => None,
-        }
     }
 
     /// The runs that lie in these zones, or with `None` all.
@@ -206,7 +195,6 @@ impl Ring {
             _ => self.vacated.push(slot..slot + entry.len()),
         }
         self.used -= entry.len();
-        self.slots_of(entry.reuse).into_iter().for_each(|slots| *slots -= entry.len());
         match self.by_team.get_mut(&entry.team) {
             Some(slots) if *slots > entry.len() => *slots -= entry.len(),
             _ => _ = self.by_team.remove(&entry.team),

@@ -1,14 +1,29 @@
-use std::{ops::Range, pin::pin, sync::mpsc, time::Duration};
+use std::{
+    ops::Range,
+    pin::pin,
+    sync::{Arc, mpsc},
+    time::Duration,
+};
 
 use proptest::prelude::*;
 use tokio::time::Instant;
 
-use super::{DiskCache, MemoryCache, STALE_AFTER, ring::Ring};
+use super::{DiskCache, MemoryCache, Plan, STALE_AFTER, ring::Ring};
 use crate::{Class, PAGE, Reuse, account::Account, page::Run};
 
 /// It holds a little under 4,096 pages.
 fn cache() -> MemoryCache {
-    MemoryCache::new(4096 * PAGE, 0, usize::MAX)
+    planned_cache(&Arc::default())
+}
+
+fn planned_cache(plan: &Arc<Plan>) -> MemoryCache {
+    MemoryCache::new(4096 * PAGE, 0, usize::MAX, plan.clone())
+}
+
+/// Plans these pages of an object, and returns the objects that have lost some.
+fn set(plan: &Plan, id: u128, pages: Range<u64>) -> std::collections::BTreeSet<u128> {
+    let bytes = pages.start * PAGE as u64..pages.end * PAGE as u64;
+    plan.change(vec![(id, Vec::from_iter(Some(bytes).filter(|bytes| !bytes.is_empty())))])
 }
 
 /// Reads pages of a team's one object, and returns how many were cached.
@@ -33,7 +48,8 @@ fn a_scan_flushes_neither_pages_read_twice_nor_those_always_needed() {
 
 #[test]
 fn whole_ranges_take_at_most_half_and_give_way_only_when_idle_or_to_a_reservation() {
-    let (cache, now, footer) = (MemoryCache::new(0, 4096 * PAGE, usize::MAX), Instant::now(), 1000 * PAGE);
+    let (cache, now, footer) =
+        (MemoryCache::new(0, 4096 * PAGE, usize::MAX, Arc::default()), Instant::now(), 1000 * PAGE);
     let offer = |id, now| cache.offer_whole(id, 0, vec![id as u8; footer].into(), now);
     let kept = |now| Vec::from_iter((0..4).filter_map(|id| Some(cache.whole(id, &(0..footer as u64), now)?[0])));
     read(&cache, 9, 0..5000, Reuse::Always, now);
@@ -48,14 +64,37 @@ fn whole_ranges_take_at_most_half_and_give_way_only_when_idle_or_to_a_reservatio
 }
 
 #[test]
-fn tables_outlast_pages_that_are_read_more_often_but_leave_them_a_quarter() {
-    let (cache, now) = (cache(), Instant::now());
+fn nothing_that_is_read_pushes_the_plan_out_until_it_gives_its_room_up() {
+    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
+    let (cache, footer) = (planned_cache(&plan), 0..200 * PAGE as u64);
+    let offer = |id, now| cache.offer_whole(id, 0, vec![0; footer.end as usize].into(), now);
+    // Some were read before they were planned.
+    read(&cache, 1, 0..500, Reuse::Maybe, now);
+    offer(2, now);
+    [(1, 0..2300), (2, 0..200)].into_iter().for_each(|(id, pages)| cache.follow_plan(&set(&plan, id, pages)));
+    assert!(plan.bytes() <= cache.room_for_plan());
+    read(&cache, 1, 500..2300, Reuse::Ahead, now);
     let read_twice = |first: u64| (0..2).map(|_| read(&cache, 1, first..first + 400, Reuse::Maybe, now)).last();
-    read(&cache, 1, 0..2400, Reuse::Always, now);
     (10..200).for_each(|list| _ = read_twice(400 * list));
-    assert_eq!(read(&cache, 1, 0..2400, Reuse::Never, now), 2400);
+    (10..40).for_each(|id| offer(id, now + STALE_AFTER * id as u32));
     read(&cache, 1, 100_000..150_000, Reuse::Always, now);
-    assert!(read(&cache, 1, 0..100_000, Reuse::Never, now) > 900);
+    assert!(read(&cache, 1, 0..2300, Reuse::Never, now) == 2300 && cache.has_whole(2, &footer));
+
+    cache.follow_plan(&set(&plan, 1, 0..0));
+    read(&cache, 3, 0..2300, Reuse::Maybe, now);
+    assert!(read(&cache, 1, 0..2300, Reuse::Never, now) < 500);
+}
+
+#[test]
+fn a_plan_that_is_larger_than_memory_keeps_its_first_pages_there_and_leaves_others_a_quarter() {
+    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
+    let cache = planned_cache(&plan);
+    set(&plan, 1, 0..50_000);
+    read(&cache, 2, 0..700, Reuse::Maybe, now);
+    read(&cache, 1, 0..25_000, Reuse::Ahead, now);
+    assert_eq!(read(&cache, 1, 0..2000, Reuse::Never, now), 2000);
+    read(&cache, 1, 25_000..50_000, Reuse::Always, now);
+    assert_eq!(read(&cache, 2, 0..700, Reuse::Never, now), 700);
 }
 
 #[test]
@@ -70,7 +109,7 @@ fn a_team_that_churns_displaces_only_what_a_quiet_team_has_long_left_unused() {
 
 #[test]
 fn borrowed_memory_is_given_back_at_once() {
-    let (cache, now) = (MemoryCache::new(256 * PAGE, 4096 * PAGE, usize::MAX), Instant::now());
+    let (cache, now) = (MemoryCache::new(256 * PAGE, 4096 * PAGE, usize::MAX, Arc::default()), Instant::now());
     read(&cache, 1, 0..9000, Reuse::Maybe, now);
     assert!(cache.bytes() > 4096 * PAGE);
     cache.give_way(5000 * PAGE);
@@ -95,7 +134,8 @@ fn forgetting_an_object_frees_its_pages_in_every_queue_and_no_others() {
 
 fn write(ring: &mut Ring, team: u32, pages: Range<u64>, reuse: Reuse, now: Instant) -> Option<(u64, Range<u64>)> {
     let pages = ring.first_absent(team.into(), pages)?;
-    let slot = ring.make_room(pages.end - pages.start, team, reuse, now)?;
+    let slots = ring.make_room(team.into(), pages.clone(), team, now)?;
+    let (slot, pages) = (slots.start, pages.start..pages.start + slots.end - slots.start);
     ring.insert(slot, crate::page::Run { id: team.into(), len: u64::MAX, pages: pages.clone() }, team, reuse, now);
     assert_eq!(ring.find(team.into(), pages.start, now), None);
     ring.publish();
@@ -108,7 +148,7 @@ fn a_request_counts_as_served_while_it_reads_from_the_disk() {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_time().start_paused(true).max_blocking_threads(1).build().unwrap().block_on(async {
         let (folder, account) = (tempfile::tempdir().unwrap(), Account::new(Class::Search, 1, 1));
-        let disk = DiskCache::open(folder.path(), 8 << 20, 1_000).unwrap().unwrap();
+        let disk = DiskCache::open(folder.path(), 8 << 20, 1_000, Arc::default()).unwrap().unwrap();
         let (_slow_disk, ends) = mpsc::channel::<()>();
         tokio::task::spawn_blocking(move || ends.recv());
         let run = Run { id: 1, len: PAGE as u64, pages: 0..1 };
@@ -120,8 +160,10 @@ fn a_request_counts_as_served_while_it_reads_from_the_disk() {
 }
 
 #[test]
-fn on_disk_a_scan_spares_other_teams_and_what_is_always_needed() {
-    let (mut ring, now) = (Ring::new(1000, 1000), Instant::now());
+fn on_disk_a_scan_spares_other_teams_and_the_plan() {
+    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
+    let mut ring = Ring::new(1000, 1000, plan.clone());
+    set(&plan, 2, 0..100);
     write(&mut ring, 1, 0..100, Reuse::Maybe, now);
     write(&mut ring, 2, 0..100, Reuse::Always, now);
     (10..2000).for_each(|run| assert!(write(&mut ring, 2, run * 10..run * 10 + 10, Reuse::Maybe, now).is_some()));
@@ -131,22 +173,22 @@ fn on_disk_a_scan_spares_other_teams_and_what_is_always_needed() {
 }
 
 #[test]
-fn tables_outlast_what_was_fetched_ahead_and_new_tables_take_its_place() {
-    let (mut ring, now) = (Ring::new(1000, 1000), Instant::now());
-    let mut fill = |runs: Range<u64>, reuse| {
-        runs.for_each(|run| assert!(write(&mut ring, 1, run * 10..run * 10 + 10, reuse, now).is_some()));
-        [0..300, 300..700].map(|pages| ring.first_absent(1, pages).is_none())
-    };
-    fill(0..30, Reuse::Always);
-    fill(30..70, Reuse::Spare);
-    assert_eq!(fill(100..1000, Reuse::Maybe), [true, true]);
-    assert_eq!(fill(1000..1040, Reuse::Always), [true, false]);
-    assert_eq!(fill(2000..3000, Reuse::Spare), [true, false]);
-
-    let cache = cache();
-    read(&cache, 1, 0..500, Reuse::Always, now);
-    read(&cache, 1, 500..50_000, Reuse::Spare, now);
-    assert_eq!(read(&cache, 1, 0..500, Reuse::Never, now), 500);
+fn on_disk_new_planned_pages_fill_the_gaps_that_former_ones_leave_and_push_out_all_but_the_plan() {
+    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
+    let mut ring = Ring::new(4000, 4000, plan.clone());
+    for team in 0..1000 {
+        set(&plan, team.into(), 0..3);
+        write(&mut ring, team, 0..3, Reuse::Ahead, now);
+        write(&mut ring, team, 3..4, Reuse::Always, now);
+    }
+    (0..1000).step_by(2).for_each(|id| drop(set(&plan, id, 0..0)));
+    set(&plan, 5000, 0..1500);
+    for start in (0..1500).step_by(50) {
+        while write(&mut ring, 5000, start..start + 50, Reuse::Ahead, now).is_some() {}
+    }
+    (0..9000).for_each(|page| drop(write(&mut ring, 6000, page..page + 1, Reuse::Always, now)));
+    assert_eq!(ring.first_absent(5000, 0..1500), None);
+    assert!((0..1000).all(|id| ring.first_absent(id, 0..3).is_none() == (id % 2 == 1)));
 }
 
 proptest! {
@@ -155,7 +197,9 @@ proptest! {
         steps in prop::collection::vec((0..3u32, 0..80u64, 1..12u64, 0..6u8), 0..300),
         most_runs in 1..30usize,
     ) {
-        let (mut ring, now) = (Ring::new(50, most_runs), Instant::now());
+        let plan = Arc::<Plan>::default();
+        set(&plan, 0, 10..40);
+        let (mut ring, now) = (Ring::new(50, most_runs, plan), Instant::now());
         let mut file = [None; 50];
         for (team, first, len, action) in steps {
             let reuse = if action == 1 { Reuse::Always } else { Reuse::Maybe };

@@ -210,12 +210,11 @@ impl Writer {
         let within = |page: u64| ((page - run.pages.start) as usize * STORED_PAGE).min(stored.len());
         let (mut ring, mut next) = (self.shared.ring.lock(), run.pages.start);
         while let Some(pages) = ring.first_absent(run.id, next..run.pages.end)
-            && let Some(slot) = ring.make_room(pages.end - pages.start, team, reuse, now)
+            && let Some(slots) = ring.make_room(run.id, pages.clone(), team, now)
         {
-            next = pages.end;
-            ring.insert(slot, Run { pages: pages.clone(), ..*run }, team, reuse, now);
-            let (slots, stored) =
-                (slot..slot + pages.end - pages.start, &stored[within(pages.start)..within(pages.end)]);
+            next = pages.start + slots.end - slots.start;
+            let (pages, stored) = (pages.start..next, &stored[within(pages.start)..within(next)]);
+            ring.insert(slots.start, Run { pages: pages.clone(), ..*run }, team, reuse, now);
             pieces.push(Piece { id: run.id, pages, slots, stored });
         }
     }
@@ -281,7 +280,7 @@ mod tests {
     }
 
     fn start(folder: &tempfile::TempDir, slots: u64) -> Writer {
-        let (shared, open) = reopen(folder.path(), slots * STORED_PAGE as u64, 100).unwrap();
+        let (shared, open) = reopen(folder.path(), slots * STORED_PAGE as u64, 100, Arc::default()).unwrap();
         let writer = Writer::new(shared, folder.path().into(), open);
         writer.check_open_zones();
         writer
@@ -370,7 +369,7 @@ mod tests {
     #[test]
     fn pages_that_could_not_be_written_are_not_kept() {
         let (folder, path) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
-        let read_only = Arc::new(Shared::new(File::open(&path).unwrap(), Ring::new(60, 100)));
+        let read_only = Arc::new(Shared::new(File::open(&path).unwrap(), Ring::new(60, 100, Arc::default())));
         let mut writer = Writer::new(read_only.clone(), folder.path().into(), Zones::default());
         writer.write(&[write(1, 0..3), write(2, 18..20), write(1, 5..6)]);
         assert_eq!(read_only.ring.lock().used_slots(), 0);

@@ -23,14 +23,13 @@ pub(crate) use flight::{Flights, STALLED};
 use futures::{StreamExt, stream};
 use gather::{Gather, coalesce, overlap};
 pub(crate) use hedge::transfer;
-pub(crate) use prefetch::Prefetch;
-pub use prefetch::Prefetching;
+pub(crate) use prefetch::{PlanMetrics, Prefetch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Class, PAGE, Spawned, StoreError,
     account::{Account, Phase},
-    cache::{DiskCache, MemoryCache},
+    cache::{DiskCache, MemoryCache, Plan},
     deadline::STALL,
     page::{Run, pages_of, payloads},
     pool::Pool,
@@ -58,10 +57,10 @@ const MOST_PAUSES: usize = 10;
 pub enum Reuse {
     /// The same as `Always`, for a range that is only ever read whole and alone. A long one is shared, not copied.
     Whole,
-    /// Every search of the object needs it. It is the last to be evicted.
+    /// Every search of the object needs it. It counts as read again from the start.
     Always,
-    /// It was fetched in case a search needs it. It outlasts what is only `Maybe` read again, and makes way for `Always`.
-    Spare,
+    /// It is planned, and was fetched ahead of searches. It takes no other planned range's place in memory.
+    Ahead,
     /// It is kept for a while, and longer if it is read again.
     Maybe,
     /// It is not cached.
@@ -79,6 +78,7 @@ pub(crate) struct Sources {
 pub(crate) struct Reader {
     pub memory: Arc<MemoryCache>,
     pub disk: Option<DiskCache>,
+    pub plan: Arc<Plan>,
     pub flights: Arc<Flights>,
     pub pool: Option<Arc<Pool>>,
     pub sources: Sources,
@@ -115,13 +115,36 @@ impl Reader {
         if let Some(bytes) = whole.and_then(|range| self.in_memory(object.0, range, Reuse::Whole)) {
             return Ok(vec![bytes]);
         }
-        let is_kept_whole = whole.is_some_and(|range| self.memory.has_room_for_whole(range.end - range.start));
+        let is_kept_whole = whole.is_some_and(|range| self.memory.has_room_for_whole(object.0, range));
         let in_memory = if is_kept_whole { Reuse::Never } else { reuse };
         let read = self.read_pages(account, object, ranges, (in_memory, reuse), is_urgent).await?;
-        if let Some((range, bytes)) = whole.zip(read.first()) {
+        // One that is idle may give way to it, unless memory is all that holds the plan.
+        if let Some((range, bytes)) = whole.zip(read.first()).filter(|_| is_kept_whole || self.is_plan_on_disk()) {
             self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
         }
         Ok(read)
+    }
+
+    /// Reads a planned range ahead of searches. If it is to be `Whole`, memory keeps it so while there is room.
+    async fn read_ahead(
+        self: &Arc<Self>,
+        account: &Arc<Account>,
+        object: (u128, u64),
+        range: Range<u64>,
+        reuse: Reuse,
+    ) -> Result<Bytes, StoreError> {
+        if let Some(bytes) = self.memory.whole(object.0, &range, Instant::now()) {
+            return Ok(bytes);
+        }
+        let is_long = range.end.saturating_sub(range.start) >= SHORTEST_WHOLE;
+        let is_whole = reuse == Reuse::Whole && is_long && self.memory.has_room_for_whole(object.0, &range);
+        let reuse = (if is_whole { Reuse::Never } else { Reuse::Ahead }, Reuse::Ahead);
+        let mut read = self.read_pages(account, object, std::slice::from_ref(&range), reuse, false).await?;
+        let bytes = read.pop().unwrap_or_default();
+        if is_whole {
+            self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
+        }
+        Ok(bytes)
     }
 
     async fn read_pages(
@@ -159,16 +182,6 @@ impl Reader {
         Ok(rest.join().await.ok_or_else(StoreError::stopping)??.finish())
     }
 
-    /// Whether memory has a range in one piece, or would keep it so.
-    pub fn keeps_whole(&self, id: u128, range: &Range<u64>) -> bool {
-        let len = range.end.saturating_sub(range.start);
-        len >= SHORTEST_WHOLE && (self.memory.has_room_for_whole(len) || self.has_whole(id, range))
-    }
-
-    fn has_whole(&self, id: u128, range: &Range<u64>) -> bool {
-        self.memory.whole(id, range, Instant::now()).is_some()
-    }
-
     /// A range, if all its pages are in memory. Within one page it is not copied. One that is read whole must be there in one piece.
     pub fn in_memory(&self, id: u128, range: &Range<u64>, reuse: Reuse) -> Option<Bytes> {
         let (pages, now) = (pages_of(range), Instant::now());
@@ -197,15 +210,24 @@ impl Reader {
             && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
     }
 
-    /// The longest range that searches can do without, and that the largest cache has room for.
-    pub fn spare_room(&self) -> u64 {
-        let on_disk = self.disk.as_ref().filter(|disk| disk.has_room_for_tables()).map_or(0, DiskCache::capacity);
-        on_disk.max(if self.memory.has_room_for_tables() { self.memory.capacity() as u64 } else { 0 }) / 4
+    /// Whether the caches have a range, in pages or in one piece.
+    pub fn holds(&self, id: u128, range: &Range<u64>) -> bool {
+        self.memory.has_whole(id, range) || !self.lacks(id, range)
     }
 
-    /// Whether more tables would only push others out of the caches.
-    pub fn is_full_of_tables(&self) -> bool {
-        self.disk.as_ref().is_none_or(DiskCache::is_full_of_tables) && self.memory.is_full_of_tables()
+    /// That of the larger cache.
+    pub fn room_for_plan(&self) -> u64 {
+        self.disk.as_ref().map_or(0, DiskCache::room_for_plan).max(self.memory.room_for_plan())
+    }
+
+    fn is_plan_on_disk(&self) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.room_for_plan() >= self.plan.bytes())
+    }
+
+    pub fn replan(&self, changes: Vec<(u128, Vec<Range<u64>>)>) {
+        if !changes.is_empty() {
+            self.memory.follow_plan(&self.plan.change(changes));
+        }
     }
 
     pub fn cached_objects(&self) -> BTreeSet<u128> {
@@ -335,7 +357,7 @@ impl Read {
         let (first, stored) = self.reader.flights.fetch(&self.account, run, self.is_urgent).await?;
         if let Some(disk) = self.reader.disk.as_ref().filter(|_| self.on_disk != Reuse::Never) {
             let landed = self.run(first..first + payloads(&stored).count() as u64);
-            disk.offer(landed, stored.clone(), self.account.team, self.on_disk);
+            disk.offer(landed, stored.clone(), self.account.team, self.on_disk).await;
         }
         Ok(Arrival { pages, first, stored, from_store: true })
     }

@@ -1,89 +1,102 @@
-//! Filling the caches ahead of searches, in the background.
+//! Fetches planned ranges ahead of searches. Its reads are in the background, so they take what searches and writes leave.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc};
+use std::{
+    fmt,
+    ops::Range,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
-use futures::future::join_all;
-use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::Semaphore, task::JoinHandle};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
+use tokio::sync::Semaphore;
 
 use super::{Reader, Reuse};
-use crate::account::Account;
+use crate::{StoreError, account::Account};
 
 /// So many bytes are read at once, in steps of up to so many. That bounds the slots and the memory that prefetch takes.
-const BYTES: usize = 8 << 20;
+const BYTES: u64 = 4 << 20;
 const STEP: u64 = 512 << 10;
 /// A step counts as at least this long.
 const SHORTEST: u64 = 32 << 10;
-/// Steps beyond this many are left for the first search that needs them.
-const BACKLOG: usize = 4_096;
-
-/// A prefetch that has begun. It goes on if this is dropped.
-#[derive(Default)]
-pub struct Prefetching {
-    /// About how many bytes it will fetch.
-    pub bytes: u64,
-    needed: Vec<JoinHandle<()>>,
-}
-
-impl Prefetching {
-    /// Ends once the range that is needed has been fetched, or has failed to be.
-    pub async fn needed(self) {
-        join_all(self.needed).await;
-    }
-}
 
 pub(crate) struct Prefetch {
     reader: Arc<Reader>,
-    /// The object and start of each step that is waiting or being read.
-    steps: Mutex<BTreeSet<(u128, u64)>>,
-    bytes: Semaphore,
+    window: Semaphore,
+    fetched: AtomicU64,
 }
 
 impl Prefetch {
     pub fn new(reader: Arc<Reader>) -> Arc<Self> {
-        Arc::new(Self { reader, steps: Mutex::default(), bytes: Semaphore::new(BYTES) })
+        Arc::new(Self { reader, window: Semaphore::new(BYTES as usize), fetched: AtomicU64::new(0) })
     }
 
-    pub fn add(
-        self: &Arc<Self>,
-        (runtime, account): (&Handle, Arc<Account>),
-        (id, len): (u128, u64),
-        (mut needed, whole): (Range<u64>, u64),
-        spare: Range<u64>,
-    ) -> Prefetching {
-        let (mut steps, mut begun) = (self.steps.lock(), Prefetching::default());
-        let spare = Some(spare).filter(|spare| spare.end.saturating_sub(spare.start) <= self.reader.spare_room());
-        // Putting a footer together from pages takes several times as long as a count of its segment.
-        let whole = Some(needed.end.saturating_sub(whole)..needed.end)
-            .filter(|range| whole <= BYTES as u64 && self.reader.keeps_whole(id, range));
-        needed.end = whole.as_ref().map_or(needed.end, |whole| whole.start.max(needed.start));
-        let parts = [(whole, Reuse::Whole), (Some(needed), Reuse::Always), (spare, Reuse::Spare)];
-        let parts = parts.into_iter().filter_map(|(part, reuse)| Some((part?, reuse)));
-        for (part, reuse) in parts.filter(|(part, reuse)| part.end <= len && self.lacks(id, part, *reuse)) {
-            begun.bytes += part.end - part.start;
-            let step = if reuse == Reuse::Whole { part.end - part.start } else { STEP };
-            // The end comes first, since it has a segment's footer.
-            for start in (0..(part.end - part.start).div_ceil(step)).rev().map(|at| part.start + at * step) {
-                if steps.len() < BACKLOG && steps.insert((id, start)) {
-                    let range = start..part.end.min(start + step);
-                    let step = runtime.spawn(self.clone().fetch(account.clone(), (id, len), range, reuse));
-                    begun.needed.extend((reuse != Reuse::Spare).then_some(step));
-                }
+    /// Reads the steps of a range that the caches lack.
+    pub async fn range(
+        &self,
+        account: &Arc<Account>,
+        object: (u128, u64),
+        range: Range<u64>,
+    ) -> Result<(), StoreError> {
+        let end = range.end;
+        let steps = stream::iter(range.step_by(STEP as usize)).map(|start| async move {
+            let step = start..end.min(start + STEP);
+            match self.reader.lacks(object.0, &step) {
+                true => self.read(account, object, step, Reuse::Ahead).await.map(drop),
+                false => Ok(()),
             }
-        }
-        begun
+        });
+        steps.buffer_unordered((BYTES / STEP) as usize).try_collect().await
     }
 
-    fn lacks(&self, id: u128, range: &Range<u64>, reuse: Reuse) -> bool {
-        if reuse == Reuse::Whole { !self.reader.has_whole(id, range) } else { self.reader.lacks(id, range) }
+    /// Reads a range that searches read whole. Putting it together from pages takes several times as long as a count of its
+    /// segment, so memory keeps it in one piece if it can.
+    pub async fn whole(
+        &self,
+        account: &Arc<Account>,
+        object: (u128, u64),
+        range: Range<u64>,
+    ) -> Result<Bytes, StoreError> {
+        self.read(account, object, range, Reuse::Whole).await
     }
 
-    async fn fetch(self: Arc<Self>, account: Arc<Account>, (id, len): (u128, u64), range: Range<u64>, reuse: Reuse) {
-        let _turn = self.bytes.acquire_many((range.end - range.start).max(SHORTEST) as u32).await;
-        if (reuse != Reuse::Spare || self.reader.spare_room() > 0) && self.lacks(id, &range, reuse) {
-            // It is only a hint: the search that needs the range will meet the failure again.
-            self.reader.read(&account, (id, len), std::slice::from_ref(&range), reuse, false).await.ok();
+    async fn read(
+        &self,
+        account: &Arc<Account>,
+        object: (u128, u64),
+        range: Range<u64>,
+        reuse: Reuse,
+    ) -> Result<Bytes, StoreError> {
+        let len = range.end.saturating_sub(range.start);
+        let _turn = self.window.acquire_many(len.clamp(SHORTEST, BYTES) as u32).await;
+        let is_fetched = !self.reader.holds(object.0, &range);
+        let bytes = self.reader.read_ahead(account, object, range, reuse).await?;
+        self.fetched.fetch_add(if is_fetched { len } else { 0 }, Relaxed);
+        Ok(bytes)
+    }
+}
+
+/// The plan's figures for `/metrics`.
+#[derive(Debug)]
+pub(crate) struct PlanMetrics(pub Weak<Prefetch>);
+
+impl Collector for PlanMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(prefetch) = self.0.upgrade() else { return Ok(()) };
+        let reader = &prefetch.reader;
+        let held = reader.plan.ranges().into_iter().filter(|(id, range)| reader.holds(*id, range));
+        for (name, about, bytes) in [
+            ("tables_room_bytes", "What the caches can set aside for planned tables.", reader.room_for_plan()),
+            ("tables_planned_bytes", "The tables that this node has set room aside for.", reader.plan.bytes()),
+            ("tables_held_bytes", "Those of them that are cached.", held.map(|(_, it)| it.end - it.start).sum()),
+        ] {
+            encoder.encode_descriptor(name, about, None, MetricType::Gauge)?.encode_gauge(&(bytes as i64))?;
         }
-        self.steps.lock().remove(&(id, range.start));
+        let about = "Planned tables that were read from the store ahead of searches.";
+        let mut fetched = encoder.encode_descriptor("tables_fetched_bytes", about, None, MetricType::Counter)?;
+        fetched.encode_counter::<[(&str, &str); 0], _, u64>(&prefetch.fetched.load(Relaxed), None)
     }
 }

@@ -72,32 +72,42 @@ async fn near_pages_share_a_request_and_huge_ranges_are_split() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_prefetch_can_be_awaited_and_leaves_out_a_spare_range_that_would_fill_the_cache() {
-    let (engine, _store, work) = start(Limits { memory_cache: Some(4 << 20), ..limits() }).await;
-    let [needed, spare] = [0..20, 20..400].map(|pages| pages.start * PAGE as u64..pages.end * PAGE as u64);
-    let prefetching = engine.prefetch(1, (1, LEN), (needed.clone(), 0), spare);
-    assert_eq!(prefetching.bytes, needed.end);
-    prefetching.needed().await;
-    assert!(!work.lacks(1, &needed));
+async fn a_planned_range_is_fetched_once_and_outlasts_what_searches_read() {
+    let (engine, store, work) = start(Limits { memory_cache: Some(4 << 20), ..limits() }).await;
+    let planned = 0..engine.room_for_plan() / 4 * 3;
+    engine.plan(vec![(1, vec![planned.clone()])]);
+    engine.prefetch(1, (1, LEN), planned.clone()).await.unwrap();
+    for first in (4..20).map(|mib| mib * MIB as u64) {
+        work.read(1, LEN, &[first..first + MIB as u64], Reuse::Always).await.unwrap();
+    }
+    store.take_reads();
+    engine.prefetch(1, (1, LEN), planned.clone()).await.unwrap();
+    assert!(store.take_reads().is_empty() && !work.lacks(1, &planned));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_footer_is_prefetched_in_one_piece_and_takes_no_pages() {
-    let (engine, _store, work) = start(limits()).await;
-    let (tables, footer) = (LEN - 3 * MIB as u64..LEN, LEN - MIB as u64..LEN);
-    engine.prefetch(1, (1, LEN), (tables.clone(), MIB as u64), 0..0).needed().await;
+    let (engine, store, work) = start(limits()).await;
+    let (tables, footer) = (LEN - 3 * MIB as u64..LEN - MIB as u64, LEN - MIB as u64..LEN);
+    engine.plan(vec![(1, vec![footer.clone(), tables.clone()])]);
+    let prefetch = async || {
+        assert_eq!(engine.prefetch_whole(1, (1, LEN), footer.clone()).await.unwrap().len(), MIB);
+        engine.prefetch(1, (1, LEN), tables.clone()).await.unwrap();
+        store.take_reads().len()
+    };
+    prefetch().await;
     assert!(work.lacks(1, &footer) && !work.lacks(1, &(tables.start..footer.start)));
     let read = || work.read(1, LEN, std::slice::from_ref(&footer), Reuse::Whole).now_or_never().unwrap().unwrap();
     let [first, second] = [read(), read()];
     assert_eq!((first[0].as_ptr(), first[0].len()), (second[0].as_ptr(), MIB));
     let shared = |range| work.in_memory(1, range, Reuse::Whole).map(|bytes| bytes.as_ptr());
     assert_eq!([&footer, &(tables.start..footer.start)].map(shared), [Some(first[0].as_ptr()), None]);
-    assert_eq!(engine.prefetch(1, (1, LEN), (tables, MIB as u64), 0..0).bytes, 0);
+    assert_eq!(prefetch().await, 0);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_range_comes_from_memory_only_if_all_its_pages_are_there_and_tables_can_fill_that() {
-    let (engine, _store, work) = start(Limits { memory_cache: Some(4 << 20), ..limits() }).await;
+async fn a_range_comes_from_memory_only_if_all_its_pages_are_there() {
+    let (_engine, _store, work) = start(limits()).await;
     let page = PAGE as u64;
     let first = work.read(1, LEN, &[0..3 * page], Reuse::Always).await.unwrap().remove(0);
     for range in [5..9, page - 1..page, page - 1..page + 1, 7..3 * page] {
@@ -105,9 +115,6 @@ async fn a_range_comes_from_memory_only_if_all_its_pages_are_there_and_tables_ca
         assert_eq!(work.in_memory(1, &range, Reuse::Maybe), Some(expected));
     }
     assert_eq!(work.in_memory(1, &(3 * page - 1..3 * page + 1), Reuse::Maybe), None);
-    assert!(!engine.is_full_of_tables());
-    engine.prefetch(1, (1, LEN), (0..4 << 20, 0), 0..0).needed().await;
-    assert!(engine.is_full_of_tables());
 }
 
 #[tokio::test(start_paused = true)]
@@ -115,11 +122,8 @@ async fn cached_pages_need_no_wait_until_they_are_forgotten() {
     let (engine, store, work) = start(limits()).await;
     read(&work, &[1], Reuse::Never).await.unwrap();
     assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
-    engine.prefetch(1, (1, LEN), (100 * PAGE as u64..200 * PAGE as u64, 0), 10 * PAGE as u64..100 * PAGE as u64);
-    // All of it comes in one round.
-    sleep(LATENCY + Duration::from_millis(5)).await;
+    engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64).await.unwrap();
     store.take_reads();
-    engine.prefetch(1, (1, LEN), (100 * PAGE as u64..200 * PAGE as u64, 0), 10 * PAGE as u64..100 * PAGE as u64);
     assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
     assert_eq!(engine.cached_objects(), [1].into());
     engine.forget(&[1].into());

@@ -221,13 +221,13 @@ fn the_directories_of_a_keeper_that_is_gone_are_merged_like_those_without_one() 
 }
 
 #[test]
-fn a_directory_is_kept_by_its_maker_only_if_that_writes_or_nobody_does() {
+fn a_directory_is_kept_by_its_maker_whoever_writes() {
     let keepers = |writers: &[&str], maker: &str| {
         let mut view = sending(30, writers).view;
         for listing in Arc::make_mut(&mut view.directories).values_mut() {
             Arc::make_mut(listing).keeper = Some(maker.into());
         }
-        String::from_iter(crate::views::Catalog::new(&view).keepers.iter().map(|(node, _)| node.as_str()))
+        String::from_iter(crate::views::Catalog::after(None, &view).keepers.iter().map(|(node, _)| node.as_str()))
     };
-    assert_eq!([keepers(&["a", "b"], "b"), keepers(&["a", "b"], "c"), keepers(&[], "c")], ["b", "ab", "c"]);
+    assert_eq!([keepers(&["a", "b"], "b"), keepers(&["a", "b"], "c"), keepers(&[], "c")], ["b", "c", "c"]);
 }

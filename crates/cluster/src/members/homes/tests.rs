@@ -1,11 +1,14 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewrack_mesh::sim::Rng;
 
 use super::*;
 use crate::{
     ledger::assignment::Reassignment,
-    members::placement::tests::{placement, weighed},
+    members::placement::{
+        SMALLEST_HOME,
+        tests::{placement, weighed},
+    },
 };
 
 /// 900 Zipf teams with 400 TB, whose writes would fill so many writers.
@@ -20,7 +23,10 @@ fn zipf(writers: f64) -> BTreeMap<TeamId, Demand> {
 
 /// Plans once, and returns how many homes changed.
 fn plan(placement: &mut Placement, demands: &BTreeMap<TeamId, Demand>) -> usize {
-    let (homes, mut roster) = (next(placement, demands, |_| false), placement.roster.clone());
+    let (homes, mut roster) = (
+        [next_searchers(placement, demands, |_| false), next_writers(placement, demands)].concat(),
+        placement.roster.clone(),
+    );
     let changed = homes.len();
     roster.assignment.apply(Reassignment::Homes(homes), 0);
     *placement = Placement::new(roster, None);
@@ -75,20 +81,14 @@ fn homes_even_out_what_hashing_leaves_and_stay_while_rates_waver() {
 
 #[test]
 fn a_home_follows_its_teams_size_within_bounds_and_is_spread_over_the_zones() {
-    for (nodes, largest) in [(100, 59), (1_000, LARGEST_HOME)] {
+    for (nodes, largest) in [(100, 82), (1_000, 128)] {
         let mut placement = placement(nodes, 3, 1);
         settle(&mut placement, &zipf(143.0));
         for (team, size) in [(1, largest), (900, SMALLEST_HOME)] {
             let home = placement.searchers(team);
             assert_eq!(BTreeSet::from_iter(&home).len(), size);
             assert!(home.iter().all(|node| placement.neighbours(node, &home) <= size / 3 + 1), "{home:?}");
-            assert!(
-                placement
-                    .coordinators(team)
-                    .iter()
-                    .chain(placement.writers(team).take(size))
-                    .all(|it| home.contains(it))
-            );
+            assert!(placement.coordinators(team).iter().all(|it| home.contains(it)));
         }
     }
 }
@@ -121,4 +121,90 @@ fn a_node_with_less_weight_writes_less_in_proportion() {
         let written = writes(&placement, &demands).get(&slow).copied().unwrap_or(0.0);
         assert!(share.contains(&written), "{written} at {weight}");
     }
+}
+
+/// Each team's searchers, in the order that gives its coordinators.
+fn homes(placement: &Placement) -> Vec<Vec<Addr>> {
+    (1..=900).map(|team| placement.searchers(team)).collect()
+}
+
+/// The part of all bytes that have another searcher in the second.
+fn moved(before: &[Vec<Addr>], after: &[Vec<Addr>], demands: &BTreeMap<TeamId, Demand>) -> f64 {
+    let part = |(a, b): (&Vec<Addr>, &Vec<Addr>)| {
+        1.0 - a.iter().filter(|node| b.contains(node)).count() as f64 / a.len().max(b.len()) as f64
+    };
+    let bytes = before.iter().zip(after).map(part).zip(demands.values()).map(|(part, demand)| part * demand.bulk);
+    bytes.sum::<f64>() / demands.values().map(|demand| demand.bulk).sum::<f64>()
+}
+
+#[test]
+fn neither_rates_nor_weights_nor_a_short_absence_move_a_searcher_or_a_coordinator() {
+    let mut demands = zipf(0.0);
+    demands.values_mut().skip(300).for_each(|demand| demand.bulk = 0.1);
+    let mut placement = placement(100, 3, 1);
+    settle(&mut placement, &demands);
+    let before = homes(&placement);
+    for (step, writers) in [143.0, 900.0, 10.0].into_iter().enumerate() {
+        let rates = zipf(writers).into_values().rev();
+        demands.values_mut().zip(rates).for_each(|(demand, rate)| *demand = Demand { bulk: demand.bulk, ..rate });
+        for node in 0..20 {
+            placement = weighed(placement, &format!("n{:04}", 20 * step + node).into(), node as u8 % 8);
+        }
+        let mut roster = placement.roster;
+        Arc::make_mut(&mut roster.members).values_mut().zip(0..).for_each(|(member, at)| member.up = at != step);
+        placement = Placement::new(roster, None);
+        assert!(settle(&mut placement, &demands) > 0, "writers move");
+        assert!(homes(&placement) == before);
+    }
+}
+
+/// The fullest node against the mean, if each team's load is shared among its segments' owners. The teams have 45,685 segments.
+fn fullest(placement: &Placement, load: impl Fn(f64) -> f64) -> f64 {
+    use crate::members::mix;
+    let mut loads = BTreeMap::<Addr, f64>::new();
+    for team in 1..=900 {
+        let (share, home) = (1.0 / 7.38 / f64::from(team), placement.searchers(team));
+        let segments = (45_685.0 * share).round();
+        for key in (0..segments as u64).map(|segment| mix(segment, team.into())) {
+            let owner = home.iter().max_by_key(|node| mix(Placement::hash(node), key)).unwrap();
+            *loads.entry(owner.clone()).or_default() += load(share) / segments;
+        }
+    }
+    let mean = loads.values().sum::<f64>() / placement.serving.len() as f64;
+    most(loads) / mean
+}
+
+#[test]
+fn at_full_size_no_node_has_much_more_than_its_share_of_tables_or_of_counts() {
+    let mut placement = placement(100, 3, 1);
+    settle(&mut placement, &zipf(143.0));
+    // A team searches as often as it is large, and each count reads all its segments.
+    let (tables, counts) = (fullest(&placement, |share| share), fullest(&placement, |share| share * share));
+    println!("the fullest node has {tables:.2} times the mean of the tables, and {counts:.2} of the counts");
+    assert!(tables < 1.25 && counts < 1.8, "{tables}, {counts}");
+}
+
+#[test]
+fn homes_stay_while_teams_grow_slowly_and_a_node_that_is_gone_moves_little_but_its_share() {
+    let (mut placement, mut demands, mut rng) = (placement(100, 3, 1), zipf(0.0), Rng::new(1));
+    settle(&mut placement, &demands);
+    let (paces, mut sum) = (Vec::from_iter((0..900).map(|_| rng.index(100) as f64 / 10_000.0)), 0.0);
+    // They grow by up to a half, each at its own pace.
+    for _ in 0..40 {
+        let before = homes(&placement);
+        demands.values_mut().zip(&paces).for_each(|(demand, pace)| demand.bulk *= 1.0 + pace);
+        settle(&mut placement, &demands);
+        sum += moved(&before, &homes(&placement), &demands);
+    }
+    let (before, mut roster) = (homes(&placement), placement.roster.clone());
+    let gone = Arc::make_mut(&mut roster.members).get_mut(&Addr::from("n0007")).unwrap();
+    gone.up = false;
+    let changes = next_searchers(&Placement::new(roster.clone(), None), &demands, |node| node.as_str() == "n0007");
+    roster.assignment.apply(Reassignment::Homes(changes), 0);
+    let placement = Placement::new(roster, None);
+    let after =
+        Vec::from_iter((1..=900).map(|team| placement.next_searchers(team).unwrap_or(placement.searchers(team))));
+    let lost = moved(&before, &after, &demands);
+    println!("growth moved {sum:.4} of all bytes, and the loss of a node {lost:.4}");
+    assert!(sum < 0.03 && lost < 0.04 && !after.concat().contains(&"n0007".into()), "{sum}, {lost}");
 }

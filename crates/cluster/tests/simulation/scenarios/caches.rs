@@ -1,5 +1,7 @@
 //! A node keeps what it has cached of stored objects while that is of use, and no longer.
 
+mod tables;
+
 use super::*;
 
 const PAGES: &str = "cache_bytes{cache=\"memory\"}";

@@ -184,39 +184,3 @@ fn segments_grow_as_large_as_most_compactors_can_make_them() {
         assert!(machines[..4].iter().all(|machine| machine.counter("merged_bytes") == 0));
     });
 }
-
-/// A thousand segments are enough for eight searchers.
-#[test]
-fn a_home_grows_with_its_team_and_new_searchers_serve_once_they_are_warm() {
-    play_placed(
-        12,
-        Config { segment_max_spans: 1, ..calm() },
-        |_, _| (),
-        async |world| {
-            let asked = Arc::new(Mutex::new(BTreeSet::new()));
-            let warming = |verdict| {
-                let asked = asked.clone();
-                world.sim.intercept(move |message| {
-                    if is(message, Service::Ask) {
-                        asked.lock().extend([message.from.clone(), message.to.clone()]);
-                    }
-                    only_if(is(message, Service::Warm), verdict)
-                });
-            };
-            let searchers = async || {
-                wait(10_000).await;
-                asked.lock().clear();
-                world.search(TEAM, &world.any(), Question { limit: 2_000, ..Question::everything() }).await.unwrap();
-                asked.lock().len()
-            };
-            warming(Verdict::Hold);
-            for first in (1..1_000).step_by(100) {
-                world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
-                world.flush().await;
-            }
-            assert_eq!(searchers().await, 6);
-            warming(Verdict::Pass);
-            assert_eq!(searchers().await, 8);
-        },
-    );
-}
