@@ -54,13 +54,14 @@ impl World {
     }
 }
 
-/// Plays a scenario with many segments, cold caches and a slow store.
+/// Plays a scenario with many segments, no caches and a slow store.
 fn play_with_many_segments(segments: u64, scenario: impl AsyncFnOnce(&World)) {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
         for first in (1..segments).step_by(100) {
             world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
             world.flush().await;
         }
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
         world.restart_all().await;
         wait(2_000).await;
         world.bucket.set_weather(250..300, 0.0);
