@@ -3,6 +3,7 @@
 // Helpers outside test functions fail the same way.
 #![allow(clippy::unwrap_used)]
 
+mod costs;
 mod credentials;
 mod dialects;
 mod door;

@@ -182,6 +182,16 @@ async fn scans_fill_a_narrow_link_and_hardly_delay_pages() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nodes_that_share_a_link_do_not_come_to_take_its_queue_for_usual() {
+    let cluster = Cluster::new(4, 50.0).await;
+    let (alone, _scans) = (cluster.pages(40).await, cluster.scans(&[2]));
+    cluster.pages(800).await;
+    let (scanned, beside) = cluster.rate_of_scans(cluster.pages(100)).await;
+    println!("{scanned} MB/s; {:?}, and {:?} alone", beside[50], alone[20]);
+    assert!(scanned > 40.0 && beside[50] < alone[20] + ms(200));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lone_scan_starts_with_little_and_soon_has_all_of_a_fast_link() {
     let cluster = Cluster::new(1, 300.0).await;
     let _scans = cluster.scans(&[OWN]);

@@ -47,7 +47,7 @@ pub(super) enum Company {
 
 pub(super) struct Usual {
     time: Duration,
-    /// The least that it has been since this node last had no background read in flight.
+    /// The same, but it rises only by reads that had no background read of this node beside them.
     base: Duration,
     calm: Recent,
     all: Recent,
@@ -91,11 +91,12 @@ impl Usual {
             (self.time, self.base) = (time, time);
             return;
         }
-        let rise = time.saturating_sub(self.time).mul_f64(gap.div_duration_f64(RISE.0).min(1.0));
-        self.time = time.min(self.time + rise);
+        // One read speaks only for the time that it took.
+        let share = gap.min(took).div_duration_f64(RISE.0).min(1.0);
+        let follow = |from: Duration| time.min(from + time.saturating_sub(from).mul_f64(share));
         if is_alone {
-            self.base = self.time;
+            self.base = follow(self.base);
         }
-        self.time = self.time.min(self.base.mul_f64(RISE.1));
+        self.time = follow(self.time).min(self.base.mul_f64(RISE.1));
     }
 }
