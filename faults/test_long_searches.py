@@ -121,13 +121,15 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
     the log is sealed. It starts again only if it outlasts that log, which takes seconds. CPU time varies by a tenth
     and a whole new start doubles it, so up to six tries are added up."""
     site = rig.cluster()
-    key, q = site.team("acme"), f'"the one report" OR TRACE(@text:{SLOW} OR @text:{SLOW.replace("40", "41")})'
+    key = site.team("acme")
     for n in range(8):
         site.put(key, [span(n + 10, 100 * n + i + 10, {"text": random_words(5000, 5)}) for i in range(100)])
     site.flush()
     site.merged(60)
 
     def count_beside_a_seal(trace, deletes):
+        # Each count has a word of its own, or it would take over the last one's results.
+        q = f'"the one report" OR TRACE(@text:{SLOW} OR @text:{SLOW.replace("40", "41")} OR absent{trace})'
         site.put(key, [span(trace, 1, {"text": "the one report"})])
         count = background(lambda: site.search(key, 90, q=q, count=True))
         time.sleep(0.3)
@@ -172,7 +174,6 @@ def test_a_count_that_starts_again_has_every_change_or_none(rig, form):
         site.flush()
     site.put(key, [span(1, 1, {"text": "old"}, start=NOW + SECOND)])
     wait(lambda: site.metric("tidewrack_journal_bytes"), 60)
-    # Only after its first second does a count keep what it finds.
     old_enough, is_gone, are_changes_made = now() + 1.2, threading.Event(), threading.Event()
 
     def draw_out(method, target):

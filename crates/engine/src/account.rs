@@ -63,6 +63,30 @@ pub struct Stats {
     pub store_bytes: u64,
     /// The longest chain of reads from the store, each begun after the one before had ended.
     pub read_rounds: u32,
+    /// What it has taken over from other requests, which is in none of the above. It travels apart, since 0.4.0 lacks it.
+    #[serde(skip)]
+    pub reused: Reused,
+}
+
+/// Results of segments that another request had worked out, and what that cost.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reused {
+    /// How many.
+    pub segments: u64,
+    /// CPU time.
+    pub cpu: Duration,
+    /// Requests to the store.
+    pub store_requests: u64,
+    /// Bytes from the store.
+    pub store_bytes: u64,
+}
+
+impl Reused {
+    /// One result, for which a request's cost went from `before` to `after`.
+    pub fn between(before: &Stats, after: &Stats) -> Self {
+        let Stats { cpu, store_requests, store_bytes, .. } = after.since(*before);
+        Self { segments: 1, cpu, store_requests, store_bytes }
+    }
 }
 
 impl Stats {
@@ -75,6 +99,10 @@ impl Stats {
         self.reads_landed += part.reads_landed;
         self.store_bytes += part.store_bytes;
         self.read_rounds = self.read_rounds.max(part.read_rounds);
+        self.reused.segments += part.reused.segments;
+        self.reused.cpu += part.reused.cpu;
+        self.reused.store_requests += part.reused.store_requests;
+        self.reused.store_bytes += part.reused.store_bytes;
     }
 
     /// The CPU time, requests and bytes that have been added since `earlier`.

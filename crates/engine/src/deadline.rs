@@ -101,6 +101,11 @@ impl Deadline {
         self.arrived + if self.is_long() { self.earned.max(stalled).min(self.limit) } else { USUAL }
     }
 
+    /// The same without the time that every request is given.
+    pub fn by_work(&self) -> Instant {
+        if self.earned > USUAL { self.at() } else { self.arrived + self.earned }
+    }
+
     /// Whether a refusal would come later than promised.
     pub fn is_too_late_to_refuse(&self, now: Instant) -> bool {
         now > self.arrived + USUAL

@@ -1,7 +1,7 @@
-//! Refuses a new search at a node where its team's others already wait too long, before any work is done for it.
+//! Refuses a new page at a node where its team's others already wait too long, before any work is done for it.
 //!
 //! Doors can't prevent that. Each lets in a few however narrow it is, and all nodes' searches may need the same searcher. Newcomers
-//! go first there, so it would begin every search and finish none. See `journal/bug-413-refused-after-the-work.md`.
+//! go first there, so it would begin every search and finish none. See `journal/bugs/bug-413-refused-after-the-work.md`.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -18,15 +18,6 @@ use crate::{
 /// A search whose work has earned it less time than this loses little by a refusal. That is some 30 ms of CPU.
 const LITTLE_EARNED: Duration = Duration::from_millis(500);
 
-/// What a node does for a search. Each kind has its own line, since a team's short work passes its long work.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Errand {
-    /// Searches sources for a short page.
-    Page,
-    /// Goes through all their matches.
-    Scan,
-}
-
 /// A part that is under way, and what its request had waited before.
 struct Entered(Arc<Account>, Duration);
 
@@ -36,7 +27,7 @@ impl Entered {
     }
 }
 
-/// One team's parts of one kind.
+/// One team's parts.
 struct Line {
     /// In order of arrival.
     parts: BTreeMap<u64, Entered>,
@@ -70,7 +61,7 @@ impl Line {
 }
 
 pub(crate) struct Lines {
-    lines: Mutex<Map<(u32, Errand), Line>>,
+    lines: Mutex<Map<u32, Line>>,
     /// A line always takes so many, which keep the cores busy.
     least: usize,
 }
@@ -81,8 +72,8 @@ impl Lines {
     }
 
     /// Takes in a part, unless its search is to be refused. Later parts have higher numbers.
-    pub fn join(self: &Arc<Self>, account: &Arc<Account>, errand: Errand, number: u64) -> Option<InLine> {
-        let (mut lines, key, since) = (self.lines.lock(), (account.team, errand), Instant::now());
+    pub fn join(self: &Arc<Self>, account: &Arc<Account>, number: u64) -> Option<InLine> {
+        let (mut lines, key, since) = (self.lines.lock(), account.team, Instant::now());
         if lines.get(&key).is_none_or(|line| line.is_forgotten(since)) {
             lines.retain(|_, line| !line.is_forgotten(since));
         }
@@ -105,7 +96,7 @@ impl Lines {
 /// A part's place in its line. Giving it up tells the line how long the part waited.
 pub struct InLine {
     lines: Arc<Lines>,
-    key: (u32, Errand),
+    key: u32,
     number: u64,
     inside: usize,
     since: Instant,

@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Cause, Charge, Class, Engine, Errand, InLine, Late, Overloaded, Past, Permit, Reuse, Served, Share, Stats,
+    Cause, Charge, Class, Engine, InLine, Late, Overloaded, Past, Permit, Reuse, Reused, Served, Share, Stats,
     StoreError, Trail, Upload,
     account::{Account, Phase},
     cancel,
@@ -33,7 +33,7 @@ const SIMULATED_POLL: Duration = Duration::from_micros(100);
 #[derive(Clone)]
 pub struct Work {
     engine: Engine,
-    account: Arc<Account>,
+    pub(crate) account: Arc<Account>,
     _place: Option<Arc<Place>>,
     team: u32,
     is_urgent: bool,
@@ -351,6 +351,17 @@ impl Work {
         self.account.deadline().at()
     }
 
+    /// The deadline that its work alone has earned.
+    pub fn earned_until(&self) -> Instant {
+        self.account.earn_by_slices();
+        self.account.deadline().by_work()
+    }
+
+    /// Notes that it has taken over another request's result.
+    pub fn reuse(&self, reused: Reused) {
+        self.account.record(|stats| stats.add(Stats { reused, ..Stats::default() }));
+    }
+
     /// Moves the deadline to that of a part of the request on another node, if that is later.
     pub fn extend_to(&self, deadline: Instant) {
         self.account.extend_to(deadline);
@@ -448,11 +459,11 @@ impl Work {
         self.account.note_refusal(waited);
     }
 
-    /// Counts this node's part of a search among its team's, until the result is dropped. A search that has hardly begun is
+    /// Counts this node's part of a page among its team's, until the result is dropped. A search that has hardly begun is
     /// refused if those leave it too little time.
-    pub fn join_line(&self, errand: Errand) -> Result<InLine, Overloaded> {
-        self.engine.0.lines.join(&self.account, errand, self.engine.next_number()).ok_or_else(|| {
-            let door = if errand == Errand::Scan { &self.engine.0.scans } else { &self.engine.0.searches };
+    pub fn join_line(&self) -> Result<InLine, Overloaded> {
+        self.engine.0.lines.join(&self.account, self.engine.next_number()).ok_or_else(|| {
+            let door = &self.engine.0.searches;
             door.refused.fetch_add(1, Relaxed);
             self.account.note_refusal(Duration::ZERO);
             door.hint(&self.account, WAIT_LIMIT / 2)

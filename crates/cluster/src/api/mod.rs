@@ -183,6 +183,9 @@ pub struct SearchRequest {
     pub after: Option<String>,
 }
 
+/// A page of more hits than this is scheduled as a scan.
+pub(crate) const LONG_PAGE: usize = 200;
+
 impl SearchRequest {
     /// One for nothing but the number of spans that pass a filter.
     pub fn counting(filter: Filter) -> Self {
@@ -207,7 +210,7 @@ impl SearchRequest {
         self.count
             || self.count_by != CountBy::default()
             || self.by_trace
-            || self.limit > 200
+            || self.limit > LONG_PAGE
             || self.query.may_read_all()
             || !self.query.trace_conditions().is_empty()
     }

@@ -1,6 +1,7 @@
 //! What every part of a node shares.
 
 mod admission;
+pub mod appended;
 pub mod cpu;
 pub mod delegate;
 pub mod fault;

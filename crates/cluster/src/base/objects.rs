@@ -38,6 +38,13 @@ pub struct Reader {
     excess: Option<Charge>,
 }
 
+impl Reader {
+    /// The memory that it has now. That never shrinks.
+    pub fn reserved(&self) -> usize {
+        self.memory.lock().0.bytes()
+    }
+}
+
 fn for_engine(reuse: Reuse) -> engine::Reuse {
     match reuse {
         Reuse::Whole => engine::Reuse::Whole,

@@ -93,7 +93,8 @@ impl Node {
         let checkers = Arc::new(Checkers::new(&cx, &views));
         let worker = Arc::new(Worker::new(&cx, &bucket, &ledger, &members, &views, &replica, &checkers));
         let writing = Arc::new(Writing::new(&cx, &ledger, &members, &views, &replica, &checkers, &worker));
-        let upkeep = Arc::new(Upkeep::new(&cx, &bucket, &ledger, &members, &views, &checkers, &worker, &writing));
+        let upkeep =
+            Arc::new(Upkeep::new(&cx, &bucket, &ledger, &members, &views, &reading.kept, &checkers, &worker, &writing));
         let parts = Arc::new(Parts {
             cx,
             disk,

@@ -36,8 +36,18 @@ impl Usual {
 pub struct Hop<'a> {
     pub node: &'a Addr,
     pub work: &'a Work,
-    /// For a call that a short page waits for and that any node could answer: its kind, and the soonest that it is late.
-    pub timing: Option<(&'a Usual, Duration)>,
+    pub patience: Patience<'a>,
+}
+
+/// When others are asked too. They always are once the call has failed.
+#[derive(Clone, Copy)]
+pub enum Patience<'a> {
+    /// A short page waits for it, and any node could answer. This is its kind, and the soonest that it is late.
+    UntilLate(&'a Usual, Duration),
+    /// Once the node leaves a ping unanswered, or loses all its weight.
+    UntilQuiet,
+    /// Only once the node loses all its weight. Others would start cold, and read many times as much.
+    UntilCut,
 }
 
 impl Reading {
@@ -53,7 +63,7 @@ impl Reading {
     /// `first` calls the hop's node, and also gives the time that the call queued there. `second` asks others.
     pub(super) async fn hedged<T, F: Future<Output = Outcome<T>>>(
         &self,
-        Hop { node, work, timing }: Hop<'_>,
+        Hop { node, work, patience }: Hop<'_>,
         first: impl Future<Output = Outcome<(T, Duration)>>,
         second: impl FnOnce() -> F,
     ) -> Outcome<T> {
@@ -66,13 +76,13 @@ impl Reading {
         };
         let mut first = pin!(async {
             let (answer, _) = first.await?;
-            if let Some((usual, _)) = timing {
+            if let Patience::UntilLate(usual, _) = patience {
                 usual.note(began.elapsed());
             }
             Ok(answer)
         });
         let late = async {
-            let Some((usual, least)) = timing else { return pending().await };
+            let Patience::UntilLate(usual, least) = patience else { return pending().await };
             while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|left| !left.is_zero()) {
                 sleep(left).await;
             }
@@ -81,10 +91,11 @@ impl Reading {
                 pending().await
             }
         };
+        let is_patient = matches!(patience, Patience::UntilCut);
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => Some(outcome),
-            () = self.cx.network.until_quiet(node), if !self.is_overloaded() => None,
+            () = self.cx.network.until_quiet(node), if !is_patient && !self.is_overloaded() => None,
             () = self.members.until_cut(node) => None,
             () = late => None,
         };

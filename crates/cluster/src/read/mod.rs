@@ -21,10 +21,11 @@ mod lacking;
 mod listed;
 mod matches;
 mod notes;
+mod once;
 mod origins;
 mod pace;
+mod part;
 mod plan;
-mod recall;
 mod repeats;
 mod route;
 mod scan;
@@ -49,6 +50,7 @@ use std::sync::Arc;
 
 pub use fields::FieldCursor;
 pub use notes::NoteReader;
+pub use once::Kept;
 pub use trace::TraceReader;
 
 use crate::{base::Context, members::Members, tails::Replica, views::Views};
@@ -66,7 +68,8 @@ pub struct Reading {
     witnesses: fields::Witnesses,
     awaited: changes::Awaited,
     requests: tidewrack_engine::Requests,
-    recall: recall::Recall,
+    gate: Arc<tidewrack_engine::Gate>,
+    pub kept: Arc<once::Kept>,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
     /// How long short searches take at their coordinators, their calls for segments, and their waits for writers.
@@ -86,7 +89,8 @@ impl Reading {
             witnesses: fields::Witnesses::default(),
             awaited: Default::default(),
             requests: Default::default(),
-            recall: recall::Recall::default(),
+            gate: tidewrack_engine::Gate::new(&cx.engine, cx.config.cores),
+            kept: once::Kept::new(&cx.engine),
             spilled: Arc::default(),
             coordinating: hedge::Usual::default(),
             searching: hedge::Usual::default(),

@@ -10,7 +10,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -43,7 +43,9 @@ pub struct Pace {
     /// The sources that go first, and the rest. Each group is in random order.
     groups: [Range<usize>; 2],
     sources: Vec<Cost>,
-    finished: AtomicUsize,
+    has_finished_one: AtomicBool,
+    /// Whether a source has had to share the node's room with other scans.
+    was_crowded: AtomicBool,
 }
 
 /// In nanoseconds.
@@ -71,13 +73,14 @@ impl Pace {
             cores,
             groups: [0..first, first..sources.len()],
             sources: sources.iter().map(|_| Cost::default()).collect(),
-            finished: 0.into(),
+            has_finished_one: false.into(),
+            was_crowded: false.into(),
         })
     }
 
     /// Notes that the source at this place in the order has got what it needs to start.
     pub fn started(&self, at: usize) {
-        if !self.sources[at].is_started.swap(true, Relaxed) && self.finished.load(Relaxed) > 0 {
+        if !self.sources[at].is_started.swap(true, Relaxed) && self.has_finished_one.load(Relaxed) {
             self.sources[at].delay.store(self.began.elapsed().as_nanos() as u64, Relaxed);
         }
     }
@@ -95,11 +98,15 @@ impl Pace {
     }
 
     pub fn finished(&self) {
-        self.finished.fetch_add(1, Relaxed);
+        self.has_finished_one.store(true, Relaxed);
     }
 
-    /// Ends once the scan can't finish. Trying again can help if other requests have had most of the node meanwhile, or the
-    /// store is limiting reads, and that refusal needs no more than a hopeful estimate.
+    pub fn crowded(&self) {
+        self.was_crowded.store(true, Relaxed);
+    }
+
+    /// Ends once the scan can't finish. If other requests have had most of the node meanwhile, or the store is limiting reads,
+    /// its pace says nothing. It then works on to its limit, and is told to try again, which goes on from there.
     pub async fn too_slow(&self, engine: &Engine, work: &Work) -> Fault {
         sleep(WARM_UP).await;
         let spent = || (work.cpu_of_request(), engine.cpu_spent(Class::Search) + engine.cpu_spent(Class::Ingest));
@@ -112,7 +119,8 @@ impl Pace {
             }
             let (own, all) = spent();
             let (own, all) = (own - before.0, all.saturating_sub(before.1));
-            let is_crowded = all.saturating_sub(own) > own.max(self.began.elapsed() / 4)
+            let is_crowded = self.was_crowded.load(Relaxed)
+                || all.saturating_sub(own) > own.max(self.began.elapsed() / 4)
                 || engine.store().is_pushing_back()
                 || work.shares_the_link();
             if self.computes_beyond(limit) {
@@ -121,17 +129,11 @@ impl Pace {
             if !is_crowded && self.starts_beyond(limit) {
                 return work.unless_store_is_slow(Late::TooLong(LONGEST_READ)).into();
             }
-            if is_crowded && Instant::now() + self.hoped_for() + 2 * LOOK_EVERY > limit {
+            if is_crowded && Instant::now() + 2 * LOOK_EVERY > limit {
                 return Error::BUSY.into();
             }
             sleep(LOOK_EVERY).await;
         }
-    }
-
-    /// The time that is left at the pace so far, if the sources under way are as good as done.
-    fn hoped_for(&self) -> Duration {
-        let done = self.finished.load(Relaxed) + self.cores;
-        (self.began.elapsed() - WARM_UP).mul_f64(self.sources.len().saturating_sub(done) as f64 / done as f64)
     }
 
     /// Whether all cores can't do the work by then. A source that is unfinished costs at least what it has so far.

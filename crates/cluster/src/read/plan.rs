@@ -259,7 +259,8 @@ impl<'a> Plan<'a> {
                 let spacing = if until.is_some() { 0 } else { waves.spacing() };
                 let question = self.snapshot.question(Operation::Search(Search { until, spacing, ..search.clone() }));
                 // Each searcher's answer counts as it comes, so the page waits for no segment that it turns out not to need.
-                events.extend(self.snapshot.by_searcher(step.wave).map(|sources| self.ask(question.clone(), sources)));
+                let parts = self.snapshot.by_searcher(&question, step.wave);
+                events.extend(parts.map(|sources| self.ask(question.clone(), sources)));
             }
             if let Some(directories) = &self.directories {
                 if !step.directories.is_empty() {

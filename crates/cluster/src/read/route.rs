@@ -8,13 +8,18 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Path, Permit, Share, Stage, Work};
+use tidewrack_engine::{Path, Permit, Reused, Share, Stage, Work};
 use tidewrack_mesh::{Addr, Lane};
 
-use super::{Reading, hedge::Hop, searcher::is_plain};
+use super::{
+    Reading,
+    hedge::{Hop, Patience},
+    searcher::is_plain,
+};
 use crate::{
     Caller, Result, SearchReply, SearchRequest,
     base::{
+        appended::Appended,
         cpu::step_unless,
         delegate::Delegation,
         fault::Outcome,
@@ -45,7 +50,7 @@ pub struct Coordinate {
 impl Call for Coordinate {
     const SERVICE: Service = Service::Coordinate;
     type Server = Reading;
-    type Reply = Reserved<(SearchReply, Path)>;
+    type Reply = Reserved<(SearchReply, Path, Appended<Reused>)>;
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
         reply.1.take()
@@ -61,7 +66,8 @@ impl Call for Coordinate {
             let (reading, work) = (reading.clone(), work.clone());
             async move {
                 let reply = reading.coordinate(&caller, &self.request, &work, None).await?;
-                Reserved::new(&work, (Share::Search, None), (reply, work.trail().path()), &[]).await
+                let reused = Appended(reply.stats.reused);
+                Reserved::new(&work, (Share::Search, None), (reply, work.trail().path(), reused), &[]).await
             }
         });
         let search = reading.members.health.needing_bucket(reading.cx.serve_delegated(self.delegation, &work, search));
@@ -93,19 +99,23 @@ impl Reading {
             let step = work.trail().step();
             let call = async |delegation| {
                 let call = Coordinate { caller: *caller, delegation, request: request.clone() };
-                let (Reserved((reply, path), _), _) = self.cx.call_for(work, node, Lane::Call, &call).await?;
+                let (Reserved((mut reply, path, reused), _), _) =
+                    self.cx.call_for(work, node, Lane::Call, &call).await?;
+                reply.stats.reused = reused.0;
                 work.charge_remote(reply.stats);
                 step.routed(&path);
                 let queued = reply.stats.queued.saturating_sub(past.waited);
                 Outcome::Ok((reply, queued))
             };
-            let timing =
-                (is_first_try && request.is_light() && !caller.is_part()).then_some((&self.coordinating, HEDGE_AFTER));
+            let patience = match is_first_try && request.is_light() && !caller.is_part() {
+                true => Patience::UntilLate(&self.coordinating, HEDGE_AFTER),
+                false => Patience::UntilQuiet,
+            };
             let another = || {
                 step.was(Stage::Routing);
                 self.route(caller, work, request, [&tried, std::slice::from_ref(node)].concat())
             };
-            self.hedged(Hop { node, work, timing }, self.cx.delegate(node, (work, past), call), another).await
+            self.hedged(Hop { node, work, patience }, self.cx.delegate(node, (work, past), call), another).await
         }
         .boxed()
     }

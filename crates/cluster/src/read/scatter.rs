@@ -7,11 +7,13 @@ use tidewrack_engine::{Share, Stage, Stats};
 use tidewrack_index::{Hit, Mark, Search};
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     gathered::Gathered,
-    hedge::Hop,
-    searcher::{Ask, Operation, Question, Response},
+    hedge::{Hop, Patience},
+    searcher::{Ask, Cost, Operation, Question, Response},
+    shared_traces::for_each_set,
     snapshot::Snapshot,
     target::{Stored, Target, places},
 };
@@ -64,12 +66,21 @@ impl Snapshot {
         Ok(hits)
     }
 
+    /// Picks among a segment's owners. A scan goes by its query alone, so that any coordinator finds what has been done for it.
+    fn turn_for(&self, question: &Question) -> u64 {
+        let Some(search) = question.scanned() else { return self.turn };
+        let mut query = search.query.clone();
+        for_each_set(&mut query, &mut |set| drop(std::mem::take(set)));
+        xxh3_64(&postcard::to_stdvec(&query).unwrap_or_default())
+    }
+
     /// Parts segments by their searchers.
-    pub fn by_searcher(&self, sources: Vec<u32>) -> impl Iterator<Item = Vec<u32>> + use<> {
+    pub fn by_searcher(&self, question: &Question, sources: Vec<u32>) -> impl Iterator<Item = Vec<u32>> + use<> {
         let (searchers, mut parts) = (self.searchers(), BTreeMap::<_, Vec<u32>>::new());
+        let turn = self.turn_for(question);
         for source in sources {
             let segment = &self.current.catalog().segments[source as usize].segment;
-            parts.entry(searchers.owner(segment.into(), self.turn)).or_default().push(source);
+            parts.entry(searchers.owner(segment.into(), turn)).or_default().push(source);
         }
         Vec::from_iter(parts.into_values()).into_iter()
     }
@@ -104,7 +115,7 @@ impl Snapshot {
         async move {
             let mut gathered =
                 Gathered::new(&self.reading.cx.engine, &self.work, &question.operation, places(&targets));
-            let groups = self.assign(targets, &tried)?.into_iter();
+            let groups = self.assign(targets, self.turn_for(&question), &tried)?.into_iter();
             let is_first_choice = tried.is_empty();
             let ask = |targets| Ask { question: question.clone(), targets, is_first_choice };
             let asked = groups.map(|(node, targets)| self.ask_or_pass_on(node, ask(targets), &tried));
@@ -119,7 +130,7 @@ impl Snapshot {
 
     /// Groups segments by searcher, and extents by writer. They go apart, since only segments are hedged for being late. Any
     /// other holder gets each extent alone: it may have one and lack another.
-    fn assign(&self, targets: Vec<Arc<Target>>, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
+    fn assign(&self, targets: Vec<Arc<Target>>, turn: u64, tried: &[Addr]) -> Outcome<Vec<(Addr, Vec<Arc<Target>>)>> {
         let healthy = |node: &Addr| self.reading.members.healthy(&self.placement, node);
         let (mut searchers, network) = (self.searchers(), &self.reading.cx.network);
         if !tried.is_empty() {
@@ -133,7 +144,7 @@ impl Snapshot {
             match &target.stored {
                 Stored::Segment(segment) => {
                     let itself = Some(&self.reading.cx.me).filter(|me| !tried.contains(me));
-                    let owner = searchers.owner(segment.into(), self.turn).or(itself);
+                    let owner = searchers.owner(segment.into(), turn).or(itself);
                     let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
                 }
@@ -164,8 +175,10 @@ impl Snapshot {
         let (reading, began, waited) = (&self.reading, Instant::now(), self.work.past().waited);
         let pass_on =
             || self.send(ask.question.clone(), ask.targets.clone(), [tried, std::slice::from_ref(&node)].concat());
+        let has_segments = ask.segments().next().is_some();
+        let is_dear = has_segments && ask.cost() == Cost::Scan;
         // A tail's writer is asked even so: another holder would have to rebuild it, which only a hedge may cost.
-        if tried.is_empty() && ask.segments().next().is_some() && reading.is_doubtful(&node) {
+        if tried.is_empty() && has_segments && !is_dear && reading.is_doubtful(&node) {
             match pass_on().await {
                 Err(Fault::Elsewhere(_)) => {}
                 outcome => return outcome,
@@ -173,13 +186,17 @@ impl Snapshot {
         }
         let has_large = ask.segments().any(|segment| segment.essentials().most >= LARGE_TABLES);
         let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
-        let timing = (tried.is_empty() && is_cheap_to_repeat(&ask)).then_some((&reading.searching, least));
+        let patience = match tried.is_empty() && is_cheap_to_repeat(&ask) {
+            true => Patience::UntilLate(&reading.searching, least),
+            false if is_dear => Patience::UntilCut,
+            false => Patience::UntilQuiet,
+        };
         let work = if tried.is_empty() { self.work.clone() } else { self.work.repeated() };
         let asked = reading.ask(&node, &ask, &work).map_ok(|response| {
             let queued = response.remote.queued.saturating_sub(waited);
             (response, queued)
         });
-        let outcome = reading.hedged(Hop { node: &node, work: &self.work, timing }, asked, pass_on).await;
+        let outcome = reading.hedged(Hop { node: &node, work: &self.work, patience }, asked, pass_on).await;
         if began.elapsed() > SLOW {
             let (kind, targets, remote) =
                 (ask.kind(), ask.targets.len(), outcome.as_ref().map(|response| response.remote));
@@ -199,5 +216,5 @@ fn stage(question: &Question, targets: &[Arc<Target>]) -> Stage {
 
 /// Whether asking twice costs little. A tail's second holder would have to rebuild it first.
 fn is_cheap_to_repeat(ask: &Ask) -> bool {
-    ask.is_for_a_page() && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
+    ask.cost() == Cost::Page && ask.targets.len() <= HEDGE_TARGETS && ask.segments().count() == ask.targets.len()
 }

@@ -3,9 +3,8 @@
 use std::{borrow::Cow, collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Errand, InLine, Path, Permit, Share, Stats, Work};
+use tidewrack_engine::{InLine, Path, Permit, Reused, Share, Stats, Work};
 use tidewrack_index::{self as index, Counts, Facets, Hit, Search, Segment, Snippet, Source, Values, Visible};
 use tidewrack_mesh::{Addr, Lane};
 use tidewrack_spans::{
@@ -18,24 +17,20 @@ use tokio::time::Instant;
 use super::{
     Reading,
     first_wave::{FirstWave, TailPage},
-    gathered::{Gathered, keep_long_hits},
-    pace::Pace,
-    recall::Recalling,
     target::{Stored, Target, places},
 };
 use crate::{
+    LONG_PAGE,
     base::{
+        appended::Appended,
         delegate::Delegation,
         fault::{Fault, Outcome},
-        objects::{Reader, USUAL_MEMORY, metered_where},
+        objects::Reader,
         peer::{Call, Reserved, Service},
     },
     ledger::TeamId,
-    tails::Lender,
 };
 
-/// Sources that one request has under way on one node. The engine's budgets decide how many of them really run.
-const SOURCES_AT_ONCE: usize = 512;
 /// The most hits of a page that is worth extra requests to have sooner.
 pub const SHORT_PAGE: usize = 64;
 
@@ -65,6 +60,27 @@ pub struct Question {
     pub operation: Operation,
 }
 
+impl Question {
+    /// Its search, if that may have to go through all of a source.
+    pub fn scanned(&self) -> Option<&Search> {
+        let (Operation::Search(search) | Operation::SearchEach(search)) = &self.operation else { return None };
+        (search.count || search.facets.is_some() || search.query.may_read_all()).then_some(search)
+    }
+}
+
+/// What kind of work an [`Ask`] is. That decides its turns, its reads and its hedges.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cost {
+    /// A short page waits for it, and nothing longer.
+    Page,
+    /// It fetches a few things, for a page or for a scan.
+    Fetch,
+    /// It takes as long as its reply is.
+    Bulk,
+    /// It takes as long as its sources are.
+    Scan,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ask {
     pub question: Arc<Question>,
@@ -86,29 +102,29 @@ impl Ask {
         }
     }
 
-    /// Whether a short page waits for it, and nothing longer.
-    pub fn is_for_a_page(&self) -> bool {
+    pub fn cost(&self) -> Cost {
         match &self.question.operation {
-            Operation::Search(search) | Operation::SearchEach(search) => {
-                !search.count && search.facets.is_none() && search.limit <= SHORT_PAGE
+            _ if self.question.scanned().is_some() => Cost::Scan,
+            Operation::Search(search) | Operation::SearchEach(search) if search.limit <= SHORT_PAGE => Cost::Page,
+            Operation::FirstWave(wave) if wave.tails.is_some() => Cost::Page,
+            Operation::Snippets(_) if places(&self.targets) <= SHORT_PAGE => Cost::Page,
+            Operation::FirstWave(_) => Cost::Fetch,
+            Operation::Search(search) | Operation::SearchEach(search) if search.limit <= LONG_PAGE => Cost::Fetch,
+            Operation::Snippets(_) | Operation::Values(_) | Operation::Spans if places(&self.targets) <= LONG_PAGE => {
+                Cost::Fetch
             }
-            Operation::FirstWave(wave) => wave.tails.is_some(),
-            Operation::Snippets(_) => places(&self.targets) <= SHORT_PAGE,
-            Operation::Values(_) | Operation::Spans | Operation::Fields { .. } => false,
+            _ => Cost::Bulk,
         }
     }
 
-    /// The line that it joins. What only fetches for a search's hits joins none, and nor does a long page, which may be of a reply that is half sent.
-    fn errand(&self) -> Option<Errand> {
-        let (Operation::Search(search) | Operation::SearchEach(search)) = &self.question.operation else { return None };
-        if !self.is_for_a_page() {
-            return (search.count || search.facets.is_some()).then_some(Errand::Scan);
-        }
-        if search.by_trace || search.query.may_read_all() {
-            return Some(Errand::Scan);
-        }
-        // A search within traces may have passed either door, so its waits are charged to neither line.
-        (!search.query.leaves().any(|leaf| matches!(leaf, Query::InTraces(_)))).then_some(Errand::Page)
+    /// Whether it joins the line of pages. A search by trace or within traces may have passed either door, so it does not.
+    fn joins_line(&self) -> bool {
+        let (Operation::Search(search) | Operation::SearchEach(search)) = &self.question.operation else {
+            return false;
+        };
+        self.cost() == Cost::Page
+            && !search.by_trace
+            && !search.query.leaves().any(|leaf| matches!(leaf, Query::InTraces(_)))
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
@@ -171,7 +187,7 @@ pub struct Asked(Ask, Delegation);
 impl Call for Asked {
     const SERVICE: Service = Service::Ask;
     type Server = Reading;
-    type Reply = (Reserved<Response>, Path);
+    type Reply = (Reserved<Response>, Path, Appended<Reused>);
 
     fn permit(reply: &mut Self::Reply) -> Option<Permit> {
         reply.0.1.take()
@@ -190,14 +206,15 @@ impl Call for Asked {
                 Operation::Spans => Some(inner.reserve_from(Share::Replies, 2 * spans as usize).await?),
                 _ => None,
             };
-            let mut response = node.answer(&ask, &inner).await?;
+            let mut response = node.answer(&ask, &inner, false).await?;
             let payload = encode_in_any_order(std::mem::take(&mut response.spans));
             Ok((Reserved::new(&inner, (Share::Replies, permit), response, &payload).await?, payload))
         };
         let answer = async { if is_small { work.in_turn(Box::pin(answer)).await } else { work.run(answer).await } };
         let (mut reply, payload) = reading.cx.serve_delegated(delegation, &work, answer).await?;
         reply.0.remote = work.stats();
-        Ok(((reply, work.trail().path()), payload))
+        let reused = Appended(reply.0.remote.reused);
+        Ok(((reply, work.trail().path(), reused), payload))
     }
 }
 
@@ -220,13 +237,15 @@ impl Reading {
 
     pub(super) async fn ask(self: &Arc<Self>, node: &Addr, ask: &Ask, work: &Work) -> Outcome<Response> {
         if *node == self.cx.me {
-            return self.answer(ask, work).await;
+            return self.answer(ask, work, true).await;
         }
         let lane = if ask.is_bulky() { Lane::Bulk } else { Lane::Call };
         let call = async |delegation| self.cx.call_for(work, node, lane, &Asked(ask.clone(), delegation)).await;
         let (began, past, step) = (Instant::now(), work.past(), work.trail().step());
-        let ((Reserved(mut response, _), path), payload) = self.cx.delegate(node, (work, past), call).await?;
+        let ((Reserved(mut response, _), path, Appended(reused)), payload) =
+            self.cx.delegate(node, (work, past), call).await?;
         step.called(&path);
+        response.remote.reused = reused;
         work.charge_remote(response.remote);
         work.answered(began + response.remote.queued.saturating_sub(past.waited), response.remote.read_rounds);
         if !payload.is_empty() {
@@ -235,107 +254,22 @@ impl Reading {
         Ok(response)
     }
 
-    async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Response> {
-        let in_line = ask.errand().map(|errand| work.join_line(errand)).transpose()?;
+    async fn answer(self: &Arc<Self>, ask: &Ask, work: &Work, is_own: bool) -> Outcome<Response> {
+        // The coordinator's own account has its cause from the door.
+        if !is_own && matches!(ask.cost(), Cost::Bulk | Cost::Scan) {
+            work.become_scan();
+        }
+        let in_line = ask.joins_line().then(|| work.join_line()).transpose()?;
         // Boxed, since most calls go to other nodes and would only copy the room for these.
         match &ask.question.operation {
             Operation::FirstWave(wave) => Box::pin(self.answer_first_wave(wave, work)).await,
-            _ => Box::pin(self.answer_targets(ask, work)).await.inspect(|_| in_line.map_or((), InLine::done)),
+            _ => Box::pin(self.answer_targets(ask, work, is_own)).await.inspect(|_| in_line.map_or((), InLine::done)),
         }
-    }
-
-    async fn answer_targets(self: &Arc<Self>, ask: &Ask, work: &Work) -> Outcome<Response> {
-        let work = &if ask.is_for_a_page() { work.urgent() } else { work.clone() };
-        // Small sources are the next to be merged away, so a long count takes them while they are still there.
-        let mut targets = Vec::from_iter(&ask.targets);
-        if matches!(&ask.question.operation, Operation::Search(search) if search.count) {
-            targets.sort_by_key(|target| target.stored_bytes());
-        }
-        let mean = targets.iter().map(|target| target.stored_bytes()).sum::<u64>() / targets.len().max(1) as u64;
-        let describe = |target: &&Arc<Target>| (target.stored_bytes() < mean / 4, target.tag.into());
-        let pace = &Pace::order(&mut targets, self.cx.config.cores, describe);
-        let recalling = &self.recall.of(&self.cx.engine, work, &ask.question);
-        let each = stream::iter(0..targets.len()).map(|at| {
-            let one = self.answer_or_recall(&ask.question, targets[at], work, (pace, at), recalling);
-            one.inspect_ok(|_| pace.finished())
-        });
-        let mut each = each.buffer_unordered(SOURCES_AT_ONCE).boxed();
-        let mut gathered = Gathered::new(&self.cx.engine, work, &ask.question.operation, places(&ask.targets));
-        let all = async {
-            while let Some(one) = each.try_next().await? {
-                gathered.add(one)?;
-            }
-            Ok(gathered.finish())
-        };
-        // Tails need no bucket, and this node may be the only one to hold them.
-        let all = async {
-            if ask.segments().next().is_some() { self.members.health.needing_bucket(all).await } else { all.await }
-        };
-        tokio::select! {
-            biased;
-            response = all => response,
-            fault = pace.too_slow(&self.cx.engine, work) => Err(fault),
-        }
-    }
-
-    async fn answer_or_recall(
-        self: &Arc<Self>,
-        question: &Arc<Question>,
-        target: &Arc<Target>,
-        work: &Work,
-        pace: (&Arc<Pace>, usize),
-        recalling: &Recalling<'_>,
-    ) -> Outcome<Response> {
-        if let Some(earlier) = recalling.earlier(target) {
-            let holds = match recalling.doubt(&earlier) {
-                Some(doubt) => Box::pin(self.answer_one(&doubt, target, work, pace)).await?.hits.is_empty(),
-                None => true,
-            };
-            if holds && let Some(response) = earlier.response(target) {
-                return Ok(response);
-            }
-        }
-        let response = self.answer_one(question, target, work, pace).await?;
-        recalling.keep(target, &response);
-        Ok(response)
-    }
-
-    async fn answer_one(
-        self: &Arc<Self>,
-        question: &Arc<Question>,
-        target: &Arc<Target>,
-        work: &Work,
-        (pace, at): (&Arc<Pace>, usize),
-    ) -> Outcome<Response> {
-        let tail = match &target.stored {
-            Stored::Extent { id, batches } => {
-                Some(Arc::new((self.replica.pin_tail(work, *id, batches.count()).await?, batches.saved())))
-            }
-            Stored::Segment(_) => None,
-        };
-        let operation = |io: Arc<Reader>| {
-            let (question, target, tail) = (question.clone(), target.clone(), tail.clone());
-            pace.started(at);
-            let operation = async move {
-                match (&target.stored, tail.as_deref()) {
-                    (Stored::Extent { .. }, Some((pinned, saved))) => {
-                        let tail = &Lender::default();
-                        pinned.lend(tail, operate(&question, &target, Source::Tail { tail, saved }, &io)).await
-                    }
-                    (Stored::Segment(segment), _) => operate(&question, &target, Source::Segment(segment), &io).await,
-                    (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
-                }
-            };
-            let payer = work.without_place();
-            let operation = operation.inspect_ok(move |response| keep_long_hits(&payer, response));
-            pace.clone().measure(work.without_place(), at, operation)
-        };
-        metered_where(!is_light(&question.operation), work, USUAL_MEMORY, operation).await
     }
 }
 
 /// Whether it is a page of a few plain conditions, whose steps are short enough for the event loop.
-fn is_light(operation: &Operation) -> bool {
+pub fn is_light(operation: &Operation) -> bool {
     let query = match operation {
         Operation::Search(search) | Operation::SearchEach(search) if !search.count && search.facets.is_none() => {
             &search.query
@@ -350,7 +284,7 @@ pub fn is_plain(query: &Query) -> bool {
     query.leaves().enumerate().all(|(at, leaf)| at < 8 && !matches!(leaf, Query::Inspects(_)))
 }
 
-async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &Reader) -> index::Result<Response> {
+pub async fn operate(question: &Question, target: &Target, source: Source<'_>, io: &Reader) -> index::Result<Response> {
     let visible =
         || Visible { snapshot: question.snapshot, marks: target.marks.clone(), deleted: question.deleted.clone() };
     let mut response = Response::default();

@@ -308,7 +308,7 @@ impl Snapshot {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        // With the same turn it asks the same searchers, who [recall](super::recall) what they have found.
+        // With the same turn it asks the same searchers, who have [kept](super::once) what they have found.
         let Self { turn, is_named, numbers_batches, saved_after, others_through, .. } = *self;
         Ok(Self {
             remote: self.remote.clone(),

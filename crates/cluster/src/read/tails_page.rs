@@ -21,7 +21,7 @@ use tidewrack_spans::SpanKey;
 use super::{
     best::Best,
     first_wave::{OfTails, TailPage},
-    hedge::Hop,
+    hedge::{Hop, Patience},
     searcher::{Operation, Response},
     snapshot::Snapshot,
     started::Started,
@@ -119,9 +119,10 @@ impl Snapshot {
                 Ok(Some(Answer::StandIns(found.hits)))
             })
         };
-        let timing = open().next().map(|_| (&reading.first_waves, HEDGE_AFTER));
+        let patience =
+            open().next().map_or(Patience::UntilQuiet, |_| Patience::UntilLate(&reading.first_waves, HEDGE_AFTER));
         let step = self.work.trail().step();
-        let answer = reading.hedged(Hop { node, work: &self.work, timing }, first, second).await;
+        let answer = reading.hedged(Hop { node, work: &self.work, patience }, first, second).await;
         step.was(Stage::Tails);
         answer.ok()?
     }

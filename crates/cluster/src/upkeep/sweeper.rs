@@ -1,4 +1,4 @@
-//! Drops what a node has cached of objects that merges, deletions and retention have replaced.
+//! Drops what a node has cached or kept of objects that merges, deletions and retention have replaced.
 //!
 //! Eviction would get to them only once the caches were full, and to their tables last of all. So a node's memory would
 //! follow all that it had ever read, and not what is stored, and its disk would keep traces that were deleted.
@@ -20,13 +20,18 @@ pub async fn sweep(upkeep: Arc<Upkeep>) {
         sleep(ROUND - GRACE).await;
         upkeep.checkers.forget_idle();
         upkeep.cx.metrics.fingerprint_bytes.set(upkeep.checkers.memory() as i64);
-        let (engine, work) = (upkeep.cx.engine.clone(), upkeep.cx.engine.work(0, Class::Upkeep));
-        let cached =
-            Inventory { objects: work.run(async move { engine.cached_objects() }).await, ..Inventory::default() };
-        let (engine, garbage) = (upkeep.cx.engine.clone(), upkeep.obsolete_among(cached).await.garbage);
+        let work = upkeep.cx.engine.work(0, Class::Upkeep);
+        let (engine, kept) = (upkeep.cx.engine.clone(), upkeep.kept.clone());
+        let objects = work.run(async move { &engine.cached_objects() | &kept.objects() }).await;
+        let garbage = upkeep.obsolete_among(Inventory { objects, ..Inventory::default() }).await.garbage;
         sleep(GRACE).await;
-        if !garbage.is_empty() {
-            work.run(async move { engine.forget(&garbage) }).await;
-        }
+        let (engine, kept) = (upkeep.cx.engine.clone(), upkeep.kept.clone());
+        let forget = async move {
+            kept.sweep(&garbage);
+            if !garbage.is_empty() {
+                engine.forget(&garbage);
+            }
+        };
+        work.run(forget).await;
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use tidewrack_engine::{Path, Stage, Stats, Wait};
 
-use super::types::{SearchStages, SearchStats, SearchWaits};
+use super::types::{ReusedWork, SearchStages, SearchStats, SearchWaits};
 
 /// Those of a search that `took` so long, and `read` so many of its team's `segments`.
 pub fn of(cost: &Stats, path: &Path, (segments, read): (u64, u64), took: Duration) -> SearchStats {
@@ -23,6 +23,12 @@ pub fn of(cost: &Stats, path: &Path, (segments, read): (u64, u64), took: Duratio
         store_copies: cost.store_copies,
         store_bytes: cost.store_bytes,
         read_rounds: cost.read_rounds.into(),
+        reused: ReusedWork {
+            segments: cost.reused.segments,
+            cpu_ms: cost.reused.cpu.as_millis() as u64,
+            store_requests: cost.reused.store_requests,
+            store_bytes: cost.reused.store_bytes,
+        },
         calls: path.calls,
         nodes: path.nodes,
         stages_ms: SearchStages {

@@ -323,6 +323,9 @@ pub struct SearchStats {
     pub store_bytes: u64,
     /// The longest chain of dependent reads.
     pub read_rounds: u64,
+    /// What it took over from earlier tries of the same search. None of that is in the other costs.
+    #[serde(default)]
+    pub reused: ReusedWork,
     /// Calls to other nodes, apart from the barrier's.
     #[serde(default)]
     pub calls: u32,
@@ -335,6 +338,19 @@ pub struct SearchStats {
     /// The same time, by what held it up.
     #[serde(default)]
     pub waits_ms: SearchWaits,
+}
+
+/// Results of segments that a search did not have to work out again, and about what they had cost.
+#[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
+pub struct ReusedWork {
+    /// How many results.
+    pub segments: u64,
+    /// On the CPU.
+    pub cpu_ms: u64,
+    /// Requests to the object store.
+    pub store_requests: u64,
+    /// Bytes read from the object store.
+    pub store_bytes: u64,
 }
 
 /// Milliseconds on a search's critical path, by stage.

@@ -13,7 +13,7 @@ const SEGMENTS: u64 = 3_000;
 
 impl World {
     /// Takes all of each node's memory for steps, but for `left` bytes of the team's own headroom.
-    async fn take_step_memory(&self, left: usize) -> Vec<[Permit; 2]> {
+    pub(super) async fn take_step_memory(&self, left: usize) -> Vec<[Permit; 2]> {
         let mut permits = Vec::new();
         for machine in self.machines() {
             let key = self.clients.key(TEAM);
@@ -28,11 +28,11 @@ impl World {
         permits
     }
 
-    /// Counts the team's spans, however long that takes.
+    /// Counts the team's spans, however long that takes. Each count has a word of its own, so it takes over no earlier one's results.
     async fn count_via(&self, via: &Machine) -> (Result<u64>, Duration) {
         let (key, began) = (self.clients.key(TEAM), Instant::now());
         let request = SearchRequest {
-            query: Query::parse("NOT marker").unwrap(),
+            query: Query::parse(&format!("NOT marker NOT absent{}", self.clients.fresh_name())).unwrap(),
             filter: Filter::default(),
             order: Order::Newest,
             limit: 0,

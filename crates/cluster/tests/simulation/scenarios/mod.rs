@@ -16,6 +16,7 @@ mod large;
 mod late;
 mod log;
 mod losses;
+mod once;
 mod operations;
 mod outages;
 mod partial;
