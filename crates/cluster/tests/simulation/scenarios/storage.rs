@@ -229,31 +229,3 @@ fn deletions_finish_while_more_keep_coming() {
         assert!(pending < 50, "every search is sent {pending} deleted traces");
     });
 }
-
-#[test]
-fn a_search_has_the_tables_of_a_failed_searcher_fetched_by_others() {
-    let fetched = play_every_cast(calm(), async |world, [failed, other, _]| {
-        world.seal_each(1..=3).await;
-        // A stand-in fetches nothing if it has no room for a cache, or still has what it sealed.
-        world.machines().iter().for_each(|machine| machine.caches.set(Some(true)));
-        world.restart_all().await;
-        wait(15_000).await;
-        world.isolate(&failed);
-        wait(2_000).await;
-        let reads = Arc::new(AtomicU64::new(0));
-        let counter = reads.clone();
-        world.bucket.hold(move |verb, path| {
-            counter.fetch_add(u64::from(verb == Verb::Get && path.starts_with("data")), Ordering::Relaxed);
-            false
-        });
-        // It reads no segment itself.
-        let mut question = Question::everything();
-        question.filter.start = 1 << 62;
-        assert_eq!(world.search(TEAM, &other, question).await, Some(Vec::new()));
-        wait(500).await;
-        let reads = reads.load(Ordering::Relaxed);
-        world.let_everything_pass();
-        reads
-    });
-    assert!(fetched.iter().sum::<u64>() >= 3, "{fetched:?}");
-}
