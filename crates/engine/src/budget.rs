@@ -159,8 +159,10 @@ impl State {
         self.queue.limit_lead(size.main as u128 * MOST_LEAD.as_micros());
     }
 
-    fn held_by(&self, holder: Holder) -> usize {
-        self.held.get(&holder.key()).copied().unwrap_or(0)
+    /// What a team's pages hold counts against its scans, but not the other way round.
+    fn held_by(&self, Holder { account, tier }: Holder) -> usize {
+        let held = |tier| self.held.get(&(tier, account.team)).copied().unwrap_or(0);
+        held(tier) + if tier == Tier::Scans { held(Tier::Pages) } else { 0 }
     }
 
     fn would_be_heavy(&self, holder: Holder, amount: usize) -> bool {
