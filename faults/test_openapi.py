@@ -104,6 +104,7 @@ def use_a_team(check, key):
     for path in [
         *(trace + it for it in ["", "?view=outline", "?view=outline&limit=1", "/transcript", "/annotations"]),
         *(span + it for it in ["", "/values", "/values?skip=1&limit=1", "/value?field=gen_ai.input.messages&length=9"]),
+        span + "/messages",
         *("/v1/fields", "/v1/unsealed", "/v1/annotations", "/healthz", "/readyz", "/metrics"),
     ]:
         check.ask(key, f"GET {path}")
