@@ -2,6 +2,8 @@
 // The standard OTEL_* variables say where to send spans, and OPENAI_BASE_URL where the model is.
 // Usage: node calls.js 4|5|6|7
 
+import { context } from "@opentelemetry/api";
+import { AsyncLocalStorageContextManager } from "@opentelemetry/context-async-hooks";
 import { OTLPTraceExporter } from "@opentelemetry/exporter-trace-otlp-http";
 import { BatchSpanProcessor, TracerProvider } from "@opentelemetry/sdk-trace";
 
@@ -9,6 +11,8 @@ const version = process.argv[2];
 const ai = await import(`ai${version}`);
 const { createOpenAI } = await import(`openai-for-ai${version}`);
 
+// Without it, each span would be a trace of its own.
+context.setGlobalContextManager(new AsyncLocalStorageContextManager().enable());
 const provider = new TracerProvider({
 	spanProcessors: [
 		new BatchSpanProcessor({ exporter: new OTLPTraceExporter() }),

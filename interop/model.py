@@ -1,16 +1,21 @@
 """A fake model that counts its own calls and tokens. It speaks OpenAI's and Anthropic's APIs.
 
-It asks for the tool if it is offered one, and answers once it has the result. Most of each prompt is cached.
+It asks for the tool if it is offered one, and answers once it has the result. For a payment it asks twice.
+Most of each prompt is cached.
 """
 
 import json
 import secrets
+from collections.abc import Callable
+from functools import partial
 from http.server import BaseHTTPRequestHandler
 from typing import Any
 
 ANSWERED = "small-2027-01-01"
 ANSWER, ARGUMENTS = "It is low.", {"port": "Leith"}
 FUNCTION = {"name": "get_tide", "arguments": json.dumps(ARGUMENTS)}
+# A double can't hold this account's number.
+PAYMENT = {"name": "pay", "arguments": json.dumps({"to": "Bob", "account": 2**53 + 1})}
 CACHED, REASONING = 60, 4
 # The tokens that each call was given and gave.
 SERVED: list[tuple[int, int]] = []
@@ -18,8 +23,8 @@ SERVED: list[tuple[int, int]] = []
 Json = dict[str, Any]
 
 
-def chat(asks: bool, given: int, gave: int) -> Json:
-    call = {"index": 0, "id": "1", "type": "function", "function": FUNCTION}
+def chat(asks: bool, given: int, gave: int, function: Json = FUNCTION, call_id: str = "1") -> Json:
+    call = {"index": 0, "id": call_id, "type": "function", "function": function}
     message = {"role": "assistant", "content": None, "tool_calls": [call]} if asks else None
     message = message or {"role": "assistant", "content": ANSWER}
     return {
@@ -84,9 +89,13 @@ def streamed(reply: Json) -> str:
 class Model(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         text = self.rfile.read(int(self.headers["Content-Length"])).decode()
+        route: dict[str, Callable[[bool, int, int], Json]]
         route = {"responses": responses, "messages": messages, "embeddings": embeddings}
         answer = route.get(self.path.split("?")[0].split("/")[-1], chat)
         asks = "get_tide" in text and "low in Leith" not in text
+        if '"pay"' in text:
+            paid = text.count("paid Bob")
+            asks, answer = paid < 2, partial(chat, function=PAYMENT, call_id=f"payment-{paid}")
         tokens = (50, 0) if answer is embeddings else (100, 10) if asks else (130, 7)
         SERVED.append(tokens)
         reply = {"id": secrets.token_hex(8), "model": ANSWERED} | answer(asks, *tokens)

@@ -89,8 +89,11 @@ async fn print_transcript(client: &Client, args: &Args) -> Result<()> {
             let style = if entry.kind == Kind::Error { Style::Bad } else { Style::Strong };
             let title = style.paint(format!("{kind} {}", entry.name).trim_end());
             let cut = entry.size_bytes.map(|size| format!("… [{size} bytes]")).unwrap_or_default();
-            let text = terminal::text(entry.text.trim_end()).replace('\n', "\n    ");
-            print(&format!("{title}  {}\n    {text}{cut}\n", Style::Faint.paint(&entry.span_id)))?;
+            let indented = |text: &str| terminal::text(text.trim_end()).replace('\n', "\n    ");
+            let run_with =
+                entry.run_with.map(|it| format!("  {}\n    {}\n", Style::Faint.paint("run with"), indented(&it)));
+            let (text, run_with) = (indented(&entry.text), run_with.unwrap_or_default());
+            print(&format!("{title}  {}\n    {text}{cut}\n{run_with}", Style::Faint.paint(&entry.span_id)))?;
         }
         let Some(cursor) = page.next_cursor else { return Ok(()) };
         options.cursor = Some(cursor);

@@ -11,7 +11,6 @@
 //! See `journal/bugs/bug-358-calls-recorded-twice.md`.
 
 mod alone;
-mod names;
 mod pairs;
 
 use std::{

@@ -3,10 +3,11 @@
 use std::{cmp::Reverse, collections::HashMap, sync::LazyLock};
 
 use tidewrack_index::{Hit, Scalar, Values, pause};
-use tidewrack_spans::{SpanId, SpanKey, Status, TraceId, query::Fields};
+use tidewrack_spans::{
+    SpanId, SpanKey, Status, TraceId,
+    query::{Fields, is_same_model},
+};
 use xxhash_rust::xxh3::xxh3_64;
-
-use super::names::is_same_model;
 
 /// What is read of each span, in the order in which [`Record::new`] takes it.
 pub static FIELDS: LazyLock<[Fields; 8]> = LazyLock::new(|| {

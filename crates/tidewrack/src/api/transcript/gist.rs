@@ -12,8 +12,13 @@ use super::{Kind, object::unquoted};
 const MAX_DEPTH: usize = 16;
 const MAX_MEMBERS: usize = 1024;
 
-pub fn digest(text: &str) -> u64 {
-    short(Hasher::new().update(text.as_bytes()))
+/// No text has this byte.
+pub const END_OF_TOKEN: u8 = 0xff;
+/// A double holds every integer with fewer digits.
+const LONG_INTEGER: usize = 16;
+
+pub fn digest(text: impl AsRef<[u8]>) -> u64 {
+    short(Hasher::new().update(text.as_ref()))
 }
 
 fn short(hasher: &Hasher) -> u64 {
@@ -33,15 +38,13 @@ pub fn of(kind: Kind, name: &str, text: &str) -> u64 {
     short(hasher.update(tokens(&text).as_deref().unwrap_or(text.as_bytes())))
 }
 
-/// That of a call whose only argument is a text, if the text stood alone. OpenInference records LangChain's tools so.
-pub fn of_bare_call(name: &str, arguments: &str) -> Option<u64> {
-    let mut items = json::items(Some(arguments).filter(|it| it.starts_with('{'))?);
-    let value = items.nth(1).filter(|it| it.starts_with('"') && items.next().is_none())?;
-    Some(of(Kind::ToolCall, name, &json::text(value)))
+/// That of a text whoever said it, and whether or not a parser or an SDK has written it anew.
+pub fn of_text(text: &str) -> u64 {
+    of(Kind::ToolResult, "", unwrapped(&unquoted(text)).trim())
 }
 
 /// Some SDKs make a result the only member of an object.
-pub fn unwrapped(text: &str) -> Cow<'_, str> {
+fn unwrapped(text: &str) -> Cow<'_, str> {
     wrapped(text).map_or(text.into(), unquoted)
 }
 
@@ -51,8 +54,8 @@ fn wrapped(text: &str) -> Option<&str> {
     (json::items(text).nth(1)? == value).then_some(value)
 }
 
-/// Those of an array or an object in JSON or in Python's notation, in bytes that no text has.
-fn tokens(text: &str) -> Option<Vec<u8>> {
+/// Those of an array or an object in JSON or in Python's notation. Each ends with [`END_OF_TOKEN`], and a string starts with a quote.
+pub fn tokens(text: &str) -> Option<Vec<u8>> {
     let mut rest = Some(text.trim()).filter(|it| it.starts_with(['{', '[']) && it.ends_with(['}', ']']))?;
     // Where the items of each open array or object start.
     let (mut tokens, mut open, mut depth) = (Vec::new(), Vec::<Vec<usize>>::new(), 0_usize);
@@ -65,8 +68,11 @@ fn tokens(text: &str) -> Option<Vec<u8>> {
                     is_escaped = byte == b'\\' && !is_escaped;
                     ends
                 })?;
-                tokens.push(b'"');
-                tokens.extend(json::unescaped(&rest[1..len - 1]).bytes());
+                let string = json::unescaped(&rest[1..len - 1]);
+                // Langfuse makes a string of an integer that JavaScript would round.
+                let is_integer = string.len() >= LONG_INTEGER && string.parse::<i128>().is_ok();
+                tokens.extend((!is_integer).then_some(b'"'));
+                tokens.extend(string.bytes());
                 len
             }
             b'{' | b'[' => {
@@ -105,7 +111,7 @@ fn tokens(text: &str) -> Option<Vec<u8>> {
                 word.len()
             }
         };
-        tokens.push(0xff);
+        tokens.push(END_OF_TOKEN);
         rest = rest[len..].trim_ascii_start();
     }
     Some(tokens)
@@ -121,8 +127,8 @@ fn without_zeros(number: &str) -> &str {
 fn sort_members(tokens: &mut Vec<u8>, starts: &[usize]) {
     let ends = starts[1..].iter().map(|next| next - 2).chain([tokens.len()]);
     let mut members = Vec::from_iter(starts.iter().zip(ends).map(|(&start, end)| &tokens[start..end]));
-    members.sort_by_cached_key(|member| member.split(|&byte| byte == 0xff).next());
-    let sorted = members.join(&[b',', 0xff][..]);
+    members.sort_by_cached_key(|member| member.split(|&byte| byte == END_OF_TOKEN).next());
+    let sorted = members.join(&[b',', END_OF_TOKEN][..]);
     tokens.truncate(starts[0]);
     tokens.extend(sorted);
 }

@@ -1,23 +1,27 @@
 //! A trace as one conversation: its messages and tool calls in order, without the history that each call repeats.
 //! See `journal/transcripts.md`.
 
+mod calls;
+mod draft;
+mod exchange;
 mod gist;
 mod history;
 mod messages;
 mod object;
 mod order;
+mod others;
+mod runs;
+mod said;
 mod shown;
 mod sides;
 mod span;
 mod texts;
-mod turns;
-mod typed;
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::TraceReader;
 use tidewrack_engine::{LONGEST_READ, Work};
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::SpanId;
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -72,6 +76,9 @@ pub struct Entry {
     /// The length of the whole text, if it was cut.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub size_bytes: Option<usize>,
+    /// For a tool's call: the arguments in the tool's span, if that has them otherwise, such as with defaults. It is cut like `text`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub run_with: Option<String>,
 }
 
 /// Who said something, or what else an entry is.
@@ -117,18 +124,19 @@ async fn read_transcript(
 }
 
 impl Entry {
-    fn new(span: &Span, Piece { kind, name, text }: &Piece, text_bytes: usize) -> Entry {
+    fn new(span: SpanId, Piece { kind, name, text }: &Piece, text_bytes: usize) -> Entry {
         Entry {
-            span_id: span.key.span.to_string(),
+            span_id: span.to_string(),
             kind: *kind,
             name: name.clone(),
             text: text[..text.floor_char_boundary(text_bytes)].to_owned(),
             size_bytes: Some(text.len()).filter(|&len| len > text_bytes),
+            run_with: None,
         }
     }
 
     fn memory(&self) -> usize {
-        2 * size_of::<Entry>() + self.name.len() + self.text.len()
+        2 * size_of::<Entry>() + self.name.len() + self.text.len() + self.run_with.as_ref().map_or(0, String::len)
     }
 }
 

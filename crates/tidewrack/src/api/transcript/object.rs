@@ -10,7 +10,7 @@ const MAX_MEMBERS: usize = 64;
 /// The first members of an object.
 pub struct Object<'a>(Vec<(Cow<'a, str>, &'a str)>);
 
-fn is_empty(value: &str) -> bool {
+pub fn is_empty(value: &str) -> bool {
     matches!(value, "null" | "[]" | "{}" | "\"\"")
 }
 
@@ -58,6 +58,13 @@ pub fn is_json(text: &str) -> bool {
     let mut start = text.bytes().filter(|byte| !byte.is_ascii_whitespace());
     matches!((start.next(), start.next()), (Some(b'{'), Some(b'"')) | (Some(b'['), Some(b'"' | b'[' | b'{')))
         && serde_json::from_str::<IgnoredAny>(text).err().is_none_or(|error| error.is_eof())
+}
+
+/// Whether a text starts as Python prints an object with named members, as in `AgentInput(input=`.
+pub fn is_printed_object(text: &str) -> bool {
+    let after_name = |text: &'_ str| text.bytes().position(|byte| !byte.is_ascii_alphanumeric() && byte != b'_');
+    let members = after_name(text).filter(|&len| len > 0).and_then(|len| text[len..].strip_prefix('('));
+    members.is_some_and(|rest| after_name(rest).is_some_and(|len| len > 0 && rest[len..].starts_with('=')))
 }
 
 pub fn is_whole(json: &str) -> bool {

@@ -1,85 +1,23 @@
 //! What a transcript has shown so far, and what waits for the end of its span.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use tidewrack_index::pause;
-use tidewrack_spans::otlp::Span;
 
-use super::{Entry, Kind, MAX_TEXT, gist, messages::Piece};
+use super::{
+    Kind,
+    calls::Input,
+    draft::Draft,
+    exchange::Exchange,
+    gist,
+    runs::Runs,
+    said::{Said, Standing},
+};
 
 /// Past so many different messages it starts afresh, and so shows the history once more.
 const MAX_REMEMBERED: usize = 200_000;
 /// Past so many bytes, entries no longer wait for the end of their spans.
 const MAX_WAITING: usize = 8 << 20;
-
-/// An entry, with what its whole text is known by.
-#[derive(Clone)]
-pub struct Said {
-    entry: Entry,
-    pub gist: u64,
-    /// The digest of the text alone.
-    pub text: u64,
-    /// The gist of a user's message if a tool had given it. Some agents pass results on so.
-    as_result: Option<u64>,
-    /// That of a tool's call [without the name of its argument](gist::of_bare_call).
-    as_bare: Option<u64>,
-}
-
-impl Said {
-    pub fn new(entry: Entry, whole: &str) -> Said {
-        let as_result = (entry.kind == Kind::User && whole != "null").then(|| gist::of(Kind::ToolResult, "", whole));
-        Said {
-            gist: gist::of(entry.kind, &entry.name, whole),
-            text: gist::digest(gist::unwrapped(whole).trim()),
-            as_result,
-            as_bare: (entry.kind == Kind::ToolCall).then(|| gist::of_bare_call(&entry.name, whole)).flatten(),
-            entry,
-        }
-    }
-
-    /// A failed span's status message. It may be far longer than any entry, so only its start is copied.
-    pub fn error(span: &Span, text_bytes: usize) -> Said {
-        let whole = span.status_message();
-        let piece = Piece::new(Kind::Error, &whole[..whole.floor_char_boundary(MAX_TEXT)]).named(span.name());
-        let size_bytes = Some(whole.len()).filter(|&len| len > text_bytes);
-        Said::new(Entry { size_bytes, ..Entry::new(span, &piece, text_bytes) }, &piece.text)
-    }
-
-    pub fn kind(&self) -> Kind {
-        self.entry.kind
-    }
-
-    /// Names the span of an earlier entry, if it still names its `own`.
-    pub fn take_span_of(&mut self, earlier: &Said, own: &str) {
-        if self.entry.span_id == own {
-            self.entry.span_id.clone_from(&earlier.entry.span_id);
-        }
-    }
-
-    fn len(&self) -> usize {
-        self.entry.size_bytes.unwrap_or(self.entry.text.len())
-    }
-
-    /// It does not depend on how texts are cut, so neither does the order of entries.
-    pub fn weight(&self) -> usize {
-        640 + self.len().min(MAX_TEXT)
-    }
-
-    pub fn is_models(&self) -> bool {
-        matches!(self.kind(), Kind::Assistant | Kind::Thinking | Kind::ToolCall)
-    }
-}
-
-/// When an entry that waits is left out.
-#[derive(Clone, Copy)]
-pub struct Doubt {
-    /// If it has been shown so often,
-    pub times: u32,
-    /// or if [`Shown::has_text`] of these.
-    pub unless: Option<(u64, bool)>,
-    /// Set for the answer that ends a turn, to the number of answers at its start. If no other has come since, it is never left out.
-    pub answers: Option<u32>,
-}
 
 /// How often a message
 #[derive(Default)]
@@ -88,47 +26,42 @@ struct Times {
     shown: u32,
     /// of those, is yet to be in the input of a call that is answered,
     unheard: u32,
-    /// and is yet to be in a tool's span: a call that was asked for, or a result that an input had first.
-    unrun: u32,
+    /// and, if it is a result that an input had first, is yet to be in a tool's span.
+    early: u32,
     /// How many answers there had been when it was last shown.
     answers: u32,
 }
 
-/// The end of a span, whether that is around others, and a running number.
-pub type Turn = (u64, bool, usize);
+/// The end of a span, whether the entry is its error, and a running number.
+type Due = (u64, bool, usize);
 
 #[derive(Default)]
 pub struct Shown {
-    due: Vec<(Entry, u64)>,
-    /// By gist. A tool's name has the calls with any arguments.
+    pub draft: Draft,
+    pub exchange: Exchange,
+    runs: Runs,
+    /// By gist.
     times: HashMap<u64, Times>,
-    /// The gists of the calls that were asked for, by those of their bare forms.
-    bare_calls: HashMap<u64, u64>,
-    /// Each with whether a model said it.
-    texts: HashSet<(u64, bool)>,
-    /// The last of those that a model said.
-    last_answer: Option<u64>,
-    waiting: BTreeMap<Turn, (Said, Option<Doubt>)>,
-    /// Those that are not in doubt, after their gists.
-    certain: BTreeSet<(u64, Turn)>,
+    waiting: BTreeMap<Due, Said>,
+    /// The same after their gists.
+    by_gist: BTreeSet<(u64, Due)>,
     /// Those of them that a model gave.
-    held: Vec<Turn>,
+    held: Vec<Due>,
     waiting_bytes: usize,
-    turns: usize,
-    pub answers: u32,
+    count: usize,
+    answers: u32,
 }
 
 impl Shown {
     pub fn memory(&self) -> usize {
-        90 * self.times.len() + 60 * (self.texts.len() + self.bare_calls.len()) + self.waiting_bytes
+        90 * self.times.len() + self.exchange.memory() + self.runs.memory() + self.draft.memory() + self.waiting_bytes
     }
 
-    /// The entries that have become due, each with its gist.
-    pub fn take(&mut self) -> Vec<(Entry, u64)> {
-        if self.times.len().max(self.texts.len()) > MAX_REMEMBERED {
-            (self.times, self.texts, self.bare_calls) = Default::default();
+    /// Comes between two spans.
+    pub fn limit_memory(&mut self) {
+        if self.times.len() > MAX_REMEMBERED {
+            self.times.clear();
         }
-        std::mem::take(&mut self.due)
     }
 
     fn times(&mut self, gist: u64) -> &mut Times {
@@ -139,37 +72,28 @@ impl Shown {
         self.times.get(&said.gist).is_some_and(|times| times.shown > 0)
     }
 
-    /// Whether a model has said a text, or else anyone.
-    pub fn has_text(&self, text: u64, is_models: bool) -> bool {
-        self.texts.contains(&(text, true)) || self.texts.contains(&(text, is_models))
+    pub fn has_model(&self) -> bool {
+        self.draft.has_model
     }
 
     pub fn is_last_answer(&self, text: u64) -> bool {
-        self.last_answer == Some(text)
-    }
-
-    /// Whether a text is the last answer, or one that no model said.
-    pub fn is_at_hand(&self, text: u64) -> bool {
-        self.is_last_answer(text) || self.texts.contains(&(text, false))
+        self.exchange.last_answer == Some(text)
     }
 
     pub fn show(&mut self, said: Said) {
-        if said.kind() == Kind::Assistant {
-            self.last_answer = Some(said.text);
-        }
         let answers = self.answers;
         let times = self.times(said.gist);
         (times.shown, times.unheard, times.answers) = (times.shown + 1, times.unheard + 1, answers);
-        self.texts.insert((said.text, said.is_models()));
-        self.due.push((said.entry, said.gist));
+        self.exchange.add(said.kind(), said.text());
+        self.draft.push(said);
     }
 
     /// Shows what a span repeats of another, or that other's entry if it still waits. Returns whether there was one.
     fn show_repeated(&mut self, said: Said) -> bool {
-        let first = self.certain.range((said.gist, Turn::default())..).next().filter(|(gist, _)| *gist == said.gist);
-        let original = first.copied().and_then(|(_, turn)| self.remove(turn));
+        let first = self.by_gist.range((said.gist, Due::default())..).next().filter(|(gist, _)| *gist == said.gist);
+        let original = first.copied().and_then(|(_, due)| self.remove(due));
         let has_waited = original.is_some();
-        self.show(original.map_or(said, |(original, _)| original));
+        self.show(original.unwrap_or(said));
         has_waited
     }
 
@@ -178,21 +102,44 @@ impl Shown {
         self.input(given, None).await;
     }
 
-    /// Takes that of an agent. Its models may not be recorded, so it can't tell what they have heard.
-    pub async fn begin_turn(&mut self, mut given: Vec<Said>) {
+    /// The same, for an output. A tool may yet run the calls in it.
+    pub async fn pass_output(&mut self, gave: Vec<Said>) {
+        let calls = gave.iter().filter(|said| said.kind() == Kind::ToolCall);
+        for call in calls.filter(|call| !self.has(call)).collect::<Vec<_>>() {
+            self.runs.expect(call);
+        }
+        self.pass(gave).await;
+    }
+
+    /// Takes the input of a span that is no call. A message that stands alone is new in a turn, and else only if nobody has said it.
+    pub async fn give(&mut self, mut given: Vec<Said>, standing: Standing, is_turn: bool) {
+        let own = given.iter_mut().filter(|said| matches!(said.kind(), Kind::System | Kind::User));
+        own.for_each(|said| said.standing = standing);
         let is_alone = given.iter().filter(|said| said.kind() != Kind::System).count() == 1;
         let message = given.pop_if(|last| is_alone && last.kind() == Kind::User);
         self.pass(given).await;
-        message.into_iter().for_each(|said| self.show(said));
+        if let Some(message) = message.filter(|said| is_turn || !self.exchange.has(said.text())) {
+            self.show(message);
+        }
     }
 
-    /// Takes that of a model.
-    pub async fn ask(&mut self, given: Vec<Said>, is_answered: bool) {
-        let first_new = self.first_new(&given);
-        // Another try will have the same input.
-        for gist in self.input(given, Some(first_new)).await.into_iter().filter(|_| !is_answered) {
+    /// Takes the input of a model's call that starts at a time.
+    pub async fn ask(&mut self, mut given: Vec<Said>, start: u64, input: Input) {
+        if given.is_empty() {
+            return;
+        }
+        for said in self.draft.give_way(&mut given, start).await {
+            let times = self.times(said.gist);
+            (times.shown, times.unheard) = (times.shown.saturating_sub(1), times.unheard.saturating_sub(1));
+        }
+        // The first input may have what came before the trace.
+        let is_first = !std::mem::replace(&mut self.draft.has_model, true);
+        let order = is_first.then(|| (self.draft.len(), Vec::from_iter(given.iter().map(|said| said.gist))));
+        let first_new = (input != Input::Shared).then(|| self.first_new(&given));
+        for gist in self.input(given, first_new).await.into_iter().filter(|_| input == Input::Unanswered) {
             self.times(gist).unheard += 1;
         }
+        order.into_iter().for_each(|(len, gists)| self.draft.order_by(len, &gists));
     }
 
     /// Where the part of a model's input starts that no answered call can have had, whatever it says. That includes the last answer.
@@ -220,12 +167,15 @@ impl Shown {
             let is_new = seen > times.shown || is_latest && !said.is_models() && times.unheard == 0;
             if is_new {
                 let is_passed_on = |result: &&mut Times| result.unheard > 0 && result.answers == answers;
-                if let Some(result) = said.as_result.and_then(|it| self.times.get_mut(&it)).filter(is_passed_on) {
+                // Some agents pass a result on as the user's message.
+                let text = Some(&*said.piece.text).filter(|&text| kind == Kind::User && text != "null");
+                let as_result = text.map(|text| gist::of(Kind::ToolResult, "", text));
+                if let Some(result) = as_result.and_then(|it| self.times.get_mut(&it)).filter(is_passed_on) {
                     result.unheard -= 1;
                     let times = self.times(gist);
                     (times.shown, times.unheard) = (times.shown + 1, times.unheard + 1);
                 } else if !self.show_repeated(said) && kind == Kind::ToolResult {
-                    self.times(gist).unrun += 1;
+                    self.times(gist).early += 1;
                 }
             }
             let times = self.times(gist);
@@ -237,72 +187,47 @@ impl Shown {
         heard
     }
 
-    /// Notes a model's answer, before it is shown.
-    pub fn answer(&mut self, gave: &[Said]) {
-        self.answers += 1;
-        gave.iter().for_each(|said| self.expect_run(said));
-    }
-
-    fn expect_run(&mut self, said: &Said) {
+    /// Notes a part of an answer, before it is shown.
+    pub fn answer(&mut self, said: &Said) {
+        self.answers += u32::from(said.is_models());
         if said.kind() == Kind::ToolCall {
-            self.times(said.gist).unrun += 1;
-            self.bare_calls.extend(said.as_bare.map(|bare| (bare, said.gist)));
-            self.times(gist::digest(&said.entry.name)).unrun += 1;
+            self.runs.expect(said);
         }
     }
 
     /// Takes a call that a tool ran, perhaps without its arguments. Returns whether an input has gone on from it already.
     pub fn run(&mut self, call: Said) -> bool {
-        let tool = gist::digest(&call.entry.name);
-        let named = self.bare_calls.get(&call.gist).copied();
-        let asked = named.filter(|_| self.times(call.gist).unrun == 0).unwrap_or(call.gist);
-        if self.times(tool).unrun == 0 || call.len() > 0 && self.times(asked).unrun == 0 {
+        let Some(asked) = self.runs.take(&call) else {
             self.show(call);
             return false;
-        }
-        self.times(tool).unrun -= 1;
+        };
+        self.draft.run(asked, Some(call.piece.text).filter(|text| asked != call.gist && !text.is_empty()));
         let times = self.times(asked);
-        times.unrun = times.unrun.saturating_sub(1);
         times.shown > 0 && times.unheard == 0
     }
 
     /// Whether an input had this result before its tool's span. Clocks differ.
     pub fn was_early(&mut self, result: &Said) -> bool {
-        let unrun = &mut self.times(result.gist).unrun;
-        std::mem::replace(unrun, unrun.saturating_sub(1)) > 0
+        let early = &mut self.times(result.gist).early;
+        std::mem::replace(early, early.saturating_sub(1)) > 0
     }
 
-    /// Has an entry that waits take no notice of the next answer.
-    pub fn ignore_answer(&mut self, turn: Turn) {
-        if let Some((_, Some(Doubt { answers: Some(answers), .. }))) = self.waiting.get_mut(&turn) {
-            *answers += 1;
-        }
-    }
-
-    /// Drops an entry that waits, if it has this text.
-    pub fn withdraw(&mut self, turn: Turn, text: u64) {
-        if self.waiting.get(&turn).is_some_and(|(said, _)| said.text == text) {
-            self.remove(turn);
-        }
-    }
-
-    pub fn wait(&mut self, said: Said, end: u64, doubt: Option<Doubt>) -> Turn {
-        self.turns += 1;
-        let turn = (end, doubt.is_some() || said.kind() == Kind::Error, self.turns);
-        if doubt.is_none() {
-            self.certain.insert((said.gist, turn));
-            self.texts.insert((said.text, said.is_models()));
-        }
+    /// Has an entry wait for the end of its span.
+    pub fn wait(&mut self, said: Said, end: u64) -> Due {
+        self.count += 1;
+        let due = (end, said.kind() == Kind::Error, self.count);
+        self.by_gist.insert((said.gist, due));
+        self.exchange.add(said.kind(), said.text());
         self.waiting_bytes += said.weight();
-        self.waiting.insert(turn, (said, doubt));
-        turn
+        self.waiting.insert(due, said);
+        due
     }
 
-    fn remove(&mut self, turn: Turn) -> Option<(Said, Option<Doubt>)> {
-        let (said, doubt) = self.waiting.remove(&turn)?;
-        self.certain.remove(&(said.gist, turn));
+    fn remove(&mut self, due: Due) -> Option<Said> {
+        let said = self.waiting.remove(&due)?;
+        self.by_gist.remove(&(said.gist, due));
         self.waiting_bytes -= said.weight();
-        Some((said, doubt))
+        Some(said)
     }
 
     /// Has a part of a model's answer wait for the end of its span, or for [`Shown::release_answer`].
@@ -310,40 +235,29 @@ impl Shown {
         if !self.holds_answer() {
             self.held.clear();
         }
-        let turn = self.wait(said, end, None);
-        self.held.push(turn);
+        let due = self.wait(said, end);
+        self.held.push(due);
     }
 
     pub fn holds_answer(&self) -> bool {
-        self.held.last().is_some_and(|turn| self.waiting.contains_key(turn))
+        self.held.last().is_some_and(|due| self.waiting.contains_key(due))
     }
 
     pub fn release_answer(&mut self) {
-        for turn in std::mem::take(&mut self.held) {
-            self.remove(turn).into_iter().for_each(|(said, _)| self.show(said));
+        for due in std::mem::take(&mut self.held) {
+            self.remove(due).into_iter().for_each(|said| self.show(said));
         }
     }
 
-    pub fn is_due(&self, time: u64) -> bool {
-        self.waiting.first_key_value().is_some_and(|(turn, _)| turn.0 <= time || self.waiting_bytes > MAX_WAITING)
+    /// The end of the next entry's span if that has ended by a time, and whether the entry is its error.
+    pub fn due(&self, time: u64) -> Option<(u64, bool)> {
+        let (&(end, is_error, _), _) = self.waiting.first_key_value()?;
+        (end <= time || self.waiting_bytes > MAX_WAITING).then_some((end, is_error))
     }
 
-    /// Shows the entries of the spans that have ended by a time.
-    pub fn until(&mut self, time: u64) {
-        while self.is_due(time)
-            && let Some((said, doubt)) = self.waiting.keys().next().copied().and_then(|turn| self.remove(turn))
-        {
-            match doubt {
-                None => self.show(said),
-                Some(Doubt { answers, .. }) if answers == Some(self.answers) => self.show(said),
-                Some(Doubt { unless: Some((text, is_models)), .. }) if self.has_text(text, is_models) => {}
-                Some(Doubt { times, .. }) if times <= self.times(said.gist).shown => {}
-                Some(_) => {
-                    self.answers += u32::from(said.is_models());
-                    self.expect_run(&said);
-                    self.show_repeated(said);
-                }
-            }
-        }
+    /// Shows that entry.
+    pub fn show_due(&mut self) {
+        let said = self.waiting.keys().next().copied().and_then(|due| self.remove(due));
+        said.into_iter().for_each(|said| self.show(said));
     }
 }

@@ -14,7 +14,7 @@ use tidewrack_spans::{
 use super::{
     Kind,
     messages::{Piece, has_own_members},
-    object::{Object, is_json},
+    object::{Object, is_json, is_printed_object},
     texts::{Form, MAX_STEPS, Pace, Version, data},
 };
 
@@ -33,6 +33,13 @@ const PLAIN: [&str; 3] = ["ai.response.text", "ai.response.object", "final_resul
 const EVENT_KEYS: [&str; 5] = ["body", "content", "message", "tool_calls", "gen_ai.event.content"];
 /// The log records that have a model's answer.
 const ANSWERS: [&str; 2] = ["gen_ai.choice", "gen_ai.client.inference.operation.details"];
+pub const MODEL_KEYS: [&str; 5] = [
+    "gen_ai.response.model",
+    "gen_ai.request.model",
+    "llm.model_name",
+    "langfuse.observation.model.name",
+    "ai.model.id",
+];
 const KIND_KEYS: [&str; 5] = [
     "openinference.span.kind",
     "langsmith.span.kind",
@@ -42,6 +49,10 @@ const KIND_KEYS: [&str; 5] = [
 ];
 /// Their words for work that speaks with nobody.
 const STEPS: [&str; 8] = ["chain", "task", "retriever", "parser", "prompt", "guardrail", "evaluator", "unknown"];
+/// Those for models that speak with nobody either,
+const SEARCHERS: [&str; 2] = ["embedding", "reranker"];
+/// and for those that do.
+const MODELS: [&str; 3] = ["llm", "generation", "chat_model"];
 
 type Attributes<'a> = [(&'a str, Cow<'a, str>)];
 
@@ -57,7 +68,16 @@ pub enum Actor {
     },
     /// A framework's step.
     Step,
+    /// It says that it is an agent.
+    Agent,
     Other,
+}
+
+impl Actor {
+    /// Whether it is no call of a model or a tool, nor a record of one.
+    pub fn is_other(&self) -> bool {
+        matches!(self, Actor::Step | Actor::Agent | Actor::Other)
+    }
 }
 
 /// The most memory that reading a span takes.
@@ -241,6 +261,18 @@ impl<'a> Sides<'a> {
         Some(())
     }
 
+    /// Takes the list in which Logfire has a call's input, and then its answer.
+    async fn both_sides(&mut self, key: &str, text: &str) -> Option<()> {
+        let mut given = self.pace.read(text, Kind::User, Form::Messages).await?;
+        let is_input = |piece: &Piece| matches!(piece.kind, Kind::System | Kind::User | Kind::ToolResult);
+        let gave = given.pieces.split_off(given.pieces.iter().rposition(is_input).map_or(0, |last| last + 1));
+        if given.is_chat {
+            self.both[0].offer(key, given);
+            self.both[1].offer(key, Version { is_chat: !gave.is_empty(), pieces: gave, ..Version::default() });
+        }
+        Some(())
+    }
+
     /// `is_text` says of each side whether OpenInference has marked its value so.
     async fn attribute(&mut self, key: &'a str, sent: Cow<'_, str>, is_text: [bool; 2], is_root: bool) -> Option<()> {
         let text = &*sent;
@@ -275,7 +307,7 @@ impl<'a> Sides<'a> {
         };
         // Strands adds the results of a cycle's tools to its span as a second input.
         if self.has_json_content
-            && self.actor == Actor::Other
+            && self.actor.is_other()
             && key == "gen_ai.input.messages"
             && self.both[0].versions > 0
             && version.pieces.iter().all(|piece| piece.kind == Kind::ToolResult)
@@ -297,9 +329,10 @@ impl<'a> Sides<'a> {
                 version = Version::plain(kind, text);
             }
         }
-        let is_state = matches!(self.actor, Actor::Step | Actor::Other) && !version.is_chat;
+        let is_state = self.actor.is_other() && !version.is_chat;
         // A framework's steps pass their state along.
-        if !(is_state && form != Form::Plain && (text == "{}" || !is_root && is_json(text))) {
+        let is_data = form != Form::Plain && (text == "{}" || !is_root && is_json(text));
+        if !(is_state && (is_data || self.actor == Actor::Step && side == 1 && is_printed_object(text))) {
             self.both[side].offer(key, version);
         }
         Some(())
@@ -315,14 +348,21 @@ async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut 
         }
     }
     let call = reader.finish(span);
-    let is_step = |kind: &str| STEPS.iter().any(|step| step.eq_ignore_ascii_case(kind.trim_matches('"')));
-    let is_of_model = call != Default::default() || reader.is_cached();
+    let kinds = Vec::from_iter(span.attributes_among(&KIND_KEYS).take(KIND_KEYS.len()));
+    let is = |words: &[&str]| {
+        kinds.iter().any(|it| words.iter().any(|word| word.eq_ignore_ascii_case(it.trim_matches('"'))))
+    };
+    // A model's span may lack its model's name. One that has it and is no call only prepares one.
+    let is_unnamed = is(&MODELS) && span.attributes_among(&MODEL_KEYS).next().is_none();
+    let is_of_model = call != Default::default() || reader.is_cached() || is_unnamed;
     Some(match call.tool {
         Some(name) => Actor::Tool { name: name.into_owned(), is_mcp: get(attributes, "mcp.method.name").is_some() },
+        None if is(&SEARCHERS) => Actor::Step,
         None if is_of_model || ANSWERS.contains(&name) => Actor::Model,
         None => match speaker(name) {
             Some((_, kind)) => Actor::Record(kind),
-            None if span.attributes_among(&KIND_KEYS).any(is_step) => Actor::Step,
+            None if is(&STEPS) => Actor::Step,
+            None if is(&["agent"]) || get(attributes, "gen_ai.operation.name") == Some("invoke_agent") => Actor::Agent,
             None => Actor::Other,
         },
     })
@@ -341,6 +381,10 @@ pub async fn of(span: &Span) -> Option<(Actor, [Version; 2])> {
     let is_text = ["input.mime_type", "output.mime_type"].map(|key| get(&attributes, key) == Some("text/plain"));
     let mut sides = Sides { actor, has_json_content, both: Default::default(), pace };
     sides.event(name, &attributes).await?;
+    let is_logfires = sides.actor == Actor::Model && get(&attributes, "logfire.span_type").is_some();
+    if let Some(events) = get(&attributes, "events").filter(|_| is_logfires) {
+        sides.both_sides("events", events).await?;
+    }
     let mut left = MAX_STEPS;
     let events = Vec::from_iter(span.event_texts().take(MAX_STEPS).map(|(name, own)| {
         let own = Vec::from_iter(own.take(left));

@@ -6,12 +6,7 @@ use tidewrack_spans::otlp::Span;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{
-    Entry,
-    messages::Piece,
-    sides::{self, Actor},
-    texts::Version,
-};
+use super::{Entry, messages::Piece, sides, texts::Version};
 use crate::api::{
     Api,
     error::Result,
@@ -81,7 +76,7 @@ async fn read_messages(
 impl SpanMessages {
     async fn of(span: &Span) -> SpanMessages {
         let list = |Version { fields, pieces, .. }| {
-            let entries = Vec::from_iter(pieces.iter().map(|piece| Entry::new(span, piece, usize::MAX)));
+            let entries = Vec::from_iter(pieces.iter().map(|piece| Entry::new(span.key.span, piece, usize::MAX)));
             MessageList { fields: if entries.is_empty() { Vec::new() } else { fields }, entries }
         };
         let Some((actor, both)) = sides::of(span).await else {
@@ -89,7 +84,7 @@ impl SpanMessages {
             return SpanMessages { input: list(unread), output: MessageList::default() };
         };
         // Only a model's input could tell whether someone typed the JSON of another span.
-        let is_sure = |side: &Version| side.typed.is_none() || !matches!(actor, Actor::Step | Actor::Other);
+        let is_sure = |side: &Version| side.typed.is_none() || !actor.is_other();
         let [input, output] = both.map(|side| if is_sure(&side) { list(side) } else { MessageList::default() });
         SpanMessages { input, output }
     }
