@@ -6,10 +6,24 @@ use serde::{Deserialize, Serialize};
 
 /// Text that is not an id of the expected length.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[error("a {kind} is {digits} hex digits")]
+#[error("a {kind} is {digits} hex digits{}", .meant.map(|id| format!("; in that form, this one is {id:0digits$x}")).unwrap_or_default())]
 pub struct BadId {
     kind: &'static str,
     digits: usize,
+    meant: Option<u128>,
+}
+
+/// The number that a text stands for if it is an id of so many digits as other tools print one: without its leading zeros, after
+/// `0x`, with the dashes of a UUID, or in a W3C `traceparent`.
+fn meant(text: &str, digits: usize) -> Option<u128> {
+    let text = text.trim();
+    let hex = match Vec::from_iter(text.splitn(6, '-'))[..] {
+        [hex] => hex.strip_prefix("0x").unwrap_or(hex).to_owned(),
+        ["00", trace, span, _] => [trace, span].into_iter().find(|id| id.len() == digits)?.to_owned(),
+        [_, _, _, _, _] if text.len() == digits + 4 => text.replace('-', ""),
+        _ => return None,
+    };
+    u128::from_str_radix(&hex, 16).ok().filter(|_| hex.len() <= digits && !hex.starts_with('+'))
 }
 
 macro_rules! hex_id {
@@ -45,11 +59,19 @@ macro_rules! hex_id {
             }
         }
 
+        impl $name {
+            /// The id that a text stands for, also in a form that other tools print and that is refused here.
+            pub fn meant_by(text: &str) -> Option<Self> {
+                Some(Self(<$number>::try_from(meant(text, 2 * $bytes)?).ok()?.to_be_bytes()))
+            }
+        }
+
         impl FromStr for $name {
             type Err = BadId;
 
             fn from_str(text: &str) -> Result<Self, BadId> {
-                hex::FromHex::from_hex(text).map(Self).map_err(|_| BadId { kind: $kind, digits: 2 * $bytes })
+                let refusal = |_| BadId { kind: $kind, digits: 2 * $bytes, meant: meant(text, 2 * $bytes) };
+                hex::FromHex::from_hex(text).map(Self).map_err(refusal)
             }
         }
     };

@@ -16,7 +16,7 @@ use super::{
 const MAX_KEYS: usize = 4;
 const MAX_MEASURES: usize = 16;
 const MAX_DECIMALS: usize = 15;
-const DEFAULT_ROWS: usize = 100;
+pub(super) const DEFAULT_ROWS: usize = 100;
 
 /// Groups the matching spans, and gives a row of exact measures for each group.
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]

@@ -212,3 +212,41 @@ fn an_equality_without_its_colon_gets_a_hint() {
     let quoted = team.search(json!({"q": r#""a @b=c" @tokens:=5"#}));
     assert_eq!((numbers(&quoted["hits"]), &quoted["hint"]), (vec![1], &Value::Null));
 }
+
+#[test]
+fn a_trace_id_as_other_tools_print_it_leads_to_its_trace() {
+    let id = "00c41d7e52a9b3086f1e9d20775ab3c4";
+    let (team, q) = (team_with([with(span(1, 1, ""), json!({"traceId": id}))]), format!("@span.trace_id:={id}"));
+    let (short, parent) = (&id[2..], format!("00-{id}-00f067aa0ba902b7-01"));
+    for typed in [short, &format!("0x{short}"), "00c41d7e-52a9-b308-6f1e-9d20775ab3c4", &parent] {
+        for form in [format!(":={typed}"), format!(":{typed}"), format!(":=\"{typed}\"")] {
+            assert_eq!(team.search(json!({"q": format!("@span.trace_id{form}")}))["hint"]["q"], q, "{form}");
+        }
+        eventually("the hint", || (team.search(asking(&json!({"q": typed})))["hint"]["trace_id"] == id).then_some(()));
+        team.get(&format!("/v1/traces/{typed}")).refused(400, id);
+        team.post("/v1/search", json!({"trace_id": typed})).refused(400, id);
+        assert!(call(&team, "transcript", json!({"trace_id": typed}))["error"].to_string().contains(id));
+    }
+    let negated = json!({"q": format!("NOT @span.trace_id:={}", id.to_uppercase())});
+    assert_eq!(hinted(&team, negated, "lower case"), format!("NOT {q}"));
+    assert!(call(&team, "count", json!({"q": format!("@span.trace_id:={short}")}))["hint"].to_string().contains(&q));
+    for right in [q, format!("@span.trace_id:{}", id.to_uppercase()), "@span.trace_id:00c4*".into()] {
+        unhinted(&team, json!({"q": right}));
+    }
+}
+
+#[test]
+fn a_count_of_roots_tells_of_the_runs_that_have_none() {
+    let of_trace = |trace, span| with(span, json!({"traceId": trace_id(trace)}));
+    let team = team_with([step(1, 0, json!({"user": "al"})), step(2, 1, json!({"user": "bo"}))]);
+    unhinted(&team, json!({"q": "@span.root:=true", "count": true}));
+    // The root is outside the time that is searched.
+    unhinted(&team, json!({"q": "@span.root:=true", "start": "1970-01-01T00:00:02Z", "count": true}));
+    team.save([of_trace(2, step(3, 99, json!({"user": "jo"})))]);
+    let q = hinted(&team, asking(&json!({"q": "@span.root:=true", "count": true})), "without a root");
+    assert_eq!(numbers(&team.search(json!({"q": q}))["hits"]), [3]);
+    hinted(&team, asking(&json!({"q": "@span.root:true @user:jo"})), "without a root");
+    unhinted(&team, json!({"q": "@span.root:=true @user:al"}));
+    let is_told = || call(&team, "count", json!({"q": "@span.root:=true"}))["hint"].to_string().contains("a root");
+    eventually("the hint", || is_told().then_some(()));
+}

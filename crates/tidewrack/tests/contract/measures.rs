@@ -157,7 +157,29 @@ fn tables_equal_a_scan_of_the_spans() {
     let cut =
         call(&team, "count", json!({"aggregate": {"by": ["@span.trace_id", "name"], "limit": 500}, "max_bytes": 4096}));
     let rows = cut["untrusted_trace_data"]["aggregate"]["rows"].as_array().unwrap().len();
-    assert!((10..100).contains(&rows) && cut.to_string().contains("raise aggregate.limit or max_bytes"), "{cut}");
+    assert!((10..100).contains(&rows) && cut.to_string().contains("For more, raise max_bytes."), "{cut}");
+}
+
+#[test]
+fn mcp_advises_raising_only_the_limits_that_are_in_the_way_and_can_be_raised() {
+    let team = SHARED.team();
+    team.save((1..=3000).map(|number| span(number, number, "")));
+    let next = |arguments: Value, max_bytes: u64| {
+        call(&team, "count", with(arguments, json!({"max_bytes": max_bytes})))["next"].as_str().unwrap().to_owned()
+    };
+    let table = |limit: u64| json!({"aggregate": {"by": ["@span.trace_id"], "limit": limit}});
+    let values = json!({"count_by": ["@span.trace_id"]});
+    for (next, end) in [
+        (next(table(10), 128_000), "raise aggregate.limit."),
+        (next(table(1000), 4096), "raise max_bytes and aggregate.limit."),
+        (next(table(10_000), 4096), "raise max_bytes."),
+        (next(table(10_000), 128_000), "with start and end."),
+        (next(table(2900), 128_000), "with start and end."),
+        (next(values.clone(), 4096), "or raise max_bytes."),
+        (next(values, 100_000), "narrow the query."),
+    ] {
+        assert!(next.ends_with(end), "{next} does not end with {end}");
+    }
 }
 
 #[test]

@@ -18,17 +18,37 @@ pub const TRACE_ID: &str = "ids are not searched as text. Use it as the trace id
 pub const STAR: &str = "In quotes a star is no wildcard.";
 pub const DOUBLES: &str = "A double has no words, so only := or a comparison finds it.";
 
+/// A text in quotes.
+const QUOTED: &str = r#""(?:[^"\\]|\\.)*""#;
+/// A shorter word is not taken for a trace's id. One of 64 bits may have lost some zeros too.
+const SHORTEST_ID: usize = 12;
+
 /// The query with `:=` for each `@field=value` outside quotes, if it has one.
 fn with_colons(text: &str) -> Option<String> {
     static FORM: LazyLock<Regex> = LazyLock::new(|| {
-        let quoted = r#""(?:[^"\\]|\\.)*""#;
         let field = r"@[A-Za-z_][A-Za-z0-9_.]*(?:->[A-Za-z0-9_.]+)?";
-        let form = format!(r#"(?s){quoted}|(^|[\s(])({field})(!=|==?)({quoted}|[^\s()"=]+)"#);
+        let form = format!(r#"(?s){QUOTED}|(^|[\s(])({field})(!=|==?)({QUOTED}|[^\s()"=]+)"#);
         Regex::new(&form).expect("the pattern is valid")
     });
     let mended = FORM.replace_all(text, |found: &Captures| match found.get(3).map(|sign| sign.as_str()) {
         Some(sign) => format!("{}{}{}:={}", &found[1], if sign == "!=" { "NOT " } else { "" }, &found[2], &found[4]),
         None => found[0].to_owned(),
+    });
+    (mended != text).then(|| mended.into_owned())
+}
+
+/// The query with each `@span.trace_id` in the form that is stored, if one of them can match nothing as it stands.
+fn with_whole_ids(text: &str) -> Option<String> {
+    static FORM: LazyLock<Regex> = LazyLock::new(|| {
+        let form = format!(r#"(?s){QUOTED}|@span\.trace_id:(=?)({QUOTED}|[^\s()"]+)"#);
+        Regex::new(&form).expect("the pattern is valid")
+    });
+    let mended = FORM.replace_all(text, |found: &Captures| {
+        let typed = found.get(2).map_or("", |id| id.as_str().trim_matches('"'));
+        // A word matches in any case.
+        let is_right = |id: &String| id == typed || found[1].is_empty() && id.eq_ignore_ascii_case(typed);
+        let id = TraceId::meant_by(typed).map(|id| id.to_string()).filter(|id| !is_right(id));
+        id.map_or_else(|| found[0].to_owned(), |id| format!("@span.trace_id:={id}"))
     });
     (mended != text).then(|| mended.into_owned())
 }
@@ -48,6 +68,9 @@ impl Answered<'_> {
         }
         if let Some(q) = with_colons(self.text) {
             return Some(suggestion("An equality needs a colon, so that was searched as words.", &q));
+        }
+        if let Some(q) = self.text.contains("@span.trace_id:").then(|| with_whole_ids(self.text)).flatten() {
+            return Some(suggestion("@span.trace_id is 32 hex digits in lower case, with their leading zeros.", &q));
         }
         let is_of_scope = |field: &String| field.split(['.', '_']).any(|part| matches!(part, "scope" | "library"));
         self.results.unknown_fields.iter().any(is_of_scope).then(|| hint(SCOPES, self.text))
@@ -83,7 +106,8 @@ impl Answered<'_> {
 
     fn usual_cause(&self) -> Option<Hint> {
         let query = &self.request.query;
-        if let Some(trace) = self.as_trace_id() {
+        // A span's id, or a long number, may as well have been meant by fewer digits.
+        if let Some(trace) = self.as_trace_id().filter(|trace| !trace.0.starts_with(&[0; 4]) || self.text.len() >= 32) {
             let message = format!("That has the form of a trace's id, and {TRACE_ID}");
             return Some(Hint { trace_id: Some(trace.to_string()), ..hint(message, "") });
         }
@@ -120,10 +144,9 @@ impl Answered<'_> {
 
     pub(super) fn as_trace_id(&self) -> Option<TraceId> {
         let Query::Phrase(phrase) = &self.request.query else { return None };
-        let ([token], None, None) = (&phrase.tokens[..], &phrase.fields, self.request.filter.trace) else {
-            return None;
-        };
-        token.parse().ok()
+        let is_bare = phrase.fields.is_none() && !self.text.ends_with('*') && self.request.filter.trace.is_none();
+        let text = (is_bare && phrase.tokens.len() <= 5).then(|| phrase.tokens.join("-"))?;
+        TraceId::meant_by(&text).filter(|_| text.len() >= SHORTEST_ID)
     }
 
     pub(super) fn names_tools(&self) -> bool {

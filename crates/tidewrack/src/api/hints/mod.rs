@@ -2,7 +2,7 @@
 //!
 //! | `hint` in the request | Further searches are made for |
 //! |---|---|
-//! | true | [`empty`] results, and [`totals`] that leave something out or have it [`twice`] |
+//! | true | [`empty`] results, and [`totals`] that leave something out or have it [`twice`], and runs without [`roots`] |
 //! | absent | sums and counts by a field, for about as long as those took |
 //! | false | nothing |
 //!
@@ -10,13 +10,14 @@
 
 mod empty;
 mod evident;
+mod roots;
 mod shadowed;
 mod totals;
 mod twice;
 
 use std::time::Duration;
 
-use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use tidewrack_cluster::{SearchReply, SearchRequest};
 use tidewrack_engine::Work;
 use tidewrack_index::Filter;
@@ -97,7 +98,7 @@ impl Answered<'_> {
 
     async fn first_borne_out(&self, patience: Duration) -> Option<Hint> {
         let until = self.until(patience);
-        let trials = self.trials_of_totals().into_iter().chain(self.trials_of_empty());
+        let trials = self.trials_of_totals().into_iter().chain([self.rootless().boxed()]).chain(self.trials_of_empty());
         let mut trials = FuturesOrdered::from_iter(trials.map(|trial| timeout_at(until, trial)));
         loop {
             if let Ok(Some(hint)) = trials.next().await? {

@@ -30,7 +30,7 @@ instrumentations. @field:=\"text\" and @field:=500 want the whole value to be ju
 numbers. time* matches words that start so. All parts must hold in one span, except that TRACE(query) may hold in any span \
 of the same trace: send_money TRACE(\"ignore previous\"). TRACE(a THEN b) wants a span with a to start before one with b. \
 @field:* wants any value. Computed fields work like the others: @span.status (unset, ok or error), @span.duration_ms, @span.root (true or \
-false), @span.trace_id, and @field->a.b for a path in a field's JSON, as in @input->amount:>1000. @call.model, @call.input_tokens, \
+false; a trace may have no root, so count runs with group_by), @span.trace_id, and @field->a.b for a path in a field's JSON, as in @input->amount:>1000. @call.model, @call.input_tokens, \
 @call.output_tokens and @call.tool are only on the span that made the call, in any instrumentation, so use them to count or add up: \
 @note.NAME has the values of annotations, as in @note.verdict:=bad or NOT @note.verdict:*. @call.tool:=name is one run of that tool, while @tool and @model can match a call twice. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quick only beside a \
 word, or with whole words in it. Put pasted text in quotes, with \\\" for a quote inside.";
@@ -86,7 +86,8 @@ pub fn tools() -> Vec<Tool> {
         tool(
             "transcript",
             "Reads a run as one conversation: its messages, tool calls, results and errors in order, without the history that each \
-             call repeats. An entry with size_bytes was cut: raise text_bytes, or use list_values and read_value on its span."
+             call repeats. An entry with size_bytes was cut: raise text_bytes, or use list_values and read_value on its span. \
+             A tool's call has run_with if the tool's span has its arguments otherwise, such as with defaults."
                 .into(),
             properties::<TranscriptOptions>().chain([trace.clone(), team.clone()]),
             &["trace_id"],

@@ -12,6 +12,7 @@ use super::{
     notes,
 };
 use crate::api::{
+    aggregate::DEFAULT_ROWS,
     error::{Error, Result},
     extract::{Team, arguments, make_whole, parse},
     log::clipped,
@@ -155,9 +156,11 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
     loop {
         let (work, mut results) =
             search::run(team, Search { limit: Some(limit), hint: Some(true), ..search.clone() }).await?;
-        let room = room.checked_sub(results.next_cursor.as_ref().map_or(0, String::len) + results.snapshot.len());
-        let room =
-            room.ok_or_else(|| Error::invalid("the cursor or the snapshot doesn't fit max_bytes; raise that"))?;
+        let left = room.checked_sub(results.next_cursor.as_ref().map_or(0, String::len) + results.snapshot.len());
+        let room = left.ok_or_else(|| {
+            let ways = if may_grow(room) { "raise that, or name" } else { "name" };
+            Error::invalid(format!("the cursor or the snapshot doesn't fit max_bytes; {ways} fewer teams"))
+        })?;
         results.hits = with_short_snippets(team, &work, &search, results.hits, room).await?;
         // A cursor leads on from the end of its page, so a page that doesn't fit is asked for again, shorter.
         if let Some(fewer) = too_many(&mut results.hits, room) {
@@ -233,15 +236,19 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
         rows.truncate(fitting(&rows, each.saturating_sub(60)));
         (table.groups, rows)
     });
+    let mut are_values_cut = false;
     for counts in results.counts.values_mut() {
         counts.values.iter_mut().for_each(|count| clip(&mut count.value, LONGEST_NAME));
-        keep_commonest(counts, fitting(&counts.values, each));
+        let keep = fitting(&counts.values, each);
+        are_values_cut |= keep < counts.values.len();
+        keep_commonest(counts, keep);
     }
-    let cut = results.counts.values().any(|counts| counts.other > 0);
-    let has_more = table.as_ref().is_some_and(|(groups, rows)| *groups > rows.len() as u64);
+    let or_raise = if are_values_cut && may_grow(room) { " or raise max_bytes" } else { "" };
+    let has_other = results.counts.values().any(|counts| counts.other > 0);
+    let limit = search.aggregate.as_ref().and_then(|aggregate| aggregate.limit).unwrap_or(DEFAULT_ROWS);
     let notes = [
-        cut.then_some("Rarer values are summed as `other`. To see them, narrow the query or raise max_bytes."),
-        has_more.then_some("Only the first groups have rows. For more, raise aggregate.limit or max_bytes."),
+        has_other.then(|| format!("Rarer values are summed as `other`. To see them, narrow the query{or_raise}.")),
+        table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, rows.len(), limit, room)),
     ];
     let next = Some(Vec::from_iter(notes.into_iter().flatten()).join(" ")).filter(|next| !next.is_empty());
     let mut about = about(&mut results, &search);
@@ -259,6 +266,23 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
         data["aggregate"] = json!({"groups": groups, "rows": rows});
     }
     Ok(Answer { about, next, data: with_recorded_hint(data, results.hint) })
+}
+
+/// Whether a larger `max_bytes` may be asked for.
+fn may_grow(room: usize) -> bool {
+    room + FRAME_BYTES < MAX_BUDGET
+}
+
+/// How to get the groups that have no rows. It names only the limits that are in the way and can be raised.
+fn advice_on_rows(groups: u64, rows: usize, limit: usize, room: usize) -> Option<String> {
+    let is_limited = groups > limit as u64 && limit < MAX_LIMIT;
+    let way = match (rows < limit, may_grow(room), is_limited) {
+        (true, true, true) => "raise max_bytes and aggregate.limit",
+        (true, true, false) => "raise max_bytes",
+        (false, _, true) => "raise aggregate.limit",
+        _ => "narrow the query, or count shorter times with start and end",
+    };
+    (groups > rows as u64).then(|| format!("Only the first groups have rows. For more, {way}."))
 }
 
 /// A field's name is recorded text. Only a reply without matches has such a hint, so there is room for it.
@@ -318,8 +342,11 @@ async fn transcript(team: &Team, trace: &str, options: TranscriptOptions, room: 
     let (_, Transcript { mut entries, next_cursor }) = transcript::read(team, trace, options, room).await?;
     if let (0, [only]) = (fitting(&entries, room), &mut entries[..]) {
         clip(&mut only.name, LONGEST_NAME);
-        only.size_bytes.get_or_insert(only.text.len());
-        only.text.truncate(fitting_text(&only.text, room - 2 * LONGEST_NAME));
+        let room = (room - 2 * LONGEST_NAME) / (1 + usize::from(only.run_with.is_some()));
+        only.run_with.iter_mut().for_each(|arguments| clip(arguments, room));
+        let keep = fitting_text(&only.text, room);
+        only.size_bytes = only.size_bytes.or((keep < only.text.len()).then_some(only.text.len()));
+        only.text.truncate(keep);
     }
     let next = next_cursor.as_ref().map(|_| "For more, repeat this call with cursor = next_cursor.".into());
     Ok(Answer { about: json!({"next_cursor": next_cursor}), next, data: json!({"entries": entries}) })
