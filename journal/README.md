@@ -54,6 +54,7 @@ that it was written for. [Performance](../docs/performance.md) and [Scale](../do
 | [annotations](annotations.md) | Save an annotation as a span of a reserved kind, in segments of its own |
 | [exports](exports.md) | Read traces in batches, and make tables from hits |
 | [transcripts](transcripts.md) | Tell history from what was said again by counting copies |
+| [transcript-by-calls](transcript-by-calls.md) | The model calls say what happened, and other spans give way to them |
 | [other-reads](other-reads.md) | Counts beside deletions, and which segments a deletion rewrites |
 | [keys-across-teams](keys-across-teams.md) | Search each team as usual, probe for its share of the page, and pool the groups |
 | [front-door](front-door.md) | Plaintext and a key's scope are chosen, not defaults; health over gRPC; alerts for small clusters |
