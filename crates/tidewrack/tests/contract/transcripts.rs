@@ -950,3 +950,9 @@ fn typed_messages_stay_text_if_functions_only_hand_them_on() {
         assert_eq!(all, [format!("user {typed}")]);
     }
 }
+
+#[test]
+fn spans_with_equal_times_keep_the_order_of_their_ids() {
+    let own = |number| with(span(1, 2, &format!("answer {number}")), json!({"spanId": span_id(number)}));
+    assert_eq!(shown([2, 3, 4].map(own)), ["assistant answer 2", "assistant answer 3", "assistant answer 4"]);
+}

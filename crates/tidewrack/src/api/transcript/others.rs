@@ -38,6 +38,7 @@ struct Place {
 
 /// A span that has not ended.
 struct Open {
+    start: u64,
     end: u64,
     place: Place,
     is_turn: bool,
@@ -57,7 +58,7 @@ struct Open {
 
 #[derive(Default)]
 pub struct Others {
-    /// The last ends first.
+    /// In the reverse of the order in which they end. At one time, a span ends before those that began earlier.
     open: Vec<Open>,
     bytes: usize,
     /// That of the span without a parent, which is above those whose parents are missing too.
@@ -159,9 +160,10 @@ impl Others {
         }
         let bytes = 200 + gave.iter().chain(&whole).map(Said::weight).sum::<usize>();
         self.bytes += bytes;
-        let at = self.open.partition_point(|open| open.end >= end);
-        let is_agent = actor == Actor::Agent;
-        let open = Open { end, place, is_turn, is_inner, is_agent, input, output, is_answered, gave, whole, bytes };
+        let (start, is_agent) = (span.key.start, actor == Actor::Agent);
+        let at = self.open.partition_point(|open| open.end > end || open.end == end && open.start < start);
+        let open =
+            Open { start, end, place, is_turn, is_inner, is_agent, input, output, is_answered, gave, whole, bytes };
         self.open.insert(at, open);
     }
 
