@@ -85,6 +85,11 @@ impl Candidates {
         Candidates { whole, partial, proof: self.proof }
     }
 
+    /// Takes out the partial ones.
+    pub fn take_partial(&mut self) -> Candidates {
+        Candidates { whole: Vec::new(), partial: std::mem::take(&mut self.partial), proof: self.proof }
+    }
+
     pub fn judge<'a>(&'a self, leaf: usize, phrase: &'a PhrasePlan) -> Judge<'a> {
         Judge { leaf, phrase, whole: &self.whole, partial: &self.partial, exact: self.proof != Proof::Partial }
     }
@@ -132,9 +137,14 @@ impl<'a> Judge<'a> {
         self.whole.iter().copied().chain(self.partial_anchors())
     }
 
-    /// Those of which an owner's run may say more than that it is a candidate, in no order.
+    /// Whether an owner's run may say more of a whole candidate than the row map does.
+    pub fn runs_decide_whole(&self) -> bool {
+        self.plain_matches().is_none() && (self.exact || self.phrase.fields.is_some()) && !self.whole.is_empty()
+    }
+
+    /// The anchors of which it may, in no order.
     pub fn anchors_that_runs_decide(&self) -> impl Iterator<Item = u32> {
-        self.anchors().skip(if self.exact || self.phrase.fields.is_some() { 0 } else { self.whole.len() })
+        self.anchors().skip(if self.runs_decide_whole() { 0 } else { self.whole.len() })
     }
 
     /// Where a match with this anchor ends.

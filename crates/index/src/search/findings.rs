@@ -62,6 +62,8 @@ pub(crate) struct Findings<'a, I: Io> {
     pub rows: Range<u32>,
     /// Whether all its matches are needed.
     pub is_exhaustive: bool,
+    /// Set while every owner of a candidate may be left unsure, since only the first few will be settled.
+    pub is_rough: bool,
     origins: u32,
     pub(super) leaves: Vec<Owners>,
     /// One more than the index of each slot's last link, or 0.
@@ -175,8 +177,12 @@ impl<'a, I: Io> Findings<'a, I> {
     /// The text that settling some rows is likely to need, and the snippets of the first `hits` of them.
     pub(super) fn likely_text(&self, plan: &Plan, rows: &[u32], hits: usize) -> Vec<Range<u32>> {
         let witnesses: Vec<_> = rows.iter().take(hits).flat_map(|&row| self.witnesses(row, None)).collect();
-        let (mut ranges, mut batch) = (Vec::new(), self.no_slots());
-        rows.iter().for_each(|&row| _ = batch.insert(Slot::Row(row)));
+        let mut ranges = Vec::new();
+        let [batch, first] = [rows.len(), hits.saturating_mul(2)].map(|count| {
+            let mut slots = self.no_slots();
+            rows.iter().take(count).for_each(|&row| _ = slots.insert(Slot::Row(row)));
+            slots
+        });
         for (leaf, phrase) in plan.phrases() {
             let (owners, around) = (&self.leaves[leaf], |last| surroundings(last, phrase.terms.len()));
             let shown = witnesses.iter().filter(|witness| Some(witness.phrase) == phrase.shown);
@@ -186,8 +192,8 @@ impl<'a, I: Io> Findings<'a, I> {
             {
                 ranges.extend(whole.iter().map(|anchor| around(anchor.saturating_add(phrase.after))));
             }
-            let anchors = if owners.candidates.need_no_text() { &[] } else { &owners.anchors[..] };
-            let own = anchors.iter().filter(|(slot, _)| batch.has(*slot) && owners.is_unsure(*slot));
+            let with_text = if owners.candidates.need_no_text() { &first } else { &batch };
+            let own = owners.anchors.iter().filter(|(slot, _)| with_text.has(*slot) && owners.is_unsure(*slot));
             ranges.extend(own.map(|(_, anchor)| around(anchor.saturating_add(phrase.after))));
         }
         coalesce(&mut ranges, 0);
@@ -271,6 +277,7 @@ impl<'a, I: Io> Findings<'a, I> {
             scope: scope.to_vec(),
             rows,
             is_exhaustive: effort == Effort::Exhaustive,
+            is_rough: false,
             origins,
             leaves: Vec::with_capacity(plan.leaves.len()),
             heads: BySlot::default(),

@@ -2,6 +2,10 @@
 //!
 //! A wave's lists reach far, since too short a wave costs a round. Cached holders cost only CPU, which is most
 //! of a search's. So they are looked up for a few rows first, and for more only if those have too few matches.
+//!
+//! A phrase in a field, or one of over six words, needs holders that a large segment seldom has cached, and its candidates may
+//! touch megabytes of them. So the row map names the first rows that may match, and their recipes settle them. Holders are read only
+//! for the rest of the wave, if those rows don't fill the page.
 
 use std::ops::Range;
 
@@ -17,6 +21,8 @@ const MATCHES_PER_HIT: usize = 2;
 const CANDIDATES_PER_HIT: u64 = 4;
 /// How many times more rows the next step takes, at least and at most.
 const GROWTH: (u64, u64) = (3, 12);
+/// So many rows for each hit are settled in place of reading holders, and up to so many if they are among the first of the last number.
+const DOUBTED: (usize, usize, u64) = (3, 10, 100);
 
 /// The hits that are wanted.
 #[derive(Debug, Clone, Copy)]
@@ -42,16 +48,26 @@ impl<I: Io> Findings<'_, I> {
         let _claim = Claim::new(reader.io(), memory.sum())?;
         let mut size = (rows.saturating_mul(CANDIDATES_PER_HIT).saturating_mul(hits as u64) / candidates.max(1))
             .max(enough as u64);
-        let mut is_filled = false;
+        let judges = || found.iter().map(|((leaf, phrase), own)| own.judge(*leaf, phrase));
+        let (are_plain, are_doubted) =
+            (judges().all(|judge| judge.plain_matches().is_some()), judges().any(|judge| judge.runs_decide_whole()));
+        let zones = if size < rows / 2 || are_doubted { reader.zones(&self.scope) } else { Vec::new() };
+        self.is_rough = are_doubted && reader.lacks_holders(&zones, false) && !reader.lacks_holders(&zones, true);
+        // Most owners of a partial match don't hold the phrase, so those wait until the scope is cut.
+        let mut partial = Vec::new();
+        if self.is_rough {
+            partial.extend(found.iter_mut().map(|(leaf, own)| (*leaf, own.take_partial())));
+        }
         // Otherwise each step would take a round.
-        let are_plain = found.iter().all(|((leaf, phrase), own)| own.judge(*leaf, phrase).plain_matches().is_some());
-        let is_cached = size < rows / 2 && !reader.lacks_holders(&reader.zones(&self.scope), are_plain);
+        let is_cached = size < rows / 2 && (self.is_rough || !reader.lacks_holders(&zones, are_plain));
+        let mut is_filled = false;
         while is_cached && !is_filled && size < rows / 2 {
             let (first, _) = split(&self.scope, size, order);
-            let zones = reader.zones(&first);
-            self.add(reader, found.iter_mut().map(|(leaf, rest)| (*leaf, rest.take_within(&zones))).collect()).await?;
+            self.add_within(reader, &mut found, &reader.zones(&first)).await?;
             let all = std::mem::replace(&mut self.scope, first);
-            let matches = self.possible(plan).await.sure.count();
+            let possible = self.possible(plan).await;
+            let matches =
+                if self.is_rough { possible.count() * MATCHES_PER_HIT / DOUBTED.1 } else { possible.sure.count() };
             is_filled = matches >= enough;
             if !is_filled {
                 self.scope = all;
@@ -61,11 +77,41 @@ impl<I: Io> Findings<'_, I> {
         if !is_filled {
             self.add(reader, found).await?;
         }
+        if std::mem::take(&mut self.is_rough) {
+            self.cut_to_doubted(plan, Page { hits, order }).await;
+            self.add_within(reader, &mut partial, &reader.zones(&self.scope)).await?;
+        }
         for Candidates { whole, partial, .. } in self.leaves.iter_mut().map(|owners| &mut owners.candidates) {
             whole.sort();
             partial.sort_by_key(|partial| partial.anchor);
         }
         Ok(())
+    }
+
+    /// Takes out the candidates in some zones, and notes their owners.
+    async fn add_within<R: Reader<Io = I>>(
+        &mut self,
+        reader: &R,
+        found: &mut [((usize, &PhrasePlan), Candidates)],
+        zones: &[Range<u32>],
+    ) -> Result<()> {
+        self.add(reader, found.iter_mut().map(|(leaf, rest)| (*leaf, rest.take_within(zones))).collect()).await
+    }
+
+    /// Cuts the scope down to the first rows that may match, if there are more than are worth settling one by one.
+    async fn cut_to_doubted(&mut self, plan: &Plan, Page { hits, order }: Page) {
+        let mut possible = self.possible(plan).await.all;
+        let first = possible.take(hits.saturating_mul(DOUBTED.1).saturating_add(1), order);
+        // The rows of the scope that come before one.
+        let before = |row: u32| {
+            let (low, high) = if order == Order::Newest { (row + 1, u32::MAX) } else { (0, row) };
+            self.scope.iter().map(|rows| u64::from(rows.end.min(high).saturating_sub(rows.start.max(low)))).sum::<u64>()
+        };
+        let near = first.partition_point(|&row| before(row) < DOUBTED.2.saturating_mul(hits as u64));
+        let kept = near.clamp(hits.saturating_mul(DOUBTED.0), hits.saturating_mul(DOUBTED.1));
+        if let Some(&left_out) = first.get(kept) {
+            (self.scope, _) = split(&self.scope, before(left_out), order);
+        }
     }
 }
 

@@ -67,7 +67,7 @@ use self::plan::Plan;
 pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
 use self::schedule::Schedule;
 use self::selection::Selections;
-pub(crate) use self::slots::Slot;
+pub(crate) use self::slots::{Slot, stretch_of};
 pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::union::Union;
 pub(crate) use self::values::values;

@@ -148,7 +148,7 @@ impl RowSet {
 }
 
 /// From the first row of some sorted ranges to the last.
-pub(super) fn stretch_of(ranges: &[Range<u32>]) -> Range<u32> {
+pub(crate) fn stretch_of(ranges: &[Range<u32>]) -> Range<u32> {
     ranges.first().zip(ranges.last()).map_or(0..0, |(first, last)| first.start..last.end)
 }
 

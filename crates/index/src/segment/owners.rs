@@ -11,7 +11,7 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Evidence, Findings, Judge, Reader, Slot};
+use crate::search::{Bits, Evidence, Findings, Judge, Reader, Slot, stretch_of};
 use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};
@@ -23,7 +23,7 @@ const TURN: Threshold = Threshold::new(2 << 20, 100);
 const FEW: Threshold = Threshold::new(8, 0);
 
 /// A page settles so many candidates, of so many rows, by their recipes, in place of a round for the holders.
-const MOST_DOUBTS: (Threshold, Threshold) = (Threshold::new(64, 1), Threshold::new(128, 4));
+const MOST_DOUBTS: (Threshold, Threshold) = (Threshold::new(4096, 1), Threshold::new(128, 4));
 
 /// The slot of an owner as the holders number them, in a segment of so many rows.
 #[inline]
@@ -81,6 +81,7 @@ impl<I: Io> SegmentReader<'_, I> {
                     gathered.push((judge.leaf, matches))
                 }
                 Some(_) => mapped.push(*judge),
+                None if findings.is_rough => mapped.push(*judge),
                 None if !findings.is_exhaustive && lacks_holders()? && self.map_will_do(judge, findings).await? => {
                     mapped.push(*judge)
                 }
@@ -115,10 +116,10 @@ impl<I: Io> SegmentReader<'_, I> {
         if doubts.len() > MOST_DOUBTS.0.get() || lacks(&doubts)? || lacks(judge.whole())? {
             return Ok(false);
         }
-        let (mut rows, mut has_origins) = (0, false);
+        let (mut rows, mut has_origins, stretch) = (0, false, stretch_of(&findings.scope));
         self.visit_shares(&doubts, |share, _| {
             for owner in share.owners() {
-                rows += usize::from(findings.rows.contains(&owner));
+                rows += usize::from(stretch.contains(&owner));
                 has_origins |= owner >= self.rows();
             }
         })

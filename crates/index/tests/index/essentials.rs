@@ -3,10 +3,11 @@
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use fastrand::Rng;
-use tidewrack_index::{Filter, Order, Search, Segment, Source};
+use tidewrack_index::{Filter, Keep, Order, Search, Segment, Source, with_shrunk_thresholds};
 use tidewrack_spans::query::Query;
 
 use crate::corpus::{draft, json_array, sealed, spans, text};
+use crate::exact::seeds;
 use crate::grams::with_grams;
 use crate::oracle::{Copy, check_as_cached, everything, phrase};
 use crate::shelf::{Cost, Shelf};
@@ -175,4 +176,49 @@ fn a_match_that_the_map_finds_in_a_lead_gets_the_snippet_of_its_own_text() {
         let snippets = shelf.run(source.snippets(&shelf, &search.query, &[hits[0].place.clone()])).unwrap();
         assert!(snippets[0][0].text.contains("second then the needle"), "{snippets:?}");
     }
+}
+
+#[test]
+fn a_page_of_a_common_word_in_its_usual_field_needs_no_holders() {
+    let chats = chats();
+    for query in ["@input.value:w1", "@input.value:topic7", r#"topic7 @input.value:"w1 w1""#] {
+        assert_eq!(chats.costs(&page(parsed(query)))[0].rounds, 2, "{query}");
+    }
+}
+
+#[test]
+fn searches_from_the_map_match_the_oracle_beside_dead_rows_and_bounds() {
+    let Chats { shelf, copies, mapped, .. } = &*chats();
+    let mut deleted = Vec::from_iter(copies.iter().step_by(97).map(|copy| copy.span.key.trace));
+    deleted.sort();
+    deleted.dedup();
+    let segment = mapped.after(&shelf.run(mapped.burial(shelf, &[], &deleted)).unwrap(), 0).unwrap();
+    let keep = Keep { deleted, ..Keep::default() };
+    let (kept, mut matched) = (Vec::from_iter(copies.iter().filter_map(|copy| copy.kept(&keep))), 0);
+    for seed in seeds(0, 150) {
+        let mut rng = Rng::with_seed(seed);
+        let mut leaf = || {
+            let value = rng.choice(&copies[..]).unwrap().values.iter().find(|it| it.field == "input.value").unwrap();
+            let (tokens, len) =
+                (Vec::from_iter(value.spaced.split_whitespace()), [1, 1, 2, 3, 6, 7, 12, 40][rng.usize(..8)]);
+            let field = ["", "", "@input.value:", "@message.0:", "@message.9:"][rng.usize(..5)];
+            format!("{field}\"{}\"", tokens[rng.usize(..=tokens.len() - len)..][..len].join(" "))
+        };
+        let [a, b] = [leaf(), leaf()];
+        let query = [a.clone(), a.clone(), format!("{a} OR {b}"), format!("{a} {b}"), format!("w3 NOT {a}")];
+        let (start, end) = (rng.u64(..SPANS) * rng.u64(..2), rng.bool().then(|| rng.u64(SPANS / 2..SPANS)));
+        let search = Search {
+            filter: Filter { start, end, ..Filter::default() },
+            order: if rng.u8(..3) == 0 { Order::Oldest } else { Order::Newest },
+            limit: [1, 5, 20][rng.usize(..3)],
+            count: rng.u8(..6) == 0,
+            ..page(parsed(&query[rng.usize(..query.len())]))
+        };
+        let check = || {
+            shelf.cache_essentials(&segment);
+            check_as_cached(shelf, Source::Segment(&segment), &kept, &search, &everything())
+        };
+        matched += usize::from(if seed % 2 == 0 { check() } else { with_shrunk_thresholds(seed, check) } > 0);
+    }
+    assert!(matched > 50, "{matched}");
 }
