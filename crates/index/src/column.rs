@@ -9,7 +9,7 @@ use crate::Result;
 use crate::budget::{Claim, Pace};
 use crate::names::{NameList, Names};
 use crate::row::Row;
-use crate::search::Reader;
+use crate::search::Rows;
 
 /// So many rows are visited between two chances to pause.
 const STEP: usize = 4096;
@@ -20,7 +20,7 @@ pub(crate) enum Intrinsic {
     Name,
     Service,
     Span(SpanField),
-    /// Only for rows that are not among the [`Reader::unkept_calls`].
+    /// Only for rows that are not among the [`Columns::unkept_calls`](crate::search::Columns::unkept_calls).
     Call(CallField),
 }
 
@@ -52,8 +52,8 @@ pub(crate) fn milliseconds(nanoseconds: u64) -> Number {
 }
 
 impl Column {
-    /// [`Reader::column`], from the rows themselves.
-    pub async fn of_rows<R: Reader + ?Sized>(
+    /// [`Columns::column`](crate::search::Columns::column), from the rows themselves.
+    pub async fn of_rows<R: Rows + ?Sized>(
         reader: &R,
         rows: &[u32],
         field: Intrinsic,
@@ -107,7 +107,7 @@ impl Column {
         })
     }
 
-    async fn of_traces<R: Reader + ?Sized>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Column> {
+    async fn of_traces<R: Rows + ?Sized>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Column> {
         let (mut items, mut texts) = (Vec::with_capacity(rows.len()), NameList::default());
         let (mut known, mut pace) = (HashMap::default(), Pace::default());
         for rows in rows.chunks(STEP) {
@@ -150,8 +150,8 @@ impl Buckets {
         }
     }
 
-    /// [`Reader::buckets`], from the rows themselves.
-    pub async fn of_rows(reader: &(impl Reader + ?Sized), rows: &[u32], interval: u64) -> Result<Buckets> {
+    /// [`Columns::buckets`](crate::search::Columns::buckets), from the rows themselves.
+    pub async fn of_rows(reader: &(impl Rows + ?Sized), rows: &[u32], interval: u64) -> Result<Buckets> {
         let (mut buckets, mut pace) = (Buckets::new(interval), Pace::default());
         for rows in rows.chunks(STEP) {
             reader.visit_rows(rows, |_, row: &Row| buckets.add(row.key.start, 1)).await?;

@@ -4,7 +4,7 @@ use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
 use crate::earlier::{outdated, rewrite};
-use crate::search::{self, Gate, Reader};
+use crate::search::{self, Gate, Postings};
 use crate::segment::SegmentReader;
 use crate::tail::TailReader;
 use crate::{

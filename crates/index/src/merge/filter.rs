@@ -7,7 +7,7 @@ use super::{READ_AHEAD, keys_at_most, positions_at_most, terms};
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, utf8};
 use crate::directory::{Directory, Keys};
-use crate::search::Reader;
+use crate::search::{Rows, Text};
 use crate::segment::grams::is_gram;
 use crate::segment::{Entries, SegmentReader, Table, TextBlock};
 use crate::term::Term;

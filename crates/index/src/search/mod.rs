@@ -64,7 +64,9 @@ pub(crate) use self::gate::Gate;
 use self::lookups::Lookups;
 pub(crate) use self::numbers::NumberTerms;
 use self::plan::Plan;
-pub(crate) use self::reader::{Blocks, Check, List, PieceText, Pieces, Reader, recipes_in_rows};
+pub(crate) use self::reader::{
+    Blocks, Check, Columns, List, Opened, PieceText, Pieces, Postings, Reader, Rows, Text, recipes_in_rows,
+};
 use self::schedule::Schedule;
 use self::selection::Selections;
 pub(crate) use self::slots::{Slot, stretch_of};

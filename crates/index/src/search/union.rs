@@ -60,7 +60,7 @@ pub(super) async fn list<'a, R: Reader>(
     Ok(((count > 0).then_some(List { term, count, at, is_exact: true, union }), claim))
 }
 
-/// [`Reader::load`], also for unions.
+/// [`Postings::load`](crate::search::Postings::load), also for unions.
 pub(super) async fn load<R: Reader>(
     reader: &R,
     wanted: &[(&List, Vec<Range<u32>>)],
@@ -76,7 +76,7 @@ pub(super) async fn load<R: Reader>(
 }
 
 impl List {
-    /// [`Reader::decode`], also for a union.
+    /// [`Postings::decode`](crate::search::Postings::decode), also for a union.
     pub(super) async fn decode<R: Reader>(
         &self,
         reader: &R,
@@ -101,7 +101,7 @@ impl List {
         Ok(())
     }
 
-    /// [`Reader::probe`], also for a union.
+    /// [`Postings::probe`](crate::search::Postings::probe), also for a union.
     pub(super) async fn probe<R: Reader>(
         &self,
         reader: &R,
@@ -124,7 +124,7 @@ impl List {
     }
 }
 
-/// [`Reader::spells`], also for a phrase whose last token is any of a union.
+/// [`Text::spells`](crate::search::Text::spells), also for a phrase whose last token is any of a union.
 pub(super) async fn spells<R: Reader>(
     reader: &R,
     terms: &[Term],

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 
 use super::{SegmentReader, Table};
 use crate::budget::Claim;
-use crate::search::Reader;
+use crate::search::Rows;
 use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};

@@ -21,7 +21,7 @@ use crate::codec::{Cursor, corrupt};
 use crate::column::{Buckets, Column, Intrinsic};
 use crate::names::{NameList, Names};
 use crate::row::{Row, status_code, status_of};
-use crate::search::{Bits, Gate, Reader, Sifted};
+use crate::search::{Bits, Gate, Opened, Sifted};
 use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
@@ -186,7 +186,7 @@ impl<I: Io> SegmentReader<'_, I> {
         self.visit(table, &blocks, |block, bytes| each(bytes, index.key(block), rows.next().unwrap_or_default())).await
     }
 
-    /// [`Reader::column`] for the name, the service or the status.
+    /// [`Columns::column`](crate::search::Columns::column) for the name, the service or the status.
     pub(super) async fn read_labels(&self, rows: &[u32], field: Intrinsic, claim: &mut Claim<'_, I>) -> Result<Column> {
         let (mut items, none) = (Vec::with_capacity(rows.len()), Bits::default());
         let open = |bytes: &Bytes, first, rows: &[u32]| {
@@ -223,7 +223,7 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(Column::Texts(items, texts))
     }
 
-    /// [`Reader::buckets`].
+    /// [`Columns::buckets`](crate::search::Columns::buckets).
     pub(super) async fn read_starts(&self, rows: &[u32], interval: u64) -> Result<Buckets> {
         let (index, mut buckets) = (self.footer.index(Table::Starts), Buckets::new(interval));
         let (blocks, mut claim) = (self.blocks_of(Table::Starts, rows)?, Claim::empty(self.io));

@@ -23,7 +23,7 @@ use crate::codec::{Cursor, corrupt};
 use crate::column::{Column, Intrinsic};
 use crate::names::{NameList, Names};
 use crate::row::Row;
-use crate::search::{Bits, Reader};
+use crate::search::{Bits, Opened};
 use crate::threshold::Threshold;
 use crate::{Io, Output, Result, Reuse};
 
@@ -171,7 +171,7 @@ impl<I: Io> SegmentReader<'_, I> {
         self.has_computed() && self.footer.index(Table::Calls).second_extra(0) == u64::from(CallReader::RULES)
     }
 
-    /// [`Reader::unkept_calls`]. The footer says which blocks have any.
+    /// [`Columns::unkept_calls`](crate::search::Columns::unkept_calls). The footer says which blocks have any.
     pub(super) async fn find_unkept_calls(&self, rows: &Bits) -> Result<Bits> {
         if !self.keeps_calls() {
             return Ok(rows.clone());
@@ -189,7 +189,7 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(unkept)
     }
 
-    /// [`Reader::column`] for a `@call` field, `@span.root` or `@span.duration_ms`.
+    /// [`Columns::column`](crate::search::Columns::column) for a `@call` field, `@span.root` or `@span.duration_ms`.
     pub(super) async fn read_computed(
         &self,
         rows: &[u32],

@@ -11,7 +11,7 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Evidence, Findings, Judge, Reader, Slot, stretch_of};
+use crate::search::{Bits, Evidence, Findings, Judge, Opened, Slot, Text, stretch_of};
 use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};

@@ -9,7 +9,7 @@ use tidewrack_spans::text::Tokenizer;
 use super::{SegmentReader, StoredPiece, Table, TextBlock};
 use crate::budget::{Claim, Pace, sort_by};
 use crate::codec::utf8;
-use crate::search::{Check, MARGIN, PieceText, Pieces, Reader};
+use crate::search::{Check, MARGIN, PieceText, Pieces, Text};
 use crate::term::{Term, coalesce};
 use crate::{Io, Result};
 
@@ -94,7 +94,7 @@ impl<I: Io> SegmentReader<'_, I> {
         self.visit_paced(Table::Text, &index.covering(ranges), open).await
     }
 
-    /// See [`Reader::spells`].
+    /// See [`Text::spells`](crate::search::Text::spells).
     pub(super) async fn check_text(&self, phrase: &[Term], checks: &[Check]) -> Result<Vec<bool>> {
         let mut claim = Claim::new(self.io, 64 * (checks.len() + phrase.len()))?;
         let mut order: Vec<usize> = (0..checks.len()).collect();
@@ -127,7 +127,7 @@ impl<I: Io> SegmentReader<'_, I> {
         Ok(checks.iter().zip(agreeing).map(|(check, agreeing)| agreeing == check.positions.len()).collect())
     }
 
-    /// See [`Reader::pieces`].
+    /// See [`Text::pieces`](crate::search::Text::pieces).
     pub(super) async fn read_text(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
         let mut kept = Pieces { list: Vec::new(), claim: Claim::empty(self.io) };
         let keep = |pieces: &[StoredPiece]| {

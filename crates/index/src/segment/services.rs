@@ -13,7 +13,7 @@ use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::names::{NameList, Names};
 use crate::row::Row;
-use crate::search::Reader;
+use crate::search::Opened;
 use crate::threshold::Threshold;
 use crate::{Io, Result};
 

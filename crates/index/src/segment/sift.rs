@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{SegmentReader, Table, replaced};
 use crate::budget::Pace;
-use crate::search::{Bits, Gate, Reader, Sifted};
+use crate::search::{Bits, Gate, Opened, Rows, Sifted};
 use crate::{Filter, Io, Mark, Result};
 
 impl<I: Io> SegmentReader<'_, I> {

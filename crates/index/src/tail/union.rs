@@ -2,7 +2,7 @@
 
 use super::TailReader;
 use crate::budget::{Claim, Pace};
-use crate::search::{Reader, Union};
+use crate::search::{Opened, Union};
 use crate::term::TermRange;
 use crate::{Io, Result};
 
