@@ -56,7 +56,10 @@ fn replace(file: &str, new_file: &str) {
     for (table, len) in shelf.run(segment.table_sizes(&shelf)).unwrap() {
         print!("{table} {:.4}%, ", share(len));
     }
-    println!("must be cached {:.4}%", share(segment.hottest().end - segment.hottest().start));
+    println!(
+        "must be cached {:.4}%",
+        share(shelf.cache_essentials(&segment).iter().map(|range| range.end - range.start).sum())
+    );
     std::fs::write(new_file, shelf.bytes(segment.object)).unwrap();
     std::fs::write(format!("{new_file}.json"), serde_json::to_vec(&segment).unwrap()).unwrap();
 }

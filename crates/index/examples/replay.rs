@@ -67,9 +67,12 @@ fn visible() -> Visible {
     Visible { snapshot: 1, ..Visible::default() }
 }
 
-/// The cost of a search and its snippets, and their CPU time in microseconds.
-fn cost(shelf: &Shelf, segment: &Segment, search: &Search, cached: &Range<u64>) -> (Cost, u64) {
-    shelf.cache_only(Some((segment.object, cached.clone())));
+/// The cost of a search and its snippets, and their CPU time in microseconds. Without a `cached` range, the essentials are cached.
+fn cost(shelf: &Shelf, segment: &Segment, search: &Search, cached: &Option<Range<u64>>) -> (Cost, u64) {
+    match cached {
+        Some(cached) => shelf.cache_only(Some((segment.object, cached.clone()))),
+        None => drop(shelf.cache_essentials(segment)),
+    }
     let (source, start) = (Source::Segment(segment), cpu_time());
     let ((), cost) = shelf.measure(async {
         let found = source.search(shelf, search, &visible()).await.unwrap();
@@ -94,12 +97,12 @@ fn search(file: &str, only: Option<&String>) {
     }
     println!("searches by rounds (0, 1, 2, ...), then mean / p99 of requests, KB read, KB claimed and µs");
     for (name, limit, order, cached) in [
-        ("newest", 20, Order::Newest, segment.hot()),
-        ("hottest", 20, Order::Newest, segment.hottest()),
-        ("cold", 20, Order::Newest, 0..0),
-        ("oldest", 20, Order::Oldest, segment.hot()),
-        ("1000", 1000, Order::Newest, segment.hot()),
-        ("count", 0, Order::Newest, segment.hottest()),
+        ("newest", 20, Order::Newest, None),
+        ("hot", 20, Order::Newest, Some(segment.hot())),
+        ("cold", 20, Order::Newest, Some(0..0)),
+        ("oldest", 20, Order::Oldest, None),
+        ("1000", 1000, Order::Newest, None),
+        ("count", 0, Order::Newest, None),
     ] {
         for (kind, queries) in kinds.iter().filter(|_| only.is_none_or(|only| only == name)) {
             let search = |query: &Query| Search {

@@ -21,6 +21,7 @@
 //!
 //! Every table is a sequence of blocks that can be read alone. The [`Segment`] record says where the footer is, so
 //! opening takes one read. It also has the segment's one mutable part, its [`Dead`] rows. Checksums are the business of whatever implements [`Io`].
+//! A searcher holds only the segment's [`Essentials`].
 
 mod ahead;
 mod alias;
@@ -161,12 +162,12 @@ impl Segment {
         self.last_noted.unwrap_or(self.last_start)
     }
 
-    /// The footer and tables, which a searcher prefetches if it has room.
+    /// The footer, and the tables that are not cold.
     pub fn hot(&self) -> Range<u64> {
         self.object.len.saturating_sub(self.layout.hot_len)..self.object.len
     }
 
-    /// The end of those, which it prefetches anyway. A top 20 takes no more rounds with these than with all.
+    /// The end of those. Without a row map, these are its [essentials](Segment::essentials).
     pub fn hottest(&self) -> Range<u64> {
         let Layout { hot_len, hottest_len, .. } = self.layout;
         self.object.len.saturating_sub(if hot_len <= SMALL_TABLES.get() { hot_len } else { hottest_len })

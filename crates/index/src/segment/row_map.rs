@@ -16,13 +16,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use super::footer::Footer;
 use super::grid::{Grid, partition_point, write_grid};
 use super::holders::owners_after;
-use super::{Segment, SegmentReader, Table, Tables};
+use super::{SegmentReader, Table, Tables};
 use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
 use crate::threshold::Threshold;
-use crate::{Io, Object, Result};
+use crate::{Io, Result};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
@@ -131,20 +130,6 @@ impl Tables {
             write_grid(&grid, out);
             groups.iter().for_each(|(_, bytes)| out.extend_from_slice(bytes));
         });
-    }
-}
-
-impl Segment {
-    /// The length of its footer, which ends its [opening](Segment::opening).
-    pub fn footer_len(&self) -> u32 {
-        self.layout.footer_len
-    }
-
-    /// Where the segment with this footer has its row map, if it has one. A count that lacks it reads megabytes.
-    pub fn row_map(object: Object, footer: Bytes) -> Result<Option<Range<u64>>> {
-        let footer = Footer::read(footer, object.len)?;
-        let index = footer.index(Table::RowMap);
-        index.blocks().checked_sub(1).map(|last| Ok(index.place(0)?.start..index.place(last)?.end)).transpose()
     }
 }
 
