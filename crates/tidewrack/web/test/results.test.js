@@ -397,3 +397,17 @@ pageTest("a space after TRACE leads to the query without it", async (page, open)
   await page.getByRole("link", { name: "Search for TRACE(eider THEN brant)" }).click();
   await counted(page, "2 spans");
 });
+
+pageTest("a hint is shown beside hits too, and leads to its search", async (page, open) => {
+  await demo.send([span(0xd1, 1, 0, "rooted siskin"), span(0xd2, 2, 1, "rootless siskin")]);
+  const hint = { message: "Traces without a root are left out.", q: "siskin NOT TRACE(@span.root:=true)" };
+  await page.route("**/v1/search", async (route) => {
+    if (!route.request().postDataJSON().hint) return route.continue();
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), hint } });
+  });
+  await open("#q=siskin @span.root:=true");
+  await counted(page, "1 span");
+  await page.locator(".hint", { hasText: hint.message }).locator("a").click();
+  await page.getByRole("link", { name: "rootless siskin" }).click();
+  assert.deepEqual(await texts(page, ".row .name"), ["rootless siskin"]);
+});
