@@ -23,8 +23,8 @@ const LAYERS: [&str; 16] = [
     "duplicates",
     "worker",
     "write",
-    "upkeep",
     "read",
+    "upkeep",
     "node",
 ];
 

@@ -31,7 +31,7 @@ fn count(number: u64) -> SearchRequest {
 
 impl World {
     /// Saves spans without a marker.
-    async fn send(&self, spans: impl IntoIterator<Item = Version>) {
+    async fn save_unmarked(&self, spans: impl IntoIterator<Item = Version>) {
         let origin = Arc::default();
         let spans = Vec::from_iter(spans.into_iter().map(|span| span.span(&origin)));
         let ingest = async |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
@@ -59,7 +59,7 @@ impl World {
 /// No node caches a page, and each has memory for two segments at a time, so a count takes seconds. The scenario is told the pages that one reads.
 fn play_slow_counts(scenario: impl AsyncFnOnce(&World, u64)) {
     play(3, Config { segment_max_spans: 2, ..calm() }, async |world| {
-        world.send((1..=SPANS).map(dated)).await;
+        world.save_unmarked((1..=SPANS).map(dated)).await;
         world.flush().await;
         world.add_machine().roles.set(Default::default());
         world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
@@ -79,7 +79,7 @@ fn a_retry_at_another_coordinator_goes_on_from_where_the_first_try_was() {
     play_slow_counts(async |world, alone| {
         let both = async {
             assert!(timeout(seconds(1), world.scan(&world.machines()[0], count(1))).await.is_err());
-            world.send([span(SPANS + 1)]).await;
+            world.save_unmarked([span(SPANS + 1)]).await;
             world.scan(&world.machines()[1], count(1)).await.unwrap()
         };
         let (pages, SearchReply { total, stats, .. }) = world.pages_for(both).await;
@@ -168,7 +168,7 @@ fn a_deletion_a_replacement_and_an_expiry_between_two_counts_change_only_their_s
         let (total, reused, _) = counted(None).await;
         assert_eq!((total, reused), (SPANS, SEGMENTS));
 
-        world.send([Version { end: dated(7).end + 5_000_000, ..dated(7) }]).await;
+        world.save_unmarked([Version { end: dated(7).end + 5_000_000, ..dated(7) }]).await;
         let (total, reused, _) = counted(None).await;
         assert_eq!((total, reused), (SPANS - 1, SEGMENTS - 1));
         assert_eq!(counted(Some(first.clone())).await.0, SPANS);
