@@ -26,6 +26,20 @@ The other tests with cores of their own judge memory, whole answers, leaked plac
 
 **A landing is not free of clocks.** Real nodes have deadlines, and tests give up on what never happens. A machine that stalls for seconds can still fail one.
 
+## Promise 6 in the simulation
+
+The 2x was judged only on real nodes. `scenarios/floods.rs` now has one team flood three nodes without caches, whose store takes 100 reads a second, while six others search.
+The figures are those teams' median in simulated ms, over six seeds. Unloaded it is 70 to 80.
+
+| The flood | As built | With fairness taken out of the queues |
+|---|---|---|
+| 1,000 clients ask for pages | 90 to 105 | 1,225 to 1,885, with all teams as one |
+| 30 clients count | 100 to 105 | 890 to 1,540, with all teams as one and no preference for pages or short requests |
+
+Two earlier forms proved nothing. With three segments, the flood's searches shared their reads, and 43,000 were answered without a queue.
+With 300 clients and 300 reads a second, the store's door kept the queue so short that the test passed without fairness.
+Computing takes no simulated time, so neither the pool nor a flood of spans is judged here.
+
 ## Where the time is saved
 
 | Change | What it saves |

@@ -9,6 +9,7 @@ mod caches;
 mod damage;
 mod deadlines;
 mod deletions;
+mod floods;
 mod format_5;
 mod hedges;
 mod jobs;
