@@ -2,174 +2,175 @@
 
 One file for each decision: the problem, the options with their numbers, what failed, and why the choice fell as it did. An entry's figures are of the build
 that it was written for. [Performance](../docs/performance.md) and [Scale](../docs/scale.md) have the latest. The files about bugs have [their own index](bugs/README.md).
+A decision is *current* if the product still follows it. An entry that only measures stays current, as a record of its build.
 
 ## The index
 
-| Entry | Decision |
-|---|---|
-| [otlp-reader](otlp-reader.md) | Read OTLP with our own reader, not generated types |
-| [cutting](cutting.md) | Cut values into pieces that change no token, and index each distinct piece once |
-| [seams](seams.md) | A piece carries the three tokens before it, so phrases match across pieces |
-| [second-reading](second-reading.md) | A value with plain-text escapes has two readings; numbers are terms that sort |
-| [number-tags](number-tags.md) | A number's term has a hash of its field |
-| [tail](tail.md) | Unsealed spans are a stream of tokens in memory, with no inverted index |
-| [tail-pages](tail-pages.md) | Link equal terms, and ask each tail only for its share of a page |
-| [segment-format](segment-format.md) | Lay a segment out for few rounds of reads before few bytes |
-| [tables](tables.md) | Read rows, recipes and text together, so that little must be cached |
-| [pairs](pairs.md) | Large segments list pairs of their commonest words |
-| [rare-phrases](rare-phrases.md) | They list triples too, and filters hold longer runs of common words |
-| [counts](counts.md) | Count from sets of rows and a map from positions to rows |
-| [dead-rows](dead-rows.md) | Keep replaced and deleted rows in a segment's record, and pace the rewrites |
-| [long-merges](long-merges.md) | Merge a long directory as a job for each part, and add a level |
-| [directory](directory.md) | Transpose many segments' filters, so that one read answers for all |
-| [giant-spans](giant-spans.md) | Bound what a span of very many values, terms or keys costs |
-| [merging](merging.md) | One streaming merge for every size, with tiers that follow the cap |
-| [merge-cost](merge-cost.md) | Find repeats across a whole merge, and inherit the inputs' filters |
-| [indexer](indexer.md) | Work in batches that fit the cache, and let a deletion copy its grams and sets; keep the format and both merges |
-| [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs |
-| [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency |
-| [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it |
-| [format-7](format-7.md) | Give positions and slots once, keep short lists in volumes, and count passages from links: the next format, on paper |
+| Entry | Decision | State |
+|---|---|---|
+| [otlp-reader](otlp-reader.md) | Read OTLP with our own reader, not generated types | Current |
+| [cutting](cutting.md) | Cut values into pieces that change no token, and index each distinct piece once | Current |
+| [seams](seams.md) | A piece carries the three tokens before it, so phrases match across pieces | Current |
+| [second-reading](second-reading.md) | A value with plain-text escapes has two readings; numbers are terms that sort | Current |
+| [number-tags](number-tags.md) | A number's term has a hash of its field | Current |
+| [tail](tail.md) | Unsealed spans are a stream of tokens in memory, with no inverted index | Current |
+| [tail-pages](tail-pages.md) | Link equal terms, and ask each tail only for its share of a page | Current |
+| [segment-format](segment-format.md) | Lay a segment out for few rounds of reads before few bytes | Current |
+| [tables](tables.md) | Read rows, recipes and text together, so that little must be cached | Current |
+| [pairs](pairs.md) | Large segments list pairs of their commonest words | Current |
+| [rare-phrases](rare-phrases.md) | They list triples too, and filters hold longer runs of common words | Current |
+| [counts](counts.md) | Count from sets of rows and a map from positions to rows | Current |
+| [dead-rows](dead-rows.md) | Keep replaced and deleted rows in a segment's record, and pace the rewrites | Current |
+| [long-merges](long-merges.md) | Merge a long directory as a job for each part, and add a level | Current |
+| [directory](directory.md) | Transpose many segments' filters, so that one read answers for all | Current |
+| [giant-spans](giant-spans.md) | Bound what a span of very many values, terms or keys costs | Current |
+| [merging](merging.md) | One streaming merge for every size, with tiers that follow the cap | Current |
+| [merge-cost](merge-cost.md) | Find repeats across a whole merge, and inherit the inputs' filters | Current |
+| [indexer](indexer.md) | Work in batches that fit the cache, and let a deletion copy its grams and sets; keep the format and both merges | Current |
+| [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs | Current |
+| [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency | Current |
+| [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it | Current |
+| [format-7](format-7.md) | Give positions and slots once, keep short lists in volumes, and count passages from links: the next format, on paper | Current |
 
 ## Searching
 
-| Entry | Decision |
-|---|---|
-| [burst](burst.md) | Search in waves, with hedges; what first made the burst slow |
-| [critical-path](critical-path.md) | Follow each search's critical path as it goes, and put it in the reply |
-| [hints](hints.md) | Say unasked what needs no read, and try the rest on a sample |
-| [planner](planner.md) | One cost model sizes the waves |
-| [first-wave](first-wave.md) | Start a search on the last view, with one call to each node |
-| [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages |
-| [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators |
-| [kept-directories](kept-directories.md) | The node that made a small directory answers for it |
-| [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left |
-| [passages](passages.md) | Spread a passage's keys over it, and learn guards from the rows that fail |
-| [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces |
-| [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those |
-| [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping |
-| [computed-fields](computed-fields.md) | Judge a call by its own span, and read that without its other texts |
-| [scans](scans.md) | Count long questions in windows of start times, added up on the coordinator's disk |
-| [following](following.md) | A snapshot is the team's sequence number, and waiting searches share one watcher |
-| [annotations](annotations.md) | Save an annotation as a span of a reserved kind, in segments of its own |
-| [exports](exports.md) | Read traces in batches, and make tables from hits |
-| [transcripts](transcripts.md) | Tell history from what was said again by counting copies |
-| [transcript-by-calls](transcript-by-calls.md) | The model calls say what happened, and other spans give way to them |
-| [other-reads](other-reads.md) | Counts beside deletions, and which segments a deletion rewrites |
-| [keys-across-teams](keys-across-teams.md) | Search each team as usual, probe for its share of the page, and pool the groups |
-| [front-door](front-door.md) | Plaintext and a key's scope are chosen, not defaults; health over gRPC; alerts for small clusters |
-| [page](page.md) | The web page shows every member of a message, so that a match is in sight, and marks the spans that made a query match |
-| [page-follows-the-store](page-follows-the-store.md) | The web page asks again in place of keeping track: of annotations, of its key and of live matches |
+| Entry | Decision | State |
+|---|---|---|
+| [burst](burst.md) | Search in waves, with hedges; what first made the burst slow | Partly replaced by [planner](planner.md) and [upkeep-priority](upkeep-priority.md) |
+| [critical-path](critical-path.md) | Follow each search's critical path as it goes, and put it in the reply | Current |
+| [hints](hints.md) | Say unasked what needs no read, and try the rest on a sample | Current |
+| [planner](planner.md) | One cost model sizes the waves | Current |
+| [first-wave](first-wave.md) | Start a search on the last view, with one call to each node | Current |
+| [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages | Current |
+| [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators | Current |
+| [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Current |
+| [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left | Current |
+| [passages](passages.md) | Spread a passage's keys over it, and learn guards from the rows that fail | Current |
+| [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces | Current |
+| [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those | Current |
+| [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping | Current |
+| [computed-fields](computed-fields.md) | Judge a call by its own span, and read that without its other texts | Current |
+| [scans](scans.md) | Count long questions in windows of start times, added up on the coordinator's disk | Current |
+| [following](following.md) | A snapshot is the team's sequence number, and waiting searches share one watcher | Current |
+| [annotations](annotations.md) | Save an annotation as a span of a reserved kind, in segments of its own | Current |
+| [exports](exports.md) | Read traces in batches, and make tables from hits | Current |
+| [transcripts](transcripts.md) | Tell history from what was said again by counting copies | Current |
+| [transcript-by-calls](transcript-by-calls.md) | The model calls say what happened, and other spans give way to them | Current |
+| [other-reads](other-reads.md) | Counts beside deletions, and which segments a deletion rewrites | Current |
+| [keys-across-teams](keys-across-teams.md) | Search each team as usual, probe for its share of the page, and pool the groups | Current |
+| [front-door](front-door.md) | Plaintext and a key's scope are chosen, not defaults; health over gRPC; alerts for small clusters | Current |
+| [page](page.md) | The web page shows every member of a message, so that a match is in sight, and marks the spans that made a query match | Current |
+| [page-follows-the-store](page-follows-the-store.md) | The web page asks again in place of keeping track: of annotations, of its key and of live matches | Current |
 
 ## The object store and the caches
 
-| Entry | Decision |
-|---|---|
-| [read-coalescing](read-coalescing.md) | Join near ranges, share reads in flight, and read S3 with our own client |
-| [read-cost](read-cost.md) | Write the disk cache in batches; what else a read costs |
-| [hedging](hedging.md) | Hedge reads by their recent latency, and send a short page's twice |
-| [caches](caches.md) | Our own caches, which keep tables first, know teams and outlast a restart |
-| [throttling](throttling.md) | Send a throttling store a window of reads, and let searches in to match |
-| [upload-integrity](upload-integrity.md) | Send a checksum, and read back unless the store repeats it |
-| [conditional-puts](conditional-puts.md) | Test a store's conditional puts before the first record is written |
-| [versioned-buckets](versioned-buckets.md) | Tell versioning by a delete marker, and erase old versions or keep deletions pending |
-| [backup-at-scale](backup-at-scale.md) | Copy inside the store, whose CRC-32 checks every page; note what was seen whole |
-| [backup](backup.md) | Back up by chasing checkpoints; find a live cluster by a roll call |
+| Entry | Decision | State |
+|---|---|---|
+| [read-coalescing](read-coalescing.md) | Join near ranges, share reads in flight, and read S3 with our own client | Current |
+| [read-cost](read-cost.md) | Write the disk cache in batches; what else a read costs | Current |
+| [hedging](hedging.md) | Hedge reads by their recent latency, and send a short page's twice | Current |
+| [caches](caches.md) | Our own caches, which keep tables first, know teams and outlast a restart | Current |
+| [throttling](throttling.md) | Send a throttling store a window of reads, and let searches in to match | Partly replaced by [store-limiter](store-limiter.md) |
+| [upload-integrity](upload-integrity.md) | Send a checksum, and read back unless the store repeats it | Current |
+| [conditional-puts](conditional-puts.md) | Test a store's conditional puts before the first record is written | Current |
+| [versioned-buckets](versioned-buckets.md) | Tell versioning by a delete marker, and erase old versions or keep deletions pending | Current |
+| [backup-at-scale](backup-at-scale.md) | Copy inside the store, whose CRC-32 checks every page; note what was seen whole | Current |
+| [backup](backup.md) | Back up by chasing checkpoints; find a live cluster by a roll call | Current |
 
 ## Writing
 
-| Entry | Decision |
-|---|---|
-| [log-and-ledger](log-and-ledger.md) | Extents hold the bytes, and a Raft ledger gives the order |
-| [span-journal](span-journal.md) | All of a node's extents share one journal |
-| [resend-check](resend-check.md) | Keep fingerprints in order of start time, to find resent spans |
-| [silent-replies](silent-replies.md) | Count rejected spans, warn of times in other units, and say what a deletion found |
-| [acknowledgments](acknowledgments.md) | Only a majority gets a record at once; fewer messages for a write |
-| [ingest-cost](ingest-cost.md) | What a byte costs to index and store, and the work that was avoided |
-| [write-cost](write-cost.md) | Let the replicas that a majority can do without lag |
-| [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait |
-| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it |
-| [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer |
-| [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly |
-| [retention](retention.md) | Expire by the time that most clocks agree on |
+| Entry | Decision | State |
+|---|---|---|
+| [log-and-ledger](log-and-ledger.md) | Extents hold the bytes, and a Raft ledger gives the order | Current |
+| [span-journal](span-journal.md) | All of a node's extents share one journal | Current |
+| [resend-check](resend-check.md) | Keep fingerprints in order of start time, to find resent spans | Current |
+| [silent-replies](silent-replies.md) | Count rejected spans, warn of times in other units, and say what a deletion found | Current |
+| [acknowledgments](acknowledgments.md) | Only a majority gets a record at once; fewer messages for a write | Current |
+| [ingest-cost](ingest-cost.md) | What a byte costs to index and store, and the work that was avoided | Current |
+| [write-cost](write-cost.md) | Let the replicas that a majority can do without lag | Current |
+| [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait | Current |
+| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Current |
+| [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer | Current |
+| [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly | Partly replaced by [scheduler](scheduler.md) |
+| [retention](retention.md) | Expire by the time that most clocks agree on | Current |
 
 ## Overload and memory
 
-| Entry | Decision |
-|---|---|
-| [large-burst](large-burst.md) | A large burst's time follows its CPU cost. The door keeps the places that its rate needs, and late searches go first |
-| [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it |
-| [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof |
-| [node-score](node-score.md) | One weight for each node, from how its work fares |
-| [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes |
-| [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams |
-| [admission](admission.md) | Separate fair budgets for CPU, memory and reads, behind a door |
-| [limits-and-log](limits-and-log.md) | One node counts for each limit; every request leaves an entry, and is logged afterwards |
-| [deadlines](deadlines.md) | A request has one deadline, which work moves and waiting does not |
-| [ingest-overload](ingest-overload.md) | An overloaded cluster must save as much as a healthy one |
-| [restraint](restraint.md) | Make a flood rest when it delays the sockets. The scheduler has replaced it |
-| [upkeep-priority](upkeep-priority.md) | Seals and merges have one priority, which rises as they wait |
-| [client-connections](client-connections.md) | Bound what connections and bodies hold |
-| [memory-bounds](memory-bounds.md) | Put all memory under one root, with what grows by the number of spans |
-| [settings-and-keys](settings-and-keys.md) | Keys change one at a time, and the ledger keeps no old settings |
-| [counted-memory](counted-memory.md) | Have the allocator count what each request holds, and stop the largest |
-| [allocator](allocator.md) | Use mimalloc, and keep freed memory within the limit |
+| Entry | Decision | State |
+|---|---|---|
+| [large-burst](large-burst.md) | A large burst's time follows its CPU cost. The door keeps the places that its rate needs, and late searches go first | Current |
+| [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it | Current |
+| [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Current |
+| [node-score](node-score.md) | One weight for each node, from how its work fares | Current |
+| [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
+| [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Current |
+| [admission](admission.md) | Separate fair budgets for CPU, memory and reads, behind a door | Partly replaced by [scheduler](scheduler.md) |
+| [limits-and-log](limits-and-log.md) | One node counts for each limit; every request leaves an entry, and is logged afterwards | Current |
+| [deadlines](deadlines.md) | A request has one deadline, which work moves and waiting does not | Current |
+| [ingest-overload](ingest-overload.md) | An overloaded cluster must save as much as a healthy one | Partly replaced by [scheduler](scheduler.md) and [upkeep-priority](upkeep-priority.md) |
+| [restraint](restraint.md) | Make a flood rest when it delays the sockets | Replaced by [scheduler](scheduler.md) |
+| [upkeep-priority](upkeep-priority.md) | Seals and merges have one priority, which rises as they wait | Current |
+| [client-connections](client-connections.md) | Bound what connections and bodies hold | Current |
+| [memory-bounds](memory-bounds.md) | Put all memory under one root, with what grows by the number of spans | Current |
+| [settings-and-keys](settings-and-keys.md) | Keys change one at a time, and the ledger keeps no old settings | Current |
+| [counted-memory](counted-memory.md) | Have the allocator count what each request holds, and stop the largest | Current |
+| [allocator](allocator.md) | Use mimalloc, and keep freed memory within the limit | Current |
 
 ## Failures and upgrades
 
-| Entry | Decision |
-|---|---|
-| [calls-between-nodes](calls-between-nodes.md) | Our own frames on TCP, with TLS keys from the cluster secret |
-| [raft-recovery](raft-recovery.md) | A starting node trusts its disk for nothing |
-| [health](health.md) | A node tests itself, and stands aside if it can't do what its peers can |
-| [failover](failover.md) | Hedge every hop when a ping goes unanswered, and give new segments a second owner |
-| [clean-stops](clean-stops.md) | A token that is spent once shows a disk to be current, and the roster reserves stops |
-| [warm-second](warm-second.md) | Keep standby tails for teams that are searched hard, and replace a leader at once when its connections are refused |
-| [long-outages](long-outages.md) | Without the bucket, refuse a team only at its share of the disks or the ledger |
-| [stalls](stalls.md) | Let no team or node stall the others |
-| [epochs](epochs.md) | After a loss, take new numbers from an epoch that is claimed in the bucket |
-| [scaling](scaling.md) | The bottlenecks on the way to a hundred machines, in order |
-| [upgrade](upgrade.md) | Replay format 1 by its own rules, and index its spans anew |
-| [upgrade-from-2](upgrade-from-2.md) | Records only gain fields, and a released command keeps its effect |
-| [upgrade-from-4](upgrade-from-4.md) | The upgrade from the real 0.2.0 with kills, and where the code for earlier formats is |
-| [rolling-upgrades](rolling-upgrades.md) | Each message says its format, and the operator raises the cluster's |
-| [lost-and-found](lost-and-found.md) | After a loss, only proof moves a version, and what is not saved is listed |
-| [lost-and-found-check](lost-and-found-check.md) | What an independent model tester tried on it, and found |
-| [shrunk-check](shrunk-check.md) | A whole cluster checked with small thresholds: a wrong answer for annotations, and three tests that passed by luck |
-| [two-failing-seeds](two-failing-seeds.md) | An old receipt proves nothing, and a lagging cutoff refuses only spans that most clocks doubt |
+| Entry | Decision | State |
+|---|---|---|
+| [calls-between-nodes](calls-between-nodes.md) | Our own frames on TCP, with TLS keys from the cluster secret | Current |
+| [raft-recovery](raft-recovery.md) | A starting node trusts its disk for nothing | Current |
+| [health](health.md) | A node tests itself, and stands aside if it can't do what its peers can | Current |
+| [failover](failover.md) | Hedge every hop when a ping goes unanswered, and give new segments a second owner | Partly replaced by [node-score](node-score.md) |
+| [clean-stops](clean-stops.md) | A token that is spent once shows a disk to be current, and the roster reserves stops | Current |
+| [warm-second](warm-second.md) | Keep standby tails for teams that are searched hard, and replace a leader at once when its connections are refused | Current |
+| [long-outages](long-outages.md) | Without the bucket, refuse a team only at its share of the disks or the ledger | Current |
+| [stalls](stalls.md) | Let no team or node stall the others | Current |
+| [epochs](epochs.md) | After a loss, take new numbers from an epoch that is claimed in the bucket | Current |
+| [scaling](scaling.md) | The bottlenecks on the way to a hundred machines, in order | Partly replaced by [node-score](node-score.md) and [homes](homes.md) |
+| [upgrade](upgrade.md) | Replay format 1 by its own rules, and index its spans anew | Current |
+| [upgrade-from-2](upgrade-from-2.md) | Records only gain fields, and a released command keeps its effect | Current |
+| [upgrade-from-4](upgrade-from-4.md) | The upgrade from the real 0.2.0 with kills, and where the code for earlier formats is | Current |
+| [rolling-upgrades](rolling-upgrades.md) | Each message says its format, and the operator raises the cluster's | Current |
+| [lost-and-found](lost-and-found.md) | After a loss, only proof moves a version, and what is not saved is listed | Current |
+| [lost-and-found-check](lost-and-found-check.md) | What an independent model tester tried on it, and found | Current |
+| [shrunk-check](shrunk-check.md) | A whole cluster checked with small thresholds: a wrong answer for annotations, and three tests that passed by luck | Current |
+| [two-failing-seeds](two-failing-seeds.md) | An old receipt proves nothing, and a lagging cutoff refuses only spans that most clocks doubt | Current |
 
 ## The code, and how it is checked and measured
 
-| Entry | Decision |
-|---|---|
-| [structure](structure.md) | A node is parts that are handed what they use, in layers |
-| [build-time](build-time.md) | Box the node's public futures; where a build's time goes |
-| [ci-time](ci-time.md) | Run the steps of CI side by side, and give those with real clocks their own cores |
-| [open-bugs-in-ci](open-bugs-in-ci.md) | Run a script for each open bug, and expect it to fail |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.3.0 cost |
-| [admitted-limits](admitted-limits.md) | Which limits have no fix, and why |
-| [switches](switches.md) | What is off by default, and why |
-| [coverage](coverage.md) | What checks each promise |
-| [benchmark-methods](benchmark-methods.md) | How each benchmark counts |
-| [simulation](simulation.md) | Run real nodes on simulated disks, network and bucket, from a seed |
-| [history-check](history-check.md) | Judge real processes from outside, by the promises alone |
-| [late-barriers](late-barriers.md) | Hold read barriers back while all other calls pass, in the simulation and on real processes |
-| [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do |
-| [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents |
-| [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags |
-| [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again |
-| [count-off-by-one](count-off-by-one.md) | A reported wrong count of `@tool` was an outdated oracle's |
-| [generated-traces](generated-traces.md) | Generate traces that don't flatter the index |
-| [growth](growth.md) | Measure how cost grows, since latency can't tell |
-| [rig](rig.md) | Measure 400 TB on aliases of ten real segments, whose directories are made as they are read |
-| [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` |
-| [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds |
-| [cost-of-correctness](cost-of-correctness.md) | What the fixes of [the bugs](bugs/README.md) cost in speed |
-| [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 |
-| [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces |
-| [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge |
-| [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left |
-| [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes |
-| [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards |
-| [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round |
-| [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared |
+| Entry | Decision | State |
+|---|---|---|
+| [structure](structure.md) | A node is parts that are handed what they use, in layers | Current |
+| [build-time](build-time.md) | Box the node's public futures; where a build's time goes | Current |
+| [ci-time](ci-time.md) | A landing judges no speed. Its steps run side by side, and those with real clocks have their own cores | Current |
+| [open-bugs-in-ci](open-bugs-in-ci.md) | Run a script for each open bug, and expect it to fail | Partly replaced by [ci-time](ci-time.md) |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since 0.3.0 cost | Current |
+| [admitted-limits](admitted-limits.md) | Which limits have no fix, and why | Current |
+| [switches](switches.md) | What is off by default, and why | Current |
+| [coverage](coverage.md) | What checks each promise | Current |
+| [benchmark-methods](benchmark-methods.md) | How each benchmark counts | Current |
+| [simulation](simulation.md) | Run real nodes on simulated disks, network and bucket, from a seed | Current |
+| [history-check](history-check.md) | Judge real processes from outside, by the promises alone | Current |
+| [late-barriers](late-barriers.md) | Hold read barriers back while all other calls pass, in the simulation and on real processes | Current |
+| [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do | Current |
+| [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents | Current |
+| [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags | Current |
+| [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again | Current |
+| [count-off-by-one](count-off-by-one.md) | A reported wrong count of `@tool` was an outdated oracle's | Current |
+| [generated-traces](generated-traces.md) | Generate traces that don't flatter the index | Current |
+| [growth](growth.md) | Measure how cost grows, since latency can't tell | Current |
+| [rig](rig.md) | Measure 400 TB on aliases of ten real segments, whose directories are made as they are read | Current |
+| [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` | Current |
+| [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds | Current |
+| [cost-of-correctness](cost-of-correctness.md) | What the fixes of [the bugs](bugs/README.md) cost in speed | Current |
+| [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 | Current |
+| [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces | Current |
+| [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
+| [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
+| [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
+| [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
+| [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |
+| [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared | Current |
