@@ -33,6 +33,10 @@ The draft (`draft.rs`) replaces the held inputs, the doubts about outputs, the h
 | Models' names are compared as `@call` compares them | The real trace |
 | A log record's answer belongs to the span above it | Bug 574 |
 
+The first version passed every test, and still lost entries that 0.4.0 had. I generated 2,500 chats with known transcripts: five kinds of root, six kinds of turn, turns with and without a model, helpers, and repeated words.
+It was wrong for 136 that 0.4.0 had right. Most had a turn without a model whose words were repeated, or whose input was JSON. After the fixes there are none, and it has 2,294 right where 0.4.0 has 2,209.
+The others repeat words in turns without a model, as in bug 607, or have a step's text as the only answer.
+
 ## Tools: by values, not by ids
 
 Ids would be the plainest rule, but the decorators of OpenInference, Langfuse, LangSmith, MLflow and OpenLLMetry never see a call's id. Those are the five that were wrong.

@@ -956,3 +956,27 @@ fn spans_with_equal_times_keep_the_order_of_their_ids() {
     let own = |number| with(span(1, 2, &format!("answer {number}")), json!({"spanId": span_id(number)}));
     assert_eq!(shown([2, 3, 4].map(own)), ["assistant answer 2", "assistant answer 3", "assistant answer 4"]);
 }
+
+#[test]
+fn turns_without_a_model_keep_their_repeats_beside_turns_with_one() {
+    let session = |given: Value, gave| {
+        under(until(step(1, 1, json!({"input.value": given, "output.value": gave})), 20), 0, "session")
+    };
+    let turn = |number, given: Value, gave: Value| {
+        let own = json!({"openinference.span.kind": "AGENT", "input.value": given, "output.value": gave});
+        until(step(1, number, own), number + 2)
+    };
+    let model = |given: &[Value]| under(chat(1, 5, json!({"input.value": given, "output.value": "ok"})), 4, "chat");
+    let plain = |number, given: &str| turn(number, given.into(), "ok".into());
+    let history = [said("user", "go"), said("assistant", "ok"), said("user", "yes"), said("assistant", "ok")];
+    let graph =
+        |number, len: usize| turn(number, json!({"messages": history[..len - 1]}), json!({"messages": history[..len]}));
+    let other = ["user go", "assistant ok", "user yes", "assistant ok"];
+    assert_eq!(shown([session("go".into(), "ok"), plain(2, "go"), plain(4, "yes")]), other);
+    assert_eq!(shown([session("go".into(), "ok"), graph(2, 2), graph(4, 4)]), other);
+    let prompt = json!({"prompt": "go"});
+    assert_eq!(shown([session(prompt, "ok"), plain(2, "go"), plain(4, "yes"), model(&history[2..3])]), other);
+    for given in [&history[..1], &[&history[..2], &history[..1]].concat()] {
+        assert_eq!(shown([plain(2, "go"), plain(4, "go"), model(given)]), other[..2].repeat(2));
+    }
+}

@@ -5,7 +5,10 @@ use std::collections::{HashMap, VecDeque};
 use memchr::memmem;
 use tidewrack_index::pause;
 
-use super::said::{Said, Standing};
+use super::{
+    Kind,
+    said::{Said, Standing},
+};
 
 /// An entry is final once so many others, or so many bytes, follow it.
 const MAX_ENTRIES: usize = 64;
@@ -79,7 +82,7 @@ impl Draft {
     /// Takes out and returns the entries whose place is taken by the input of a model's call that starts at a time.
     /// An input that other entries follow keeps its place.
     pub async fn give_way(&mut self, given: &mut [Said], start: u64) -> Vec<Said> {
-        let (mut gone, mut is_last) = (Vec::new(), true);
+        let (mut gone, mut is_last, mut is_answered) = (Vec::new(), true, false);
         for at in (0..self.entries.len()).rev().take(2 * MAX_ENTRIES) {
             let said = &mut self.entries[at];
             let has = |gist| given.iter().rposition(|it| it.gist == gist);
@@ -92,12 +95,15 @@ impl Draft {
                     continue;
                 }
                 Standing::Asked => false,
-                Standing::State { until, message } if same.is_none() => start < until || has(message).is_some(),
+                Standing::State { until, message } if same.is_none() => {
+                    !is_answered && (start < until || has(message).is_some())
+                }
                 Standing::Input | Standing::State { .. } => is_last && (same.is_some() || is_quoted(said, given).await),
                 Standing::Output => is_quoted(said, given).await,
             };
             said.standing = Standing::Final;
             is_last &= gives_way;
+            is_answered |= !gives_way && said.piece.kind == Kind::Assistant;
             if gives_way {
                 same.into_iter().for_each(|same| given[same].span = said.span);
                 self.bytes -= said.weight();
@@ -109,17 +115,21 @@ impl Draft {
 
     /// Moves the entries after the first `len` to where the gists of a model's input have them among the others.
     pub fn order_by(&mut self, len: usize, given: &[u64]) {
-        let mut added = self.entries.split_off(len);
-        // The first and the last place of each.
-        let mut places = HashMap::new();
-        given.iter().enumerate().for_each(|(at, gist)| places.entry(gist).or_insert((at, at)).1 = at);
-        for said in std::mem::take(&mut self.entries) {
-            let own = places.get(&said.gist).map(|&(_, last)| last);
-            while let Some(earlier) = added.pop_front_if(|it| places.get(&it.gist).map(|&(first, _)| first) < own) {
+        if len == 0 {
+            return;
+        }
+        // The n-th entry with a gist stands for its n-th place.
+        let mut places = HashMap::<u64, Vec<usize>>::new();
+        given.iter().enumerate().rev().for_each(|(at, &gist)| places.entry(gist).or_default().push(at));
+        let placed = |said: Said| (places.get_mut(&said.gist).and_then(Vec::pop), said);
+        let mut before = VecDeque::from_iter(std::mem::take(&mut self.entries).into_iter().map(placed));
+        let mut added = before.split_off(len);
+        for (own, said) in before {
+            while let Some((_, earlier)) = added.pop_front_if(|(place, _)| place.is_some() && *place < own) {
                 self.entries.push_back(earlier);
             }
             self.entries.push_back(said);
         }
-        self.entries.extend(added);
+        self.entries.extend(added.into_iter().map(|(_, said)| said));
     }
 }

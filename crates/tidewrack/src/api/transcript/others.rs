@@ -3,7 +3,10 @@
 //! Such a span is a *turn* if it brings a message, and is not just handed one to work on. A turn adds its message, and its answer
 //! unless a span in it gives that. Any other adds only what the transcript lacks. What the next model gets is left to that model's input.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use tidewrack_index::pause;
 use tidewrack_spans::{SpanId, otlp::Span, query::json};
@@ -45,8 +48,9 @@ struct Open {
     /// Whether it stands inside another span with messages.
     is_inner: bool,
     is_agent: bool,
-    /// The digests of its input's text, and of its output's, both whole and as a message.
+    /// The digests of its input's text and of its output's, each both whole and as its last message.
     input: Option<u64>,
+    message: Option<u64>,
     output: [u64; 2],
     /// Whether its answer is left out.
     is_answered: bool,
@@ -65,8 +69,9 @@ pub struct Others {
     root: Place,
     /// Those that differ from it.
     places: HashMap<SpanId, Place>,
-    /// The digests of the message and the name of the last turn, if it had an answer.
-    last_turn: Option<(u64, u64)>,
+    /// The digests of the names of the spans that have answered a user, and of the last such message.
+    answerers: HashSet<u64>,
+    last_message: Option<u64>,
 }
 
 /// Turns may be numbered.
@@ -80,7 +85,7 @@ fn whole(span: &Span, side: &mut Version, kind: Kind) -> Option<Said> {
 
 impl Others {
     pub fn memory(&self) -> usize {
-        self.bytes + 100 * self.places.len()
+        self.bytes + 100 * self.places.len() + 30 * self.answerers.len()
     }
 
     fn place(&self, span: Option<SpanId>) -> &Place {
@@ -88,8 +93,8 @@ impl Others {
     }
 
     fn put(&mut self, span: &Span, place: Place) {
-        if self.places.len() > MAX_PLACES {
-            self.places.clear();
+        if self.places.len().max(self.answerers.len()) > MAX_PLACES {
+            (self.places, self.answerers) = Default::default();
         }
         if span.parent.is_none() {
             self.root = place;
@@ -130,8 +135,14 @@ impl Others {
         let given = Said::all(span, given.pieces).await;
         let message = given.last().filter(|said| said.kind() == Kind::User).map(Said::text);
         let input = typed.as_ref().map(Said::text).or(message);
-        let is_passed_on = input.is_some() && around.iter().any(|open| open.input == input);
-        let is_new = |text| !may_be_helper || !shown.exchange.is_at_hand(text) || self.last_turn == Some((text, name));
+        let is_passed_on = around.iter().any(|open| {
+            input.is_some() && open.input == input || given.len() == 1 && message.is_some() && open.message == message
+        });
+        // Only one of a series of turns has the last message or the last answer again.
+        let is_of_series = self.answerers.contains(&name);
+        let is_new = |text| {
+            !may_be_helper || !shown.exchange.is_at_hand(text) || is_of_series && self.last_message == Some(text)
+        };
         let is_turn = !is_step && !is_passed_on && !place.is_in_call && message.is_some_and(is_new);
 
         if is_step && is_inner && !gave.is_chat {
@@ -143,27 +154,39 @@ impl Others {
         let gave = Said::all(span, gave.pieces).await;
         let last = gave.last().map(Said::text).unwrap_or_default();
         let output = [whole.as_ref().map_or(last, Said::text), last];
-        // Only one of a series of turns gives the last answer again.
-        let is_of_series = self.last_turn.is_some_and(|(_, last)| last == name);
         let is_answered = may_be_helper && (input == Some(output[0]) || !is_of_series && shown.is_last_answer(last));
+        if (is_turn || is_passed_on && !is_step) && !gave.is_empty() && input != Some(output[0]) {
+            self.answerers.insert(name);
+            self.last_message = message;
+        }
         if is_turn {
-            self.last_turn = message.filter(|_| !gave.is_empty()).map(|message| (message, name));
             place.turns = place.turns.iter().copied().chain([span.key.span]).take(MAX_DEPTH).collect();
             self.put(span, place.clone());
         }
 
-        if !is_passed_on {
-            let is_data = typed.is_some() || !is_chat && given.iter().all(|said| is_json(&said.piece.text));
-            let state = Standing::State { until: end, message: given.last().map_or(0, |said| said.gist) };
-            let given = own_input(given, typed, is_inner, shown);
-            shown.give(given, if is_data { state } else { Standing::Input }, is_turn).await;
-        }
+        let is_data = typed.is_some() || !is_chat && given.iter().all(|said| is_json(&said.piece.text));
+        let state = Standing::State { until: end, message: given.last().map_or(0, |said| said.gist) };
+        let given = own_input(given, typed, is_inner, shown);
+        shown.give(given, if is_data { state } else { Standing::Input }, is_turn).await;
         let bytes = 200 + gave.iter().chain(&whole).map(Said::weight).sum::<usize>();
         self.bytes += bytes;
         let (start, is_agent) = (span.key.start, actor == Actor::Agent);
         let at = self.open.partition_point(|open| open.end > end || open.end == end && open.start < start);
-        let open =
-            Open { start, end, place, is_turn, is_inner, is_agent, input, output, is_answered, gave, whole, bytes };
+        let open = Open {
+            start,
+            end,
+            place,
+            is_turn,
+            is_inner,
+            is_agent,
+            input,
+            message,
+            output,
+            is_answered,
+            gave,
+            whole,
+            bytes,
+        };
         self.open.insert(at, open);
     }
 
@@ -179,7 +202,7 @@ impl Others {
         self.bytes -= open.bytes;
         let (is_echo, mut gave) = (open.input == Some(open.output[0]), open.gave);
         if let Some(whole) = open.whole {
-            if open.is_inner && !open.is_turn {
+            if open.is_inner && !open.is_turn && !open.is_agent {
                 return;
             }
             gave = if is_echo { vec![whole] } else { own_output(gave, whole, shown) };
@@ -233,7 +256,7 @@ fn own_input(mut given: Vec<Said>, typed: Option<Said>, is_inner: bool, shown: &
 /// The same, of an output. It may be the whole conversation, of which only the end can be new.
 fn own_output(mut gave: Vec<Said>, whole: Said, shown: &Shown) -> Vec<Said> {
     if gave.iter().any(|said| said.kind() != Kind::Assistant) {
-        gave.drain(..gave.iter().rposition(|said| shown.has(said)).map_or(0, |known| known + 1));
+        gave.drain(..shown.known_part(&gave));
     }
     let has_others = gave.iter().any(|said| matches!(said.kind(), Kind::System | Kind::User));
     if has_others || shown.exchange.has(whole.text()) { vec![whole] } else { gave }

@@ -72,6 +72,16 @@ impl Shown {
         self.times.get(&said.gist).is_some_and(|times| times.shown > 0)
     }
 
+    /// How many pieces of a conversation come up to the last one that has been shown, counting copies.
+    pub fn known_part(&self, all: &[Said]) -> usize {
+        let mut seen = HashMap::<u64, u32>::new();
+        let is_shown = |(_, said): &(usize, &Said)| {
+            let seen = *seen.entry(said.gist).and_modify(|times| *times += 1).or_insert(1);
+            self.times.get(&said.gist).is_some_and(|times| times.shown >= seen)
+        };
+        all.iter().enumerate().filter(is_shown).map(|(at, _)| at + 1).max().unwrap_or(0)
+    }
+
     pub fn has_model(&self) -> bool {
         self.draft.has_model
     }
@@ -130,7 +140,8 @@ impl Shown {
         }
         for said in self.draft.give_way(&mut given, start).await {
             let times = self.times(said.gist);
-            (times.shown, times.unheard) = (times.shown.saturating_sub(1), times.unheard.saturating_sub(1));
+            // It was new, so the input's copy is no earlier one.
+            (times.shown, times.unheard) = (times.shown.saturating_sub(1), 0);
         }
         // The first input may have what came before the trace.
         let is_first = !std::mem::replace(&mut self.draft.has_model, true);
