@@ -44,7 +44,7 @@ The spans on top have another seed than the rig's. With the same seed, the large
 
 ## Watching
 
-Each machine reads `/proc` and its node's whole `/metrics` on every second, without the buckets of histograms, and keeps only what has changed. That is 120-200 bytes a second for a node, compressed.
+Each machine reads `/proc` and its node's whole `/metrics` on every second, without the buckets of histograms, and keeps only what has changed. That is under 300 bytes a second for a node, compressed.
 The table lists every series that moved, so a new metric needs no change here. The disk caches are kept out of the page cache, as before, and that is counted as watching.
 
 ## What was wrong at first
