@@ -41,11 +41,13 @@ pub struct Placement {
     /// In order of address.
     pub(super) serving: Arc<Vec<Node>>,
     pub(super) contacts: Arc<OnceLock<Contacts>>,
-    /// Indexes into those.
-    rankings: Mutex<Cache<(TeamId, Basis), Arc<[u32]>>>,
+    rankings: Mutex<Cache<(TeamId, Basis), Ranking>>,
     /// Whether the serving nodes that are not gateways can take all copies.
     spares_gateways: bool,
 }
+
+/// Indexes into [`Placement::serving`].
+type Ranking = Arc<[u32]>;
 
 /// What a ranking follows.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -186,7 +186,7 @@ fn on_disk_new_planned_pages_fill_the_gaps_that_former_ones_leave_and_push_out_a
     for start in (0..1500).step_by(50) {
         while write(&mut ring, 5000, start..start + 50, Reuse::Ahead, now).is_some() {}
     }
-    (0..9000).for_each(|page| drop(write(&mut ring, 6000, page..page + 1, Reuse::Always, now)));
+    (0..9000).for_each(|page| _ = write(&mut ring, 6000, page..page + 1, Reuse::Always, now));
     assert_eq!(ring.first_absent(5000, 0..1500), None);
     assert!((0..1000).all(|id| ring.first_absent(id, 0..3).is_none() == (id % 2 == 1)));
 }

@@ -98,7 +98,7 @@ fn new_searchers_serve_only_once_they_are_warm() {
     let (mut placement, mut demands) = (placement(30, 3, 1), BTreeMap::new());
     demands.insert(7, Demand { writers: 1, bulk: 12.0, ..Demand::default() });
     let before = placement.searchers(7);
-    assert_eq!([(); 2].map(|()| plan(&mut placement, &demands)), [1, 0]);
+    assert_eq!([(); 3].map(|()| plan(&mut placement, &demands)), [1, 1, 0], "its home, and then its writers");
     let next = placement.next_searchers(7).unwrap();
     assert!(placement.searchers(7) == before && next.len() == 12 && next.starts_with(&before));
 
