@@ -50,7 +50,8 @@ impl Directory {
     /// The ranges of its objects that spare a look requests or bytes if they are cached: the guides, and the common words.
     pub fn tables(&self) -> impl Iterator<Item = (Object, Range<u64>)> {
         let guides = self.sections.iter().filter_map(|section| Some(section.guide.as_ref()?.bytes.clone()));
-        let common = section::end(self.sections.get(..COMMON_WORDS).unwrap_or(&self.sections))..self.stored();
+        let common =
+            section::end(self.sections.get(..COMMON_WORDS).unwrap_or(&self.sections))..section::end(&self.sections);
         guides.chain([common]).flat_map(|range| Vec::from_iter(self.pieces(&range))).map(|it| (it.object, it.range))
     }
 

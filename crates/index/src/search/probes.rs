@@ -157,3 +157,24 @@ pub(super) fn rarest_window(lists: &[List], width: usize) -> Option<Range<usize>
     let (first, _) = lists.windows(width).enumerate().min_by_key(|(_, window)| commonness(window))?;
     Some(first..first + width)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::term::Term;
+
+    #[test]
+    fn a_stored_passage_is_found_by_short_lists_and_not_by_a_rare_word_among_long_ones() {
+        let list = |count: u32| List { term: Term::default(), count, at: (0, 0), is_exact: true, union: None };
+        // Only the commonest words have grams.
+        let mut lists = vec![list(2_000_000); 20];
+        lists.splice(8..11, [100_000, 200, 100_000].map(list));
+        let gram = |words: &[List]| words.iter().all(|word| word.count > 1_000_000).then(|| list(500));
+        let counts = |are_stored| {
+            let probes = choose(&lists, gram, 6, are_stored).unwrap().probes();
+            Vec::from_iter(probes.iter().filter(|probe| probe.in_window).map(|probe| probe.list.count))
+        };
+        assert!(matches!(counts(true)[..], [200, 500] | [200, 500, 500]), "{:?}", counts(true));
+        assert_eq!(counts(false), [200, 100_000, 100_000, 2_000_000]);
+    }
+}

@@ -156,15 +156,17 @@ fn a_match_that_the_map_finds_in_a_lead_gets_the_snippet_of_its_own_text() {
     let message = |name: &str, end: &str| {
         format!("{} {name} {end}", String::from_iter((0..40).map(|at| format!("f{name}{at} "))))
     };
-    // The answer is first stored behind a lead. Then it follows a message that ends alike, but lies after it in the stream.
+    // The newest text comes first in the stream. The answer is first stored behind a lead, just after its span's note.
+    // Then it follows a message that ends as the one before it did, but that lies after it in the stream.
     let [first, second] = ["first", "second"].map(|name| message(name, "then the needle came at last"));
     let [answer, other] = ["answer", "other"].map(|name| message(name, "is over"));
-    let values = [vec![first.clone(), other], vec![first, answer.clone()], vec![second, answer]];
-    let span =
-        |(messages, start): (&Vec<String>, u64)| draft(start, start, vec![text("input.value", json_array(messages))]);
+    let values = [[first.clone(), other], [first, answer.clone()], [second, answer]];
+    let span = |(messages, start): (&[String; 2], u64)| {
+        draft(start, start, vec![text("note", format!("n{start}")), text("input.value", json_array(messages))])
+    };
     // A segment this small would be read with its holders.
     let filling = (10..4_000).map(|start| draft(start, start, vec![text("note", format!("n{start}"))]));
-    let batch = spans(values.iter().zip(1..).map(span).chain(filling).collect());
+    let batch = spans(values.iter().zip([3, 2, 1]).map(span).chain(filling).collect());
     let copies = Vec::from_iter(batch.iter().map(|span| Copy::new(span, 1)));
     let segment = with_grams(&shelf, &[sealed(&shelf, batch, 1)], 1 << 20);
     for query in ["needle", r#""the needle came at last""#, "last"] {
@@ -173,7 +175,7 @@ fn a_match_that_the_map_finds_in_a_lead_gets_the_snippet_of_its_own_text() {
         assert_eq!(check_as_cached(&shelf, source, &copies, &search, &everything()), 3);
         shelf.cache_only(None);
         let hits = shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits;
-        let snippets = shelf.run(source.snippets(&shelf, &search.query, &[hits[0].place.clone()])).unwrap();
+        let snippets = shelf.run(source.snippets(&shelf, &search.query, &[hits[2].place.clone()])).unwrap();
         assert!(snippets[0][0].text.contains("second then the needle"), "{snippets:?}");
     }
 }

@@ -396,34 +396,6 @@ fn text_that_values_share_counts_once_towards_a_round() {
     }
 }
 
-/// A segment of spans with one value each, and their copies.
-fn of_values(shelf: &Shelf, values: impl Iterator<Item = String>) -> (Segment, Vec<Copy>) {
-    let batch = spans((0..).zip(values).map(|(at, value)| draft(at, at, vec![text("input.value", value)])).collect());
-    let copies = batch.iter().map(|span| Copy::new(span, 1)).collect();
-    (with_grams(shelf, &[sealed(shelf, batch, 1)], 64 << 20), copies)
-}
-
-/// The costs of a page and of a count, with the essentials cached. The phrase has one match.
-fn costs_of_one(shelf: &Shelf, (segment, copies): &(Segment, Vec<Copy>), tokens: &str) -> [Cost; 2] {
-    [20, 0].map(|limit| {
-        let search = Search { snippets: true, count: limit == 0, ..Search::new(phrase(tokens.split(' ')), limit) };
-        assert_eq!(check(shelf, Source::Segment(segment), copies, &search, &everything()), 1);
-        shelf.cache_essentials(segment);
-        shelf.measure(Source::Segment(segment).search(shelf, &search, &everything())).1
-    })
-}
-
-#[test]
-fn a_passage_is_found_by_short_lists_and_not_by_a_rare_word_among_common_ones() {
-    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(8));
-    let mut common = |count| Vec::from_iter((0..count).map(|_| format!("c{}", rng.u8(..40)))).join(" ");
-    let values = Vec::from_iter((0..2_000).map(|at| format!("{} uncommon{} {}", common(20), at % 4, common(1_500))));
-    let stored = of_values(&shelf, values.iter().cloned());
-    let passage = Vec::from_iter(values[777].split(' ').take(40)).join(" ");
-    let [page, count] = costs_of_one(&shelf, &stored, &passage);
-    assert!(page.rounds == 2 && count.rounds == 2 && count.requests <= 5 && count.bytes < 50_000, "{page:?} {count:?}");
-}
-
 #[test]
 fn a_passage_whose_rarest_words_are_a_template_is_found_by_others() {
     let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(9));
@@ -431,9 +403,15 @@ fn a_passage_whose_rarest_words_are_a_template_is_found_by_others() {
     // Long words are taken for rare ones. The template stands in 400 places, each after other words.
     let template = "unmistakable extraordinary characteristic boilerplate formulations everywhere";
     let values = Vec::from_iter((0..400).map(|_| format!("{} {template} {}", words(30), words(8_000))));
-    let stored = of_values(&shelf, values.iter().cloned());
-    let passage = Vec::from_iter(values[123].split(' ').take(60)).join(" ");
-    let [page, count] = costs_of_one(&shelf, &stored, &passage);
-    let most = stored.0.object.len / 20;
-    assert!(page.rounds <= 3 && count.rounds <= 3 && page.bytes.max(count.bytes) < most, "{page:?} {count:?}");
+    let batch = spans((0..).zip(&values).map(|(at, value)| draft(at, at, vec![text("input.value", value)])).collect());
+    let copies = Vec::from_iter(batch.iter().map(|span| Copy::new(span, 1)));
+    let segment = with_grams(&shelf, &[sealed(&shelf, batch, 1)], 64 << 20);
+    for limit in [20, 0] {
+        let passage = phrase(values[123].split(' ').take(60));
+        let search = Search { snippets: true, count: limit == 0, ..Search::new(passage, limit) };
+        assert_eq!(check(&shelf, Source::Segment(&segment), &copies, &search, &everything()), 1);
+        shelf.cache_essentials(&segment);
+        let (_, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        assert!(cost.rounds <= 3 && cost.bytes < segment.object.len / 20, "{cost:?}");
+    }
 }
