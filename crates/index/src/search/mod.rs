@@ -96,6 +96,8 @@ async fn with_snippets<R: Reader>(reader: &R, search: &Search, mut found: Found)
         let places: Vec<_> = found.hits.iter().map(|hit| hit.place.clone()).collect();
         let each = Box::pin(snippets(reader, &search.query, &places)).await?;
         found.hits.iter_mut().zip(each).for_each(|(hit, snippets)| hit.snippets = Some(snippets));
+    } else if search.snippets && !found.hits.is_empty() && reader.may_match_in_leads() {
+        Box::pin(snippets::leave_leads(reader, &search.query, &mut found.hits)).await?;
     }
     Ok(found)
 }

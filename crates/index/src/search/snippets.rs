@@ -13,7 +13,7 @@ use crate::codec::corrupt;
 use crate::model::Witness;
 use crate::recipe::{Owner, Path, Run};
 use crate::term::coalesce;
-use crate::{Place, Result, Snippet};
+use crate::{Hit, Place, Result, Snippet};
 
 /// The tokens that a snippet is given on each side of its match. They fill its 400 characters.
 pub(crate) const MARGIN: u32 = 40;
@@ -178,21 +178,12 @@ fn excerpt(
     allows: impl Fn(u32) -> bool,
 ) -> Option<Excerpt> {
     let before = phrase.tokens.len().checked_sub(1)? as u32;
-    let shows = |run: &Run, last: u32| last.saturating_add(reader.context()) >= run.start + before && allows(run.field);
-    let holds = |run: &Run, last: u32| (run.start..run.end()).contains(&last);
-    let own = |last| runs.iter().position(|run| holds(run, last) && shows(run, last)).map(|run| (run, last));
-    // The row map may have named a match in a run's lead, which repeats the end of the runs before it in its value.
-    let led = |(at, run): (usize, &Run)| {
-        let back = run.start.checked_sub(witness.last).filter(|_| run.len > 0 && shows(run, witness.last))?;
-        let path = |tokens| Path::around(runs, at, run.start, tokens, 0);
-        path(back + before).whole.then(|| own(path(back).parts[0].start))?
-    };
     let (run, last) = match witness.run {
         Some(run) => {
             let run = (run as usize).checked_sub(first)?;
-            runs.get(run).filter(|run| holds(run, witness.last)).map(|_| (run, witness.last))?
+            runs.get(run).filter(|run| (run.start..run.end()).contains(&witness.last)).map(|_| (run, witness.last))?
         }
-        None => own(witness.last).or_else(|| runs.iter().enumerate().find_map(led))?,
+        None => locate(reader, runs, (before, witness.last), allows)?,
     };
 
     let first = run + 1 - Path::around(runs, run, last, before, 0).parts.len();
@@ -204,4 +195,45 @@ fn excerpt(
         parts = extents(Path::around(runs, run, last, before, 0));
     }
     Some(Excerpt { field: runs[run].field, parts })
+}
+
+/// The run in which a match ends, and its last position there. The stream shows all of it, with so many tokens `before` the last.
+fn locate(
+    reader: &impl Reader,
+    runs: &[Run],
+    (before, last): (u32, u32),
+    allows: impl Fn(u32) -> bool,
+) -> Option<(usize, u32)> {
+    let shows = |run: &Run, last: u32| last.saturating_add(reader.context()) >= run.start + before && allows(run.field);
+    let own = |last| {
+        runs.iter().position(|run| (run.start..run.end()).contains(&last) && shows(run, last)).map(|run| (run, last))
+    };
+    // The row map may have named a match in a run's lead, which repeats the end of the runs before it in its value.
+    let led = |(at, run): (usize, &Run)| {
+        let back = run.start.checked_sub(last).filter(|_| run.len > 0 && shows(run, last))?;
+        let path = |tokens| Path::around(runs, at, run.start, tokens, 0);
+        path(back + before).whole.then(|| own(path(back).parts[0].start))?
+    };
+    own(last).or_else(|| runs.iter().enumerate().find_map(led))
+}
+
+/// Moves the hits' matches out of leads. Another node may be asked for their snippets, and release 0.4.0 would not find them there.
+pub(super) async fn leave_leads(reader: &impl Reader, query: &Query, hits: &mut [Hit]) -> Result<()> {
+    let phrases = query.positive_phrases();
+    let _claim = Claim::new(reader.io(), 64 * Witness::MOST * hits.len())?;
+    let (mut owners, mut matches) = (Vec::new(), Vec::new());
+    for Place { recipe, origin, witnesses } in hits.iter_mut().map(|hit| &mut hit.place) {
+        for witness in witnesses.iter_mut().filter(|witness| witness.run.is_none()) {
+            if let Some(phrase) = phrases.get(witness.phrase as usize).filter(|phrase| phrase.fields.is_none()) {
+                owners.push(if witness.in_origin { Owner::Origin(*origin) } else { Owner::Span(*recipe) });
+                matches.push((phrase.tokens.len().saturating_sub(1) as u32, &mut witness.last));
+            }
+        }
+    }
+    let find = |index: usize, _, runs: &[Run]| {
+        let (before, last) = &mut matches[index];
+        **last = locate(reader, runs, (*before, **last), |_| true).map_or(**last, |(_, last)| last);
+        Ok(())
+    };
+    reader.visit_recipes(&owners, find).await
 }

@@ -177,6 +177,14 @@ fn a_match_that_the_map_finds_in_a_lead_gets_the_snippet_of_its_own_text() {
         let hits = shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits;
         let snippets = shelf.run(source.snippets(&shelf, &search.query, &[hits[2].place.clone()])).unwrap();
         assert!(snippets[0][0].text.contains("second then the needle"), "{snippets:?}");
+
+        // A hit that leaves without its snippet has a place that release 0.4.0 can read, whoever named it.
+        let holders = table(&shelf, &segment, "holders");
+        let [by_map, by_holders] = [holders.start, holders.end].map(|end| {
+            shelf.cache_only(Some((segment.object, 0..end)));
+            shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits.remove(2)
+        });
+        assert!(by_map.snippets.is_none() && by_map.place == by_holders.place, "{by_map:?} {by_holders:?}");
     }
 }
 

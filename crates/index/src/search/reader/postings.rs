@@ -134,6 +134,11 @@ pub(crate) trait Postings: Opened {
     /// Shows each judge the runs that may hold its candidates, and notes what it says for their owners.
     fn holders(&self, judges: &[Judge], findings: &mut Findings<Self::Io>) -> impl Future<Output = Result<()>> + Send;
 
+    /// Whether that may place a plain match in the lead of an owner's run.
+    fn may_match_in_leads(&self) -> bool {
+        false
+    }
+
     /// Whether looking up the holders of some of these positions would take a round, for [plain matches](Judge::plain_matches) or for others.
     fn lacks_holders(&self, _zones: &[Range<u32>], _are_plain: bool) -> bool {
         false

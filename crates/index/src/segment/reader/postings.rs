@@ -128,6 +128,10 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
         self.note_owners(judges, findings).await
     }
 
+    fn may_match_in_leads(&self) -> bool {
+        self.has_row_map()
+    }
+
     fn lacks_holders(&self, zones: &[Range<u32>], are_plain: bool) -> bool {
         self.lacks_owners_in(zones, are_plain)
     }
