@@ -171,13 +171,13 @@ def test_a_node_that_begins_to_starve_delays_writes_no_more_than_a_dead_one(rig)
 @takes(30)
 def test_many_clients_can_update_one_span_with_equal_end_times(rig):
     site = rig.cluster()
-    key, end, refused = site.team("acme"), now() + 12, []
+    key, end, replies = site.team("acme"), now() + 12, []
 
     def client(_):
         while now() < end:
-            reply = site.post(key, [span(1, 1, {"state": os.urandom(8).hex()})])
-            refused.extend([] if reply.ok else [reply])
+            replies.append(site.post(key, [span(1, 1, {"state": os.urandom(8).hex()})]))
 
     side_by_side(32, client)
-    expect(all(reply.status == 503 for reply in refused), f"the refusals were {[reply.status for reply in refused]}")
+    statuses, refused = {reply.status for reply in replies}, [reply for reply in replies if not reply.ok]
+    expect(statuses - {503} == {200}, f"the writes got {statuses}")
     expect_in_time(not refused, f"{len(refused)} writes were refused: {refused[:3]}")

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from rig import also_speed, background, expect, expect_in_time, missed, now, only_speed, sleep_until, takes, wait
+from rig import also_speed, background, expect, expect_in_time, missed, now, sleep_until, takes, wait
 from rig.otlp import NOW, SECOND, prose, random_ids, random_words, span
 from rig.proxies import HOLD, StoreProxy
 
@@ -56,7 +56,6 @@ def test_a_lone_count_of_tool_calls_does_not_wait_behind_itself(rig):
     expect(seen.count(429) <= 2, f"alone on an idle cluster the search got {seen}")
 
 
-@only_speed
 @takes(60, cores=4)
 def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
     """It starts with the few segments that are slow to match, and takes the hundreds of others to cost the same."""
@@ -114,7 +113,7 @@ def test_the_search_command_gets_an_answer_that_takes_over_30_seconds(rig):
     expect(b"no answer" not in done.stderr, f"the API answered in {seconds:.0f} s; the command says {done.stderr}")
 
 
-@only_speed
+@also_speed
 @takes(90, cores=3)
 def test_a_long_count_does_not_start_again_for_a_deletion(rig):
     """Its patterns read 24 MB of text, of which it may read 4.5 MB again. Meanwhile a trace of one span is deleted, and
@@ -151,7 +150,7 @@ def test_a_long_count_does_not_start_again_for_a_deletion(rig):
         usual, disturbed = usual + alone.json["stats"]["cpu_ms"], disturbed + reply.json["stats"]["cpu_ms"]
         if disturbed < 1.19 * usual:
             break
-    expect(disturbed < 1.19 * usual, f"it took {disturbed / usual:.2f} times the CPU, in {kept} tries")
+    expect_in_time(disturbed < 1.19 * usual, f"it took {disturbed / usual:.2f} times the CPU, in {kept} tries")
 
 
 @takes(25, cores=2)

@@ -56,7 +56,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [following](following.md) | A snapshot is the team's sequence number, and waiting searches share one watcher | Current |
 | [annotations](annotations.md) | Save an annotation as a span of a reserved kind, in segments of its own | Current |
 | [exports](exports.md) | Read traces in batches, and make tables from hits | Current |
-| [transcripts](transcripts.md) | Tell history from what was said again by counting copies | Current |
+| [transcripts](transcripts.md) | Tell history from what was said again by counting copies | Partly replaced by [transcript-by-calls](transcript-by-calls.md) |
 | [transcript-by-calls](transcript-by-calls.md) | The model calls say what happened, and other spans give way to them | Current |
 | [other-reads](other-reads.md) | Counts beside deletions, and which segments a deletion rewrites | Current |
 | [keys-across-teams](keys-across-teams.md) | Search each team as usual, probe for its share of the page, and pool the groups | Current |

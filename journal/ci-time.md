@@ -11,18 +11,21 @@ A verdict judges speed if it compares a time or a rate, or counts the refusals o
 |---|---|---|
 | Nine floods, the steady writer, the crowd, and four scripts of promise 6 | | All |
 | Ingest beside merges, after a freeze, beside large requests and on starved nodes (seven) | | All |
-| The forecast of a count, the CPU time of a count that starts again, and the rescue that crawls | | All |
+| The rescue that crawls | | All |
+| A count that starts again for a deletion | It is answered | It takes at most 1.19 times the CPU |
 | A burst of tables, and one that fills the link | Each answer is right | All are answered within 30 s |
 | Rebuilding giant tails | No count is stale, and the peak is within 1 GiB | No quiet team waits over 3 s |
 | Two giant rewrites | The text leaves the bucket, with up to 240 s more | It does so within 70 and 75 s |
 | Five refused flushes, and a count on a store that fails | They are refused | They are refused within 6 and 5 s |
-| Many updates of one span | Each gets a 200 or a 503 | None gets a 503 |
+| Many updates of one span | Some get a 200, and the rest a 503 | None gets a 503 |
 | A limited team's lone download | It gets a 200 | It takes at most 20 s |
 | `limits` and `reservations` | Answers, memory, and the number of steps | The CPU time of the longest step |
 | The history check | Every other rule | The rule `Timely` |
 | The page's marks, and its seventh tab | What is shown | How long that takes |
 
 The other tests with cores of their own judge memory, whole answers, leaked places, or refusals under a light load. They block as before, in the step `apart`.
+
+A model that wrote none of this read the change. It found that nothing judged late refusals in an upgrade any more, and that two tests of counts also had other verdicts. All three are mended.
 
 **A landing is not free of clocks.** Real nodes have deadlines, and tests give up on what never happens. A machine that stalls for seconds can still fail one.
 
@@ -70,11 +73,11 @@ A loop in the idle class got 0.8 s of 2 beside an ordinary one in another sessio
 | `upgrade`, `earlier` | The upgrade from 0.4.0; that from 0.3.0, and two tests of format 2 | The same twelve |
 | `apart` | The fault tests with cores of their own | The last eight, and the others once their steps have ended |
 
-`.ci/run speed` names five more. They begin once any of those above have ended.
+`.ci/run speed` names six more. They begin once any of those above have ended.
 
 | Step | What it runs | Where |
 |---|---|---|
-| `timed` | The fault tests of speed that have cores of their own | 18 cores |
+| `timed`, then `refusals` | The fault tests of speed that have cores of their own; both upgrades, for their late refusals | 18 cores |
 | `erasure`, then `promptness` | The two giant rewrites; the other fault tests of speed, and the history check | Eight |
 | `slices`, then `marking` | `limits` and `reservations`; the page's tests of speed | Four |
 
