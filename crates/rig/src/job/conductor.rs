@@ -104,6 +104,7 @@ pub async fn run(job: &Arc<Job>) -> anyhow::Result<()> {
     // Answers that came before a failure are checked too, as far as they can be.
     let failure = outcome.and(conductor.check().await).err().map(|error| format!("{error:#}"));
     conductor.record.problems.extend(failure.as_ref().map(|why| format!("The run was broken off: {why}")));
+    table::verdict(&members.view(), &conductor.record).iter().for_each(|line| members.say(line));
     let written = conductor.write();
     members.dismiss(failure.clone());
     let (text, problems) = written?;
@@ -119,9 +120,10 @@ pub async fn run(job: &Arc<Job>) -> anyhow::Result<()> {
 impl Conductor {
     /// Writes the table and the searches as they stand, and returns the table and the problems.
     fn write(&self) -> anyhow::Result<(String, Vec<String>)> {
+        block_in_place(|| bursts::write(&self.job, &self.record.bursts)).context("writing the searches")?;
         let (text, problems) = block_in_place(|| table::render(&self.members.view(), &self.record));
         std::fs::write(self.job.options.out.join("table.md"), &text).context("writing the table")?;
-        block_in_place(|| bursts::write(&self.job, &self.record.bursts)).context("writing the searches")?;
+
         Ok((text, problems))
     }
 

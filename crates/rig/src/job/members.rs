@@ -12,7 +12,7 @@ use tidewrack_harness::figures::percentile;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
 use super::check::Finding;
 use super::link::{self, Cue, Note, Step};
@@ -123,9 +123,13 @@ impl Members {
         let (mut ticks, mut were_silent) = (interval(Duration::from_secs(1)), BTreeSet::new());
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
-            ticks.tick().await;
+            // Pings that left together would wait for each other on the conductor's own link.
+            let (began, count) = (ticks.tick().await, self.job.places.len());
+            for at in 0..count {
+                sleep_until(began + Duration::from_millis(900).mul_f64(at as f64 / count as f64)).await;
+                self.lock()[at].cue(Cue::Ping(self.job.now()));
+            }
             let View { all, now, .. } = self.view();
-            all.iter().for_each(|member| member.cue(Cue::Ping(self.job.now())));
             let is_there = |at: &usize| all[*at].cues.is_some();
             let is_silent = |at: &usize| now.saturating_sub(all[*at].heard) > NOTED;
             let silent = BTreeSet::from_iter((0..all.len()).filter(is_there).filter(is_silent));

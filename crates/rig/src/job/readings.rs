@@ -139,16 +139,15 @@ impl Timeline {
         self.names().filter(move |series| fits(series)).map(|series| self.growth(series, window))
     }
 
-    /// The values that a gauge had in a window.
+    /// The values that a gauge had in a window. One that ends before it starts has none.
     pub fn values(&self, name: &str, window: &Range<u64>) -> impl Iterator<Item = f64> + use<'_> {
         let (changes, scale) = (self.changes(name), scale(name));
         let [first, end] =
             [window.start, window.end].map(|time| changes.partition_point(|it| self.times[it.0] <= time));
         let unset = (first == 0 && self.numbers.contains_key(name)).then_some(0);
-        unset
-            .into_iter()
-            .chain(changes[first.saturating_sub(1)..end].iter().map(|it| it.1))
-            .map(move |it| it as f64 / scale)
+        let within = changes.get(first.saturating_sub(1)..end).unwrap_or_default().iter().map(|it| it.1);
+        let count = if window.is_empty() { 0 } else { usize::MAX };
+        unset.into_iter().chain(within).take(count).map(move |it| it as f64 / scale)
     }
 }
 
@@ -163,5 +162,11 @@ fn a_counter_grows_evenly_between_readings_and_through_a_restart() {
     assert_eq!([0..11, 10..12, 12..14, 0..99].map(|seconds| growth("cpu_seconds", seconds)), [0.0, 0.25, 0.375, 1.625]);
     assert_eq!([growth("late", 0..99), growth("absent", 0..99)], [15.0, 0.0]);
     assert_eq!(Vec::from_iter(timeline.values("cpu_seconds", &(12 * second..14 * second))), [100.0, 100.5, 0.125]);
+    // Ingest that is behind has periods after its end.
+    let backward = Range { start: 15 * second, end: 10 * second };
+    assert_eq!(
+        (timeline.values("cpu_seconds", &backward).count(), timeline.growth("cpu_seconds", &backward)),
+        (0, 0.0)
+    );
     assert!(timeline.covers(&(10 * second..15 * second)) && !timeline.covers(&(10 * second..16 * second)));
 }

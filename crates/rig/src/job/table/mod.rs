@@ -102,7 +102,7 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
             if sending == window { cell(mb(period.bytes) / seconds(&window), 0) } else { String::new() },
             period.refusals,
             cell(view.bytes_read(&sending) / 1e9 / seconds(&sending), 2),
-            cell(weights.sum(), 0),
+            cell(weights.reduce(|sum, weight| sum + weight).unwrap_or(f64::NAN), 0),
             cells(status, 0),
             Vec::from_iter(bursts).join(", "),
         )
@@ -144,6 +144,9 @@ fn checks(view: &View, record: &Record, problems: &mut Vec<String>) -> Vec<Strin
     let whole = record.bursts.iter().flat_map(|burst| &burst.are_whole).filter(|&&is_whole| is_whole).count();
     let judged = samples.filter(|sample| sample.matches.is_some()).count();
     let mut lines = Vec::from_iter((answered > 0).then(|| {
+        if judged == 0 {
+            return format!("The {answered} answers have not been checked yet. That is done when the run ends.");
+        }
         format!(
             "Of {answered} answers, **{whole} were checked whole**, {} in part and {} not at all. Spans that were in flight left \
              a total open by {} at most.",
@@ -177,6 +180,12 @@ fn checks(view: &View, record: &Record, problems: &mut Vec<String>) -> Vec<Strin
     problems.extend(troubled.first().map(|(_, why)| format!("Sending failed on {names}. On the first, {why}.")));
     problems.extend((right.len() < lanes).then(|| format!("{} lanes are not accounted for.", lanes - right.len())));
     lines
+}
+
+/// What the checks have found. It needs no readings, so it can be logged before the page is made.
+pub fn verdict(view: &View, record: &Record) -> Vec<String> {
+    let mut problems = Vec::new();
+    [checks(view, record, &mut problems), problems].concat()
 }
 
 /// The whole page, and what keeps the run from counting.
