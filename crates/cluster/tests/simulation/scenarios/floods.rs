@@ -80,5 +80,7 @@ fn a_flood_of_pages_leaves_other_teams_within_twice_their_median() {
 
 #[test]
 fn a_flood_of_counts_leaves_other_teams_within_twice_their_median() {
-    assert_fair_beside(30, |_| Question { limit: 0, count: true, ..page_of(Words::Either("red", "blue")) });
+    // Equal counts would be done only once.
+    let words = |id| Words::Without("red", format!("id{id}").leak());
+    assert_fair_beside(30, |id| Question { limit: 0, count: true, ..page_of(words(id)) });
 }
