@@ -62,7 +62,10 @@ The new build had the profile `quick`, with assertions and without LTO, so its f
 | 20,001 spans, with a window of nine messages | 4,450; 4,440 | 34; 38 | 4,080; 4,340 |
 | 20,001 turns without a model | 1,780; 1,760 | 60; 68 | 1,700; 1,860 |
 
-Each cell has 0.4.0 first. On 2,127 real runs of six agents, both builds gave exactly the messages of each run's last call.
+Each cell has 0.4.0 first. To compare like with like, I built both versions of this folder alone, for release. The four traces then took 0.90, 3,610, 910 and 270 ms before, and 0.82, 2,590, 550 and 190 after.
+Runs differed by up to 70%, so that shows no more than that it is not dearer. The history that a call repeats is now hashed once, and not up to three times.
+
+On 2,127 real runs of six agents, both builds gave exactly the messages of each run's last call.
 
 The folder grew from 2,296 lines to 2,732, of which the new route and the new readings are about 200. I had expected it to shrink. Turns without a model's span still need rules of their own, and the docs promise them.
 
