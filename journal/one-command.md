@@ -47,8 +47,15 @@ The spans on top have another seed than the rig's. With the same seed, the large
 Each machine reads `/proc` and its node's whole `/metrics` on every second, without the buckets of histograms, and keeps only what has changed. That is under 300 bytes a second for a node, compressed.
 The table lists every series that moved, so a new metric needs no change here. The disk caches are kept out of the page cache, as before, and that is counted as watching.
 
+## On 131 machines
+
+It ran there at its first try, with [these results](full-size.md). From the roll to ready nodes took 24 s with the rig on the stores already, and 18 s for an empty cluster.
+The scan of 123 GB took 6.3 s, and that of 56 GB took 3.4 s. The final count of 923 lanes took 1.5 s, or 21 s when ingest was far behind. Watching took at most 0.01 of a node's cores.
+
 ## What was wrong at first
 
+- The first run with history lost its verdict. Ingest was so far behind that requests were acknowledged in periods after its end, and the table's code panicked on their windows, which ran backward. The verdict is now logged before the table is made.
+- The conductor pinged all machines at once, and measured 8-15 ms where the first run had found 2. The pings may have waited for each other, so they are now spread over the second.
 - The rate of ingest counted what was acknowledged after its end. A cluster that is behind holds 30,000 requests, which is five seconds of the rate.
 - The stores' latency and failures were measured during the final count, where that took 3-5 s of all machines. It is now done while the nodes warm.
 - On a starved machine, a line for each silent part buried the bursts' results in the log.
