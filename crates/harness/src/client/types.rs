@@ -1,6 +1,7 @@
 //! The API's requests and replies, written from its documentation.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -147,6 +148,13 @@ impl Search {
             count_by: ["service", "name", "status"].map(String::from).into(),
             ..self
         }
+    }
+
+    /// A search with the same answer, for a flood that repeats its searches. A node keeps a count's work for its retries,
+    /// so each count gets an end of its own, which is later than any span.
+    pub fn anew(&self) -> Search {
+        static LATE_END: AtomicU64 = AtomicU64::new(1 << 62);
+        Search { end: self.end.or_else(|| self.count.then(|| LATE_END.fetch_add(1, Relaxed))), ..self.clone() }
     }
 
     /// Only the number of matches.

@@ -24,6 +24,12 @@ fn wrong(message: impl ToString) -> Failure {
     Failure::Rejected { status: 200, message: message.to_string() }
 }
 
+/// Makes one attempt at a search whose request is ready. A count is made [anew](Search::anew).
+async fn search_at(client: &Client, node: usize, search: &Search, call: &Call) -> Result<Reply, Failure> {
+    let body = if search.count { serde_json::to_vec(&search.anew()).map_err(wrong)?.into() } else { call.body.clone() };
+    serde_json::from_slice(&client.call_at(node, &Call { body, ..call.clone() }).await?).map_err(wrong)
+}
+
 /// One kind of request.
 pub enum Load {
     /// Searches of spans that don't change meanwhile.
@@ -102,7 +108,7 @@ impl Searches {
 
     async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<Stats, Failure> {
         let (ask, call, first) = &self.0[number % self.0.len()];
-        let reply: Reply = serde_json::from_slice(&client.call_at(node, call).await?).map_err(wrong)?;
+        let reply = search_at(client, node, &ask.search, call).await?;
         let first = first.get_or_init(|| reply.clone());
         if reply.total != first.total || !reply.hits.iter().map(key_of).eq(first.hits.iter().map(key_of)) {
             return Err(wrong(format!("two answers to {:?} differ", ask.search.q)));
@@ -146,7 +152,7 @@ impl LiveSearches {
 
     async fn attempt(&self, client: &Client, node: usize, number: usize) -> Result<Stats, Failure> {
         let ((ask, call), sent) = (&self.asks[number % self.asks.len()], Instant::now());
-        let reply: Reply = serde_json::from_slice(&client.call_at(node, call).await?).map_err(wrong)?;
+        let reply = search_at(client, node, &ask.search, call).await?;
         let stats = reply.stats;
         if self.answered.fetch_add(1, Relaxed).is_multiple_of(Self::SAMPLE) {
             let tried = Tried { result: Ok(reply), attempts: 1, refusals: 0, first_refusal: None };

@@ -267,7 +267,7 @@ impl<'a> Machine<'a> {
         let mut tasks = Vec::new();
         for (number, ask) in asks.iter().cycle().take((rate * self.options.flood_seconds as f64) as usize).enumerate() {
             sleep_until((start + Duration::from_secs_f64(at as f64 + number as f64 / rate)).into()).await;
-            let (client, team, search) = (self.load.client.clone(), team.clone(), ask.search.clone());
+            let (client, team, search) = (self.load.client.clone(), team.clone(), ask.search.anew());
             tasks.push(tokio::spawn(async move {
                 match timeout(PATIENCE, client.search_at(client.next_node(), &team, &search)).await {
                     Ok(Ok(_)) => 0,
