@@ -4,6 +4,7 @@ import random
 import time
 
 from rig import also_speed, expect, expect_in_time, missed, now, only_speed, side_by_side, sleep_until, takes
+from rig.api import anew
 from rig.otlp import WORDS, prose, request, span
 
 TABLE = {"limit": 0, "aggregate": {"by": ["@user"], "measures": ["traces", "p99(@n)"]}}
@@ -25,9 +26,9 @@ def test_a_burst_of_tables_that_fits_the_cpu_is_answered_by_obeying_the_hints(ri
 
     def is_answered(n, due=0):
         sleep_until(due)
-        end = now() + 30
+        end, table = now() + 30, {**TABLE, "end": anew()}
         while now() < end:
-            reply = site.at(n % 6).search(key, **TABLE)
+            reply = site.at(n % 6).search(key, **table)
             if reply.ok:
                 assert reply.json["aggregate"]["groups"] == 5000, "a wrong answer"
                 return True

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from rig import also_speed, background, expect, expect_in_time, missed, now, sleep_until, takes, wait
+from rig.api import anew
 from rig.otlp import NOW, SECOND, prose, random_ids, random_words, span
 from rig.proxies import HOLD, StoreProxy
 
@@ -18,7 +19,7 @@ SLOW = 'REGEX("[a-m][a-z ]{40}[n-z]{14}[a-z ]{40}[a-m]")'
 def statuses(site, key, tries, **search):
     seen = []
     for _ in range(tries):
-        reply = site.search(key, **search)
+        reply = site.search(key, **search, end=anew())
         print(reply.status, f"after {reply.seconds:.1f} s")
         seen.append(reply.status)
         time.sleep(2)
@@ -78,7 +79,7 @@ def test_a_count_of_ten_seconds_is_not_refused_as_too_long(rig):
 
 
 def slow_count(site, key):
-    return site.search(key, 90, q=SLOW, count=True, limit=0)
+    return site.search(key, 90, q=SLOW, count=True, limit=0, end=anew())
 
 
 def grow_until_a_count_takes(site, key, seconds):
@@ -215,11 +216,11 @@ def test_the_waits_of_a_counts_steps_add_up(rig):
     work = alone.json["stats"]["cpu_ms"] / 1000
     if work < 2:
         missed(f"the count took only {work:.1f} s")
-    count = background(lambda: site.search(key, q=q, count=True, limit=0))
+    count = background(lambda: site.search(key, q=q, count=True, limit=0, end=anew()))
 
     def keep_busy(other):
         while not count.done():
-            site.search(other, q=SLOW, count=True, limit=0)
+            site.search(other, q=SLOW, count=True, limit=0, end=anew())
 
     for flood in [background(lambda other=other: keep_busy(other)) for other in others for _ in range(2)]:
         flood.result()

@@ -29,6 +29,8 @@ A model that wrote none of this read the change. It found that nothing judged la
 
 **A landing is not free of clocks.** Real nodes have deadlines, and tests give up on what never happens. A machine that stalls for seconds can still fail one.
 
+Equal counts are now done once. So the tests that repeat a count to make a load give each its own `end`, far in the future.
+
 ## Promise 6 in the simulation
 
 The 2x was judged only on real nodes. `scenarios/floods.rs` now has one team flood three nodes without caches, whose store takes 100 reads a second, while six others search.

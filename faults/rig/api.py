@@ -15,6 +15,11 @@ PATIENCE = 120
 """Seconds that a step of a setup may take on a busy machine."""
 
 
+def anew() -> str:
+    """An `end` that leaves no span out, and makes a count differ from all others, whose results it would take over."""
+    return str(2**62 + time.time_ns())
+
+
 class Api:
     """Takes its ports in turn."""
 

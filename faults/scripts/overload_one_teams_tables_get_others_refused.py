@@ -14,7 +14,7 @@ import time
 
 from rigs.base import WORDS, E, untested, verdict
 from rigs.many import flood
-from rigs.overload import TABLE, Site, big_team, burst, pct, quiet_teams, same, search, storm
+from rigs.overload import TABLE, Site, big_team, burst, pct, quiet_teams, search, storm
 
 with Site(3) as c:
     keys, loud = quiet_teams(c, 8), big_team(c)
@@ -28,11 +28,15 @@ with Site(3) as c:
         )
         return round(pct([o[1] for o in out], 50) * 1e3, 1), sum(o[2][0][0] != 200 for o in out), len(out)
 
+    def table(n):
+        """Equal tables would be made only once."""
+        return search(loud, end=str(2**62 + n), **TABLE)
+
     for _ in range(3):
         burst(c.ports, [(0, search(k, q=WORDS[j], count=True, limit=0)) for k in keys for j in range(30)])
         c.search(loud, **TABLE)
     before = look(4)
-    flood = None if E("CONTROL") else storm(c.ports, same(search(loud, **TABLE)), 18, 14, obey=True)
+    flood = None if E("CONTROL") else storm(c.ports, table, 18, 14, obey=True)
     time.sleep(4)
     during = look(8)
     seen = flood and flood()
