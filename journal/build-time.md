@@ -31,3 +31,22 @@ An `unsafe impl Send` for the node's parts would have cut the walk short too. It
 
 **What is left to try.** Each of 346 scenarios has its own copy of the simulation's stepper and of Tokio's `block_on`, about 4 MB of 39; a `dyn Future` there must keep the order in which a failed test is dropped.
 Splitting `cluster` into crates along its layers would let those front ends run side by side, and spare most of them after an edit.
+
+## The profile quick
+
+It is optimized and incremental, without LTO. These are single runs, on a machine with three or four times as many threads as cores, which may double the CPU time.
+
+| Edit | What was built | CPU, s |
+|---|---|---|
+| One message in `read/trace.rs`, and the same undone | `cluster`'s library | 335; 334 |
+| One scenario's file | The simulation | 1,400 |
+| Two lines of `engine`, and a rename in 67 files of `cluster` | `engine`, `cluster` and the simulation | 2,940 |
+| For comparison, nothing but other people's crates was kept | The same, with `mesh` and `index` | 3,550 |
+| For comparison, a cold build with the profile `dev` | All programs and tests | 9,100 |
+
+**Wrong guess.** An earlier trial had rebuilt `cluster`'s unit tests in 14 to 28 CPU-seconds after an edit, and we expected that of every target. The library and the simulation take far more, and the cause was not sought.
+The unit tests' program leaves out all that they don't call. Nearly every other edit is checked sooner by `cargo check`, or by one of those tests.
+
+**Would crates help?** This is on paper. The folders of `cluster` form nearly one chain, so few of their front ends could run side by side, and a cold build would gain little.
+An edit in `read` would spare the folders below it, which have half of the lines. But the layers above it, `tidewrack` and the simulation would still be built again, and the simulation alone costs four times the library.
+So crates would save a tenth of an edit's rebuild at most, and are not worth it yet. Try the simulation's `dyn Future` first, or part its scenarios into several programs.
