@@ -1,7 +1,11 @@
 //! Keeps blocks of fingerprints in memory, apart from the cache of pages, so that no flood of searches makes writes wait
 //! for the store.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,7 +21,6 @@ const BLOCK_COST: usize = 128;
 const FULL_BLOCK: usize = 4 << 10;
 
 pub struct Fingerprints {
-    pub budget: usize,
     /// By segment and offset.
     blocks: Mutex<Cache<(u128, u64), Bytes, ByCost>>,
     /// The segments of which a write had to wait for a full block, and whether all theirs are yet to be loaded.
@@ -41,7 +44,7 @@ pub fn cost(range: &Range<u64>) -> usize {
 impl Fingerprints {
     pub fn new(budget: usize, charge: Charge) -> Self {
         let blocks = Mutex::new(Cache::with_weighter(budget as u64, ByCost));
-        Self { budget, blocks, missed: Mutex::default(), charge }
+        Self { blocks, missed: Mutex::default(), charge }
     }
 
     pub fn get(&self, segment: u128, range: &Range<u64>) -> Option<Bytes> {
@@ -57,9 +60,11 @@ impl Fingerprints {
         self.missed.lock().get(&segment) == Some(&true)
     }
 
-    /// Notes that all of a segment's blocks are being loaded. That is done once, in case the caches can't keep them.
-    pub fn loading_whole(&self, segment: u128) {
-        self.missed.lock().entry(segment).and_modify(|wanted| *wanted = false);
+    /// The wanted segments that pass a test, whose blocks are now all to be loaded. That is done once, in case the caches can't keep them.
+    pub fn take_wanted(&self, test: impl Fn(u128) -> bool) -> BTreeSet<u128> {
+        let mut missed = self.missed.lock();
+        let among = missed.iter_mut().filter(|(id, _)| test(**id));
+        among.filter_map(|(&id, is_wanted)| std::mem::take(is_wanted).then_some(id)).collect()
     }
 
     /// Drops the blocks of all other segments.
@@ -123,9 +128,9 @@ mod tests {
         let (kept, range) = (Fingerprints::new(100_000, charge), 0..4_096);
         for segment in 0..1_000 {
             kept.blocks.lock().insert((segment, 0), vec![0; 4_096].into());
-            assert!(kept.get(0, &range).is_some() && kept.memory() <= kept.budget);
+            assert!(kept.get(0, &range).is_some() && kept.memory() <= 100_000);
         }
-        assert_eq!((0..1_000).filter_map(|segment| kept.get(segment, &range)).count(), kept.budget / cost(&range));
+        assert_eq!((0..1_000).filter_map(|segment| kept.get(segment, &range)).count(), 100_000 / cost(&range));
         kept.retain(|segment| segment == 0);
         assert_eq!(kept.memory(), cost(&range));
     }

@@ -3,13 +3,12 @@
 //! Only segments whose start times cover a span can hold it, and one block of fingerprints rules each of those out. So
 //! the store is read before an acknowledgment only for a true resend, or for a block that is in no cache. Start times that are
 //! scattered, as in a backfill, would meet one such block after another. So the first has its whole segment's loaded, into
-//! the disk cache too, which keeps what memory can't.
+//! the disk cache too, which keeps what memory can't. A new segment's are loaded before writes are checked against it, and no others are.
 
 mod deleted;
 mod fingerprints;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     ops::{Range, RangeInclusive},
     sync::Arc,
@@ -38,11 +37,6 @@ use crate::{
 
 /// Fingerprints get this part of the memory for tails, on top of it.
 const SHARE_OF_TAILS: usize = 6;
-/// A new segment's fingerprints are all loaded ahead of need. A team's older ones are up to this part of their memory.
-const SHARE_AHEAD: usize = 4;
-/// One refresh loads at most this many of segments that were known already. After a start that is all of them, and
-/// loading thousands at once would take the store's requests from the searches that also find the caches empty.
-const CATCH_UP: usize = 16;
 const READS_AT_ONCE: usize = 64;
 /// One read ahead has this many blocks at most.
 const BLOCKS_AHEAD: usize = 128;
@@ -59,12 +53,16 @@ const IDLE: Duration = Duration::from_secs(5 * 60);
 pub struct Checker {
     layout: u64,
     through: u64,
-    segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
+    segments: Segments,
     /// The same in order of time, which spares a write a look at each.
     outlines: Outlines,
     /// Of the same view.
     leaves: Arc<Vec<Leaf>>,
+    /// The segments that are not new to the node: those of its first checker of the team, or of its last load ahead.
+    met: Arc<Mutex<Segments>>,
 }
+
+type Segments = Arc<BTreeMap<u128, Arc<Sealed>>>;
 
 pub struct Checkers {
     cx: Arc<Context>,
@@ -97,6 +95,7 @@ impl Checkers {
             segments: view.segments.clone(),
             outlines: known.as_ref().map_or(&Outlines::default(), |known| &known.outlines).updated(view),
             leaves: view.leaves.clone(),
+            met: known.as_ref().map_or_else(|| Arc::new(Mutex::new(view.segments.clone())), |known| known.met.clone()),
         });
         let mut published = self.published.lock();
         let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
@@ -117,29 +116,18 @@ impl Checkers {
         Some(checker.clone())
     }
 
-    /// The blocks that the next writes are likely to need, unless they are in memory: those of segments that are new or
-    /// were missed, and those saved last.
-    fn missing(&self, segments: &BTreeMap<u128, Arc<Sealed>>, known: &Checker) -> Vec<(Object, Vec<Range<u64>>)> {
-        let mut newest: Vec<_> = segments.values().map(|sealed| &sealed.segment).collect();
-        newest.sort_by_key(|segment| Reverse(segment.last_saved));
-        let (mut room, mut old, mut missing) = ((self.fingerprints.budget / SHARE_AHEAD) as i64, 0, Vec::new());
-        for segment in newest {
-            let id = segment.object.id;
-            let whole = !known.segments.contains_key(&id) || self.fingerprints.is_wanted(id);
-            if whole {
-                self.fingerprints.loading_whole(id);
-            } else if room <= 0 {
-                continue;
-            }
-            let mut ranges: Vec<_> = segment.fingerprint_ranges().collect();
-            ranges.reverse();
-            ranges.retain(|range| {
-                room -= cost(range) as i64;
-                (whole || room > 0) && self.fingerprints.get(id, range).is_none()
-            });
-            old += usize::from(!whole && !ranges.is_empty());
-            if whole || old <= CATCH_UP {
-                missing.extend(ranges.chunks(BLOCKS_AHEAD).map(|ranges| (segment.object, ranges.to_vec())));
+    /// The blocks that the next writes are likely to need, unless they are in memory: those of segments that are new or were missed.
+    /// Each segment's are named once, so a node whose teams' fingerprints don't fit loads none again ahead of need.
+    fn missing(&self, segments: &Segments, known: &Checker) -> Vec<(Object, Vec<Range<u64>>)> {
+        let (missed, mut missing) = (self.fingerprints.take_wanted(|id| segments.contains_key(&id)), Vec::new());
+        let met = std::mem::replace(&mut *known.met.lock(), segments.clone());
+        let mut known = met.keys().peekable();
+        for (id, sealed) in segments.iter() {
+            while known.next_if(|other| *other < id).is_some() {}
+            if known.peek() != Some(&id) || missed.contains(id) {
+                let ranges = sealed.segment.fingerprint_ranges();
+                let ranges = Vec::from_iter(ranges.filter(|range| self.fingerprints.get(*id, range).is_none()));
+                missing.extend(ranges.chunks(BLOCKS_AHEAD).map(|ranges| (sealed.segment.object, ranges.to_vec())));
             }
         }
         missing

@@ -93,7 +93,6 @@ fn a_search_still_stops_early_and_skips_by_time() {
 #[test]
 fn a_backfill_waits_for_the_store_once_for_each_segment() {
     play(1, calm(), async |world| {
-        // The fingerprints of these spans are more than such a node loads ahead when it starts.
         world.machines().iter().for_each(|machine| machine.memory.set(48 << 20));
         let scattered = |ids: std::ops::Range<u64>| {
             Vec::from_iter(ids.map(|id| Version::new(1, id, EPOCH - id.wrapping_mul(0x9e37_79b9_7f4a_7c15) % YEAR)))

@@ -132,3 +132,18 @@ fn a_home_grows_with_its_team_and_new_searchers_serve_once_they_are_warm() {
         assert_eq!(searchers().await, 8);
     });
 }
+
+#[test]
+fn a_writer_loads_no_fingerprints_of_old_segments_that_its_writes_do_not_reach() {
+    play_with_caches(3, 0, async |world| {
+        world.seal_segments(0..100).await;
+        wait(30_000).await;
+        world.restart_all().await;
+        wait(10_000).await;
+        let write = async || {
+            world.save(TEAM, &[span(1_000)]).await;
+            wait(5_000).await;
+        };
+        assert_eq!(world.reads_during(write).await, 0);
+    });
+}
