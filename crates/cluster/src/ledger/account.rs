@@ -17,7 +17,7 @@ use tidewrack_spans::TraceId;
 use self::{bulk::Bulk, progress::LastResends, turns::Turns};
 pub use self::{progress::Progress, resends::Resends};
 use super::{
-    Change, Done, Part, Refusal, Settings, TeamId, Tick, Update, View,
+    Bounds, Change, Done, Part, Refusal, Settings, TeamId, Tick, Update, View,
     epoch::{self, Epoch},
     history::History,
     paged::Paged,
@@ -121,6 +121,9 @@ pub struct Account {
     /// What [`Self::dead_bytes`] has found since the segments last changed.
     #[serde(skip)]
     dead_bytes: OnceLock<u64>,
+    /// The same for [`Self::damaged_bounds`].
+    #[serde(skip)]
+    damaged_bounds: OnceLock<Arc<[Bounds]>>,
     /// Objects that the present command has replaced.
     #[serde(skip)]
     pub retired: Vec<u128>,
@@ -168,6 +171,7 @@ impl Account {
     pub fn change(&mut self, change: Change) {
         if let Change::Swap(swap) = &change {
             self.dead_bytes.take();
+            self.damaged_bounds.take();
             self.swaps.push((swap.clone(), swap.extent.and_then(|id| self.view.extents.get(&id).cloned())));
         }
         let version = self.view.version;
@@ -279,6 +283,12 @@ impl Account {
     /// What its segments' dead rows take in their records.
     pub fn dead_bytes(&self) -> u64 {
         *self.dead_bytes.get_or_init(|| self.view.segments.values().map(|it| it.segment.dead.stored() as u64).sum())
+    }
+
+    /// Those of its damaged segments.
+    pub(super) fn damaged_bounds(&self) -> &[Bounds] {
+        let damaged = || self.view.segments.values().filter(|sealed| sealed.damaged);
+        self.damaged_bounds.get_or_init(|| damaged().map(|sealed| sealed.bounds()).collect())
     }
 
     pub fn leap(&mut self, epoch: Epoch) {

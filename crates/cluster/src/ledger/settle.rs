@@ -69,11 +69,9 @@ impl Account {
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
         let mut is_doubtful = self.view.extents.having(|id| parts.iter().all(|part| part.extent != id));
         // And these may be given up with their segments.
-        let damaged = LazyCell::new(|| {
-            Vec::from_iter(self.view.segments.values().filter(|sealed| sealed.damaged).map(|sealed| sealed.bounds()))
-        });
-        let mut is_safe =
-            |start: u64, saved: u64| !is_doubtful(saved) && !damaged.iter().any(|it| it.covers(start, saved));
+        let mut is_safe = |start: u64, saved: u64| {
+            !is_doubtful(saved) && !self.damaged_bounds().iter().any(|it| it.covers(start, saved))
+        };
         // Until the replay after a loss is final, it may replace a copy. So a request leaves a copy and a receipt to show that it
         // came later. Until the repair is, a mark may hide a copy for nothing. And a date that was taken back may hide it again.
         let may_replay = self.view.found.values().any(|found| found.stage != Stage::Final);

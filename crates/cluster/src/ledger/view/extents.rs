@@ -4,7 +4,7 @@
 //! They are stored as one map.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::Index,
     sync::{Arc, OnceLock},
 };
@@ -12,6 +12,9 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Bounds, Content, Extent, VOID};
+
+/// Sorting an extent's batches takes about as long as so many looks through them.
+const SOUGHT_IN_PLACE: usize = 32;
 
 type Stored = BTreeMap<u64, Arc<Extent>>;
 type Bounded = BTreeMap<u64, (Arc<Extent>, Bounds)>;
@@ -96,18 +99,27 @@ impl Extents {
     }
 
     /// Tells whether one of the extents that `count` has a batch with a sequence number. It reads only those that may.
+    ///
+    /// Every voter asks this for each commit that is sent again, and a fast team has a hundred thousand unsealed batches. So
+    /// the first numbers are sought in place, and the batches are sorted only for one who asks about many.
     pub fn having(&self, count: impl Fn(u64) -> bool) -> impl FnMut(u64) -> bool {
-        let (first, mut read, mut found) = (self.totals().first_saved, BTreeSet::new(), BTreeMap::new());
+        let (first, mut sorted, mut known) = (self.totals().first_saved, BTreeMap::new(), BTreeMap::new());
         move |saved| {
-            if saved >= first && !found.contains_key(&saved) {
-                found.insert(saved, false);
-                for (&id, extent, Bounds { saved: (first, last), .. }) in self.bounded() {
-                    if (first..=last).contains(&saved) && count(id) && read.insert(id) {
-                        found.extend(extent.sequences().map(|saved| (saved, true)));
-                    }
+            let are_many = known.len() >= SOUGHT_IN_PLACE;
+            let has = |(&id, extent, _): (&u64, &Arc<Extent>, _)| {
+                if !are_many {
+                    return extent.saved.contains(&saved);
                 }
-            }
-            found.get(&saved) == Some(&true)
+                let sort = || {
+                    let mut sequences = Vec::from_iter(extent.sequences());
+                    sequences.sort();
+                    sequences
+                };
+                sorted.entry(id).or_insert_with(sort).binary_search(&saved).is_ok()
+            };
+            let may_have =
+                |&(&id, _, Bounds { saved: (first, last), .. }): &_| (first..=last).contains(&saved) && count(id);
+            saved >= first && *known.entry(saved).or_insert_with(|| self.bounded().filter(may_have).any(has))
         }
     }
 
@@ -179,6 +191,8 @@ impl From<Extents> for Stored {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
     use crate::members::mix;
 
