@@ -39,6 +39,7 @@ mod work;
 
 pub use account::{Past, Reused, Stats};
 pub use budget::Permit;
+pub use cache::room_taken;
 pub use cause::Cause;
 pub use deadline::{LAST_TURN, LONGEST_READ, Late};
 pub use demand::{Demand, Meter, Meters};

@@ -8,7 +8,7 @@ mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use tidewrack_engine::PAGE;
+use tidewrack_engine::room_taken;
 use tidewrack_index::Object;
 
 use super::list::{Entry, Tenure, Wanted};
@@ -56,9 +56,7 @@ struct Part {
 
 impl Part {
     fn new(kind: Kind, ranges: Vec<Range<u64>>) -> Self {
-        let pages = |range: &Range<u64>| range.end.div_ceil(PAGE as u64).saturating_sub(range.start / PAGE as u64);
-        let bytes = ranges.iter().map(pages).sum::<u64>() * PAGE as u64;
-        Self { kind, ranges: Some(ranges), bytes, state: State::Cut }
+        Self { kind, bytes: room_taken(&ranges), ranges: Some(ranges), state: State::Cut }
     }
 
     fn of(wanted: &Wanted) -> Vec<Self> {

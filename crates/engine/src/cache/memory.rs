@@ -75,24 +75,21 @@ struct Shard {
     queues: [Queue; 3],
 }
 
-/// How many pages a shard may have, and how many of those may be planned ones while others need room.
-#[derive(Clone, Copy)]
-struct Room {
-    pages: usize,
-    planned: usize,
-}
-
 fn is_planned(plan: &Plan, (id, page): Key) -> bool {
     plan.has(id, page..page + 1)
 }
 
 impl Shard {
-    /// Takes out one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page
-    /// while a hog has others in the same queue, so it ends.
-    fn evict(&mut self, plan: &Plan, room: Room, team: Option<u32>, now: Instant) -> Option<Bytes> {
-        while !self.entries.is_empty() {
+    fn unplanned(&self) -> usize {
+        self.entries.len() - self.queues[PLANNED].len
+    }
+
+    /// Takes out one page, of the plan or not, to make room for `team` if there is one. Each pass uses up a chance, or passes over a
+    /// page while a hog has others in the same queue, so it ends.
+    fn evict(&mut self, plan: &Plan, of_plan: bool, team: Option<u32>, now: Instant) -> Option<Bytes> {
+        loop {
             let from = match self.queues.each_ref().map(|queue| queue.len) {
-                [probation, protected, planned] if planned > room.planned || probation + protected == 0 => PLANNED,
+                _ if of_plan => PLANNED,
                 [probation, protected, _] if 3 * probation >= protected => PROBATION,
                 _ => PROTECTED,
             };
@@ -116,7 +113,15 @@ impl Shard {
                 return self.entries.remove(&key).map(|entry| entry.payload);
             }
         }
-        None
+    }
+
+    /// Takes out pages that are not planned until at most so many are left, and returns the last.
+    fn trim(&mut self, plan: &Plan, most: usize, team: Option<u32>, now: Instant) -> Option<Bytes> {
+        let mut last = None;
+        while self.unplanned() > most {
+            last = self.evict(plan, false, team, now);
+        }
+        last
     }
 
     /// Makes the pages of these objects that are no longer planned the next to go.
@@ -152,6 +157,7 @@ pub(crate) struct MemoryCache {
     /// What the budgets of memory have granted.
     reserved: AtomicUsize,
     pages: AtomicUsize,
+    planned_pages: AtomicUsize,
     plan: Arc<Plan>,
     /// The ranges in one piece that are not planned, and those that are.
     wholes: Mutex<[Wholes; 2]>,
@@ -168,6 +174,7 @@ impl MemoryCache {
             most,
             reserved: AtomicUsize::new(0),
             pages: AtomicUsize::new(0),
+            planned_pages: AtomicUsize::new(0),
             wholes: Mutex::default(),
             whole_bytes: Default::default(),
             plan,
@@ -178,7 +185,7 @@ impl MemoryCache {
         self.most.min(self.own + self.lendable.saturating_sub(self.reserved.load(Relaxed)))
     }
 
-    /// It counts on half of what it may borrow, and leaves room for shards that get more than their share.
+    /// It counts on half of what it may borrow, and on what pages take beside their bytes.
     pub fn room_for_plan(&self) -> u64 {
         self.most.min(self.own + self.lendable / 2) as u64 / 8 * 5
     }
@@ -191,10 +198,15 @@ impl MemoryCache {
         self.whole_bytes.each_ref().map(|bytes| bytes.load(Relaxed))
     }
 
-    fn shard_room(&self) -> Room {
-        let (capacity, [others, planned]) = (self.capacity(), self.whole_bytes());
-        let pages = |bytes: usize| bytes.saturating_sub(planned) / PAGE_COST / SHARDS;
-        Room { pages: pages(capacity.saturating_sub(others)), planned: pages(capacity / 4 * 3) }
+    /// How many planned pages it may have while others need room.
+    fn planned_room(&self) -> usize {
+        (self.capacity() / 4 * 3).saturating_sub(self.whole_bytes()[1]) / PAGE_COST
+    }
+
+    /// How many other pages each shard may have.
+    fn shard_room(&self) -> usize {
+        let pages = self.capacity().saturating_sub(self.whole_bytes().iter().sum()) / PAGE_COST;
+        pages.saturating_sub(self.planned_pages.load(Relaxed)) / SHARDS
     }
 
     /// For ranges in one piece that are not planned, and for those that are.
@@ -248,7 +260,7 @@ impl MemoryCache {
         });
         self.trim_wholes();
         if !shrunk.is_empty() {
-            self.shards.iter().for_each(|shard| shard.lock().release(&self.plan, shrunk));
+            self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.release(&self.plan, shrunk)));
         }
     }
 
@@ -259,9 +271,10 @@ impl MemoryCache {
 
     fn change(&self, shard: &Mutex<Shard>, change: impl FnOnce(&mut Shard)) {
         let mut shard = shard.lock();
-        let before = shard.entries.len();
+        let (pages, planned) = (shard.entries.len(), shard.queues[PLANNED].len);
         change(&mut shard);
-        self.pages.fetch_add(shard.entries.len().wrapping_sub(before), Relaxed);
+        self.pages.fetch_add(shard.entries.len().wrapping_sub(pages), Relaxed);
+        self.planned_pages.fetch_add(shard.queues[PLANNED].len.wrapping_sub(planned), Relaxed);
     }
 
     /// Shows the page to `read`, if it is here.
@@ -278,22 +291,26 @@ impl MemoryCache {
     }
 
     pub fn insert(&self, key: Key, payload: &[u8], team: u32, reuse: Reuse, now: Instant) {
-        let room = self.shard_room();
         let (queue, chances) = match reuse {
-            _ if room.pages == 0 => return,
             Reuse::Never => return,
             Reuse::Whole | Reuse::Always => (PROTECTED, 2),
             Reuse::Ahead | Reuse::Maybe => (PROBATION, 0),
         };
         let queue = if is_planned(&self.plan, key) { PLANNED } else { queue };
+        let room = self.shard_room();
+        let replaces_planned = queue == PLANNED && self.planned_pages.load(Relaxed) >= self.planned_room();
+        // A plan that is on disk may be larger than memory, and its worthiest pages came first.
+        if (replaces_planned && reuse == Reuse::Ahead) || (queue != PLANNED && room == 0) {
+            return;
+        }
         self.change(self.shard(&key), |shard| {
-            // A plan that is on disk may be larger than memory, and its worthiest pages came first.
-            if shard.entries.contains_key(&key) || (reuse == Reuse::Ahead && shard.queues[PLANNED].len >= room.planned)
-            {
+            if shard.entries.contains_key(&key) {
                 return;
             }
-            let evicted =
-                (room.pages..=shard.entries.len()).fold(None, |_, _| shard.evict(&self.plan, room, Some(team), now));
+            let evicted = match replaces_planned {
+                true => shard.evict(&self.plan, true, Some(team), now),
+                false => shard.trim(&self.plan, room - usize::from(queue != PLANNED), Some(team), now),
+            };
             let payload =
                 match evicted.filter(|buffer| buffer.len() == payload.len()).and_then(|it| it.try_into_mut().ok()) {
                     Some(mut buffer) => {
@@ -305,6 +322,7 @@ impl MemoryCache {
             shard.queues[queue].add(key, team);
             shard.entries.insert(key, Entry { payload, team, queue, chances, used: now });
         });
+        self.shrink();
     }
 
     /// The objects that have a page here.
@@ -331,10 +349,12 @@ impl MemoryCache {
             return;
         }
         self.trim_wholes();
-        let (room, now) = (self.shard_room(), Instant::now());
-        let evict = |shard: &mut Shard| _ = shard.evict(&self.plan, room, None, now);
+        let (now, is_over) = (Instant::now(), || self.planned_pages.load(Relaxed) > self.planned_room());
+        for shard in self.shards.iter().cycle().take_while(|_| is_over()) {
+            self.change(shard, |shard| _ = shard.evict(&self.plan, true, None, now));
+        }
         for shard in &self.shards {
-            self.change(shard, |shard| (room.pages..shard.entries.len()).for_each(|_| evict(shard)));
+            self.change(shard, |shard| _ = shard.trim(&self.plan, self.shard_room(), None, now));
         }
     }
 

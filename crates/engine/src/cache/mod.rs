@@ -13,6 +13,7 @@ use std::time::Duration;
 pub(crate) use disk::DiskCache;
 pub(crate) use memory::MemoryCache;
 pub(crate) use plan::Plan;
+pub use plan::room_taken;
 
 /// A team with more than one part in this many of a cache makes room from its own pages or those of other such teams.
 const HOG_SHARE: usize = 4;

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range};
 
 use parking_lot::RwLock;
 
-use crate::{Map, page::pages_of};
+use crate::{Map, PAGE, page::pages_of};
 
 #[derive(Default)]
 pub(crate) struct Plan(RwLock<Objects>);
@@ -15,8 +15,9 @@ struct Objects {
     bytes: u64,
 }
 
-fn bytes(ranges: &[Range<u64>]) -> u64 {
-    ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum()
+/// The room that some ranges take, which is whole pages.
+pub fn room_taken(ranges: &[Range<u64>]) -> u64 {
+    ranges.iter().map(pages_of).map(|pages| pages.end.saturating_sub(pages.start) * PAGE as u64).sum()
 }
 
 impl Plan {
@@ -25,7 +26,7 @@ impl Plan {
         let (mut objects, mut shrunk) = (self.0.write(), BTreeSet::new());
         for (id, ranges) in changes {
             let before = objects.ranges.remove(&id).unwrap_or_default();
-            objects.bytes = objects.bytes + bytes(&ranges) - bytes(&before);
+            objects.bytes = objects.bytes + room_taken(&ranges) - room_taken(&before);
             shrunk.extend(before.iter().any(|range| !ranges.contains(range)).then_some(id));
             objects.ranges.extend((!ranges.is_empty()).then_some((id, ranges)));
         }

@@ -15,7 +15,7 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use tokio::sync::Semaphore;
 
 use super::{Reader, Reuse};
-use crate::{StoreError, account::Account};
+use crate::{StoreError, account::Account, room_taken};
 
 /// So many bytes are read at once, in steps of up to so many. That bounds the slots and the memory that prefetch takes.
 const BYTES: u64 = 4 << 20;
@@ -91,7 +91,7 @@ impl Collector for PlanMetrics {
         for (name, about, bytes) in [
             ("tables_room_bytes", "What the caches can set aside for planned tables.", reader.room_for_plan()),
             ("tables_planned_bytes", "The tables that this node has set room aside for.", reader.plan.bytes()),
-            ("tables_held_bytes", "Those of them that are cached.", held.map(|(_, it)| it.end - it.start).sum()),
+            ("tables_held_bytes", "Those of them that are cached.", held.map(|(_, it)| room_taken(&[it])).sum()),
         ] {
             encoder.encode_descriptor(name, about, None, MetricType::Gauge)?.encode_gauge(&(bytes as i64))?;
         }

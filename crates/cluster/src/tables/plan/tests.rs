@@ -2,7 +2,7 @@ use tidewrack_index::Essentials;
 
 use super::*;
 
-const PAGE: u64 = super::PAGE as u64;
+const PAGE: u64 = tidewrack_engine::PAGE as u64;
 
 /// It has an opening of one page, and up to four of tables, which turn out to be three.
 fn segment(newest: u64) -> Entry {

@@ -7,6 +7,9 @@ use parking_lot::Mutex;
 use super::*;
 use crate::{bucket::Verb, scenarios::placement::play_placed};
 
+/// A cache that has room for the tables of about 150 segments.
+const SMALL: usize = 2 << 20;
+
 fn give_cache(machine: &Machine, bytes: usize) {
     machine.caches.set(Some(true));
     machine.cache_bytes.set(Some(bytes));
@@ -44,12 +47,41 @@ impl World {
         self.until("a search is answered", ask).await;
     }
 
+    fn assert_plans_are_held(&self) {
+        for machine in self.machines() {
+            let [room, planned, held] =
+                ["room", "planned", "held"].map(|it| machine.metric(&format!("tables_{it}_bytes")));
+            assert!(held == planned && planned <= room, "{}: {held} of {planned} in {room}", machine.addr);
+        }
+    }
+
     async fn while_starved(&self, victim: &Machine, meanwhile: impl AsyncFnOnce()) {
         self.sim.starve(&victim.addr, 40);
         self.until("it has no weight", async || (victim.metric("weight") == 0).then_some(())).await;
         meanwhile().await;
         self.sim.starve(&victim.addr, 1);
     }
+}
+
+#[test]
+fn nothing_is_fetched_while_weights_change_or_a_node_is_away_for_a_minute() {
+    play_with_caches(8, usize::MAX, async |world| {
+        world.seal_segments(0..300).await;
+        wait(30_000).await;
+        let machines = world.machines();
+        let changes = async || {
+            for victim in &machines[2..6] {
+                world.while_starved(victim, async || wait(10_000).await).await;
+                world.until("it has weight again", async || (victim.metric("weight") > 0).then_some(())).await;
+            }
+            world.isolate(&machines[7]);
+            wait(60_000).await;
+            world.sim.heal();
+            wait(70_000).await;
+        };
+        assert_eq!(world.reads_during(changes).await, 0);
+        world.assert_plans_are_held();
+    });
 }
 
 #[test]
@@ -66,6 +98,40 @@ fn a_slow_nodes_searches_go_to_others_without_warming_them() {
         let reads = world.reads_during(async || world.while_starved(&machines[4], search).await).await;
         assert!(reads < 40, "{reads} reads, where the slow node has a hundred segments");
         assert!(fetched > 0 && world.total("tables_fetched_bytes") == fetched);
+    });
+}
+
+#[test]
+fn a_plan_that_does_not_fit_is_fetched_once_and_searches_push_nothing_out() {
+    play_with_caches(3, SMALL, async |world| {
+        world.seal_segments(0..900).await;
+        wait(30_000).await;
+        let fetched = world.total("tables_fetched_bytes");
+        for machine in world.machines() {
+            assert!(machine.metric("tables_listed_bytes") > machine.metric("tables_room_bytes"));
+            world.search_newest(2_000, &machine).await;
+        }
+        assert_eq!(world.reads_during(async || wait(200_000).await).await, 0);
+        assert!(fetched > 0 && world.total("tables_fetched_bytes") == fetched);
+        world.assert_plans_are_held();
+    });
+}
+
+#[test]
+fn a_former_owners_room_goes_to_what_it_still_owns() {
+    play_with_caches(3, SMALL, async |world| {
+        world.seal_segments(0..600).await;
+        wait(30_000).await;
+        let is_cut =
+            |machine: &Rc<Machine>| machine.metric("tables_listed_bytes") > machine.metric("tables_room_bytes");
+        assert!(world.machines().iter().all(is_cut));
+        (0..3).for_each(|_| give_cache(&world.add_machine(), SMALL));
+        world.start_all().await;
+        wait(40_000).await;
+        assert!(!world.machines().iter().any(is_cut));
+        world.assert_plans_are_held();
+        let reads = world.reads_during(async || world.search_newest(2_000, &world.any()).await).await;
+        assert_eq!(reads, 0, "such small segments are all in their openings");
     });
 }
 
