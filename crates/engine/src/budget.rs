@@ -330,10 +330,10 @@ impl Budget {
         budget
     }
 
-    /// A budget in which a team's long requests take turns evenly.
-    pub fn even(size: Size) -> Arc<Self> {
+    /// A budget in which every request gets on, however many of its team's go first.
+    pub fn going_round(size: Size) -> Arc<Self> {
         let budget = Self::new(size);
-        budget.state.lock().queue.is_even = true;
+        budget.state.lock().queue.goes_round = true;
         budget
     }
 

@@ -8,7 +8,7 @@
 //! Within a team the request that has had least goes first. Service is compared in coarse levels, oldest first within a
 //! level: requests then finish one after another instead of all together at the end, and one that gives up has wasted
 //! little. Every few turns go to the oldest request, whatever it has had. Where waits have no limit,
-//! long requests can take turns evenly instead, so that each gets on.
+//! those turns can go round all requests instead, so that each gets on.
 //!
 //! Writes wait for seals, and nothing waits for a merge. So a team's seals queue as a team of their own, which pays little.
 
@@ -70,8 +70,6 @@ impl From<Class> for Tier {
     }
 }
 
-/// From this level of service on, a request is long.
-const LONG: u8 = 2;
 /// One turn in this many goes to a team's oldest request.
 const OLDEST_EVERY: u32 = 4;
 /// A team's seals get this many times the service of any team's other upkeep.
@@ -142,18 +140,16 @@ impl<T> Team<T> {
         self.items.range((work, 0)..=(work, u64::MAX)).next()
     }
 
-    /// The request that has had least, if the next turn is for that.
-    fn shortest(&self, is_even: bool) -> Option<u64> {
-        let &(level, work) = self.ranking.first()?;
-        (self.turns % OLDEST_EVERY != OLDEST_EVERY - 1 && (!is_even || level < LONG)).then_some(work)
+    fn is_turn_of_least_served(&self) -> bool {
+        self.turns % OLDEST_EVERY != OLDEST_EVERY - 1
     }
 
-    fn head(&self, is_even: bool) -> Option<(&(u64, u64), &T)> {
-        match self.shortest(is_even) {
-            Some(work) => self.first_of(work),
-            None if is_even => self.items.range((self.last + 1, 0)..).next().or(self.items.first_key_value()),
-            None => self.items.first_key_value(),
+    fn head(&self, goes_round: bool) -> Option<(&(u64, u64), &T)> {
+        if self.is_turn_of_least_served() {
+            return self.first_of(self.ranking.first()?.1);
         }
+        let next = goes_round.then(|| self.items.range((self.last + 1, 0)..).next());
+        next.flatten().or(self.items.first_key_value())
     }
 }
 
@@ -197,8 +193,8 @@ pub(crate) struct FairQueue<T> {
     /// By class.
     served: [u128; 3],
     lead: Lead,
-    /// Whether a team's long requests take turns evenly.
-    pub is_even: bool,
+    /// Whether the turns of a team's oldest request go round all its requests instead.
+    pub goes_round: bool,
     clock: u128,
     /// How far behind the busy ones a newcomer starts.
     credit: u128,
@@ -219,7 +215,7 @@ impl<T> FairQueue<T> {
             lanes: Tier::ALL.map(lane),
             served: [0; 3],
             lead: Lead::new(credit),
-            is_even: false,
+            goes_round: false,
             clock: credit,
             credit,
             next: 0,
@@ -295,7 +291,7 @@ impl<T> FairQueue<T> {
     pub fn heads_in(&self, tier: Tier) -> impl Iterator<Item = (Ticket, &T)> {
         let lane = &self.lanes[tier as usize];
         lane.waiting.iter().filter_map(move |&(_, team)| {
-            let (&(work, number), item) = lane.teams.get(&team)?.head(self.is_even)?;
+            let (&(work, number), item) = lane.teams.get(&team)?.head(self.goes_round)?;
             Some((Ticket { tier, team, work, number }, item))
         })
     }
@@ -324,7 +320,7 @@ impl<T> FairQueue<T> {
         let lane = &mut self.lanes[ticket.tier as usize];
         lane.clock = lane.clock.max(lane.waiting.first()?.0);
         let team = lane.teams.get_mut(&ticket.team)?;
-        if team.shortest(self.is_even).is_none() {
+        if !team.is_turn_of_least_served() {
             team.last = ticket.work;
         }
         team.turns = team.turns.wrapping_add(1);

@@ -367,10 +367,10 @@ impl Flights {
         };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
-        let (start, sent) = (Instant::now(), self.link.send(cause.is_background()));
+        let (start, sent) = (Instant::now(), self.link.send(cause));
         let reply = timeout(patience, self.store.get(run.id, run.stored(), cause, is_copy)).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
-        let took = self.link.landed(sent, stored.len());
+        let took = self.link.landed(sent, stored.len(), self.store.throttle.is_on());
         self.hedging.lock().observe(stored.len(), took);
         account.record(|stats| stats.store_bytes += stored.len() as u64);
         account.attain(Duration::from_nanos(stored.len() as u64));

@@ -14,7 +14,7 @@ use futures::{
     stream,
 };
 use parking_lot::Mutex;
-use tidewrack_engine::{Cause, Class, Engine, Limits, PAGE, Past, Reuse, Store, StoreError, Work};
+use tidewrack_engine::{Cause, Class, Engine, Limits, PAGE, Past, Reuse, Stats, Store, StoreError, Work};
 use tokio::{
     task::JoinSet,
     time::{Instant, sleep},
@@ -43,6 +43,8 @@ const fn ms(millis: u64) -> Duration {
 #[derive(Debug)]
 struct Way {
     bytes_a_second: f64,
+    /// The same of one connection.
+    connection: f64,
     /// Reads beyond so many a second are refused.
     reads_a_second: f64,
     slower_by: Duration,
@@ -64,7 +66,7 @@ impl Judge for OnWay {
         let (way, now) = (&mut *self.0.lock(), Instant::now());
         way.requests += 1;
         let luck = xxh3_64(&way.requests.to_le_bytes());
-        let latency = ms(30 + luck % 70) + way.slower_by;
+        let latency = ms(30 + luck % 70) + way.slower_by + Duration::from_secs_f64(bytes as f64 / way.connection);
         if way.next_read > now + ms(100) || (luck >> 32).is_multiple_of(200) {
             return Fate::SlowDown(latency);
         }
@@ -94,6 +96,7 @@ impl Cluster {
         let (bytes_a_second, now) = (megabytes_a_second * 1e6, Instant::now());
         let way = Way {
             bytes_a_second,
+            connection: f64::INFINITY,
             reads_a_second: 1e9,
             slower_by: ms(0),
             free: now,
@@ -234,6 +237,49 @@ async fn scans_that_the_link_holds_back_all_make_progress_and_are_finished() {
     let began = Instant::now();
     let outcomes = join_all((0..14).map(|_| cluster.scan(0, OWN, (200, 50)))).await;
     assert_eq!(outcomes, [Some(()); 14], "after {:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_count_passes_its_teams_long_ones_on_the_link() {
+    let (cluster, cpu) = (Cluster::new(1, 10.0).await, Stats { cpu: ms(20), ..Stats::default() });
+    let _scans = cluster.scans(&[OWN; 8]);
+    sleep(ms(30_000)).await;
+    let (began, count) = (Instant::now(), cluster.nodes[0].admit_scan(OWN).await.unwrap());
+    count.charge_remote(cpu);
+    try_join_all((0..30).map(|_| cluster.read(&count, RUN))).await.unwrap();
+    assert!(began.elapsed() < ms(600), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_reads_on_slow_connections_are_not_taken_for_a_queue() {
+    for (slower_by, pages) in [(0, 60), (30, 0)] {
+        let cluster = Cluster::new(1, 100.0).await;
+        cluster.pages(100).await;
+        let way = &cluster.way;
+        (way.lock().connection, way.lock().slower_by) = (15e6, ms(slower_by));
+        let scan = cluster.nodes[0].admit_scan(OWN).await.unwrap();
+        let reads = stream::iter(0..800).map(|_| cluster.read(&scan, 80)).buffer_unordered(90).try_collect::<()>();
+        let began = Instant::now();
+        let (took, _) = tokio::join!(reads.map(|read| read.map(|()| began.elapsed())), cluster.pages(pages));
+        println!("{took:?}");
+        assert!(took.as_ref().unwrap() < &ms(9_000), "{took:?} for 5.2 s of the link, at {slower_by} ms more");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_pages_made_is_not_taken_for_usual() {
+    let cluster = Cluster::new(1, 20.0).await;
+    let (alone, mut scans) = (cluster.pages(40).await, JoinSet::new());
+    let crowd = join_all((0..2_000).map(async |number| {
+        sleep(ms(3) * number).await;
+        let page = cluster.nodes[0].admit(10 + number % 20, Class::Search).await.ok()?;
+        try_join_all((0..4).map(|_| cluster.read(&page, 4))).await.ok()
+    }));
+    let begin = sleep(ms(3_000)).map(|()| scans = cluster.scans(&[2]));
+    assert!(tokio::join!(crowd, begin).0.contains(&None), "it was no overload");
+    let after = cluster.pages(60).await;
+    println!("{:?}", after[30]);
+    assert!(after[30] < alone[20] + ms(150), "pages then took {:?}", after[30]);
 }
 
 #[tokio::test(start_paused = true)]

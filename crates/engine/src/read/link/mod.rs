@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use self::window::{Landing, Window};
 use super::STALLED;
 use crate::{
-    Wait,
+    Cause, Wait,
     account::{Account, Phase},
     budget::{Budget, Permit, Size, Usage},
     pool::Pool,
@@ -60,7 +60,11 @@ impl Link {
     pub fn new(cores: usize, pool: Option<Arc<Pool>>) -> Self {
         let window = Window::new(cores, Instant::now());
         let size = window.size();
-        Self { room: Budget::even(sized(size)), pool, state: Mutex::new(State { window, size, let_go: [None; 2] }) }
+        Self {
+            room: Budget::going_round(sized(size)),
+            pool,
+            state: Mutex::new(State { window, size, let_go: [None; 2] }),
+        }
     }
 
     /// Waits for room for a background read. That counts as waiting for the store and not for a turn, so it narrows no door.
@@ -79,19 +83,20 @@ impl Link {
     }
 
     /// Notes a request of any kind.
-    pub(super) fn send(&self, is_background: bool) -> Sent {
-        if !is_background {
+    pub(super) fn send(&self, cause: Cause) -> Sent {
+        if cause == Cause::Page {
             self.change(Window::make_way);
         }
-        Sent { at: Instant::now(), is_background, beside: self.room.usage().used }
+        Sent { at: Instant::now(), is_background: cause.is_background(), beside: self.room.usage().used }
     }
 
-    /// Learns from a request that has brought so many bytes, and returns how long it took.
-    pub(super) fn landed(&self, Sent { at, is_background, beside }: Sent, bytes: usize) -> Duration {
+    /// Learns from a request that has brought so many bytes, and returns how long it took. While the store `is_limiting`
+    /// reads, or the way to it is, they queue for other reasons than background reads.
+    pub(super) fn landed(&self, Sent { at, is_background, beside }: Sent, bytes: usize, is_limiting: bool) -> Duration {
         let (took, cost) = (at.elapsed(), if is_background { bytes + REQUEST_BYTES } else { 0 });
         let is_full = is_background && self.room.usage().waiting > 0;
         let is_cpu_short = is_background && self.pool.iter().any(|pool| pool.is_short());
-        let landing = Landing { took, bytes, cost, beside, is_full, is_cpu_short };
+        let landing = Landing { took, bytes, cost, beside, is_full, is_cpu_short, is_limiting };
         self.change(|window, now| window.landed(landing, now));
         took
     }
@@ -101,7 +106,7 @@ impl Link {
         self.state.lock().is_holding_back()
     }
 
-    /// Whether that goes for the reads of another request than this one, or it has lately made way for others.
+    /// Whether that goes for the reads of another request than this one, or it has lately made way for pages.
     pub fn is_shared(&self, account: &Account) -> bool {
         let (state, own) = (self.state.lock(), account.request.name);
         let is_other = |&(at, request): &(Instant, u32)| request != own && at.elapsed() < STALLED;

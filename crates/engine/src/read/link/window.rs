@@ -18,18 +18,23 @@ const START: (f64, f64) = (MIB, 4.0 * MIB);
 const LEAST: f64 = MIB / 2.0;
 /// The share of late reads is a moving mean over so many. Without a queue it is about the second figure.
 const LATE_SHARE: (f64, f64) = (16.0, 0.2);
+/// Where few reads fill the window, the mean is over no more than so many rounds.
+const LATE_ROUNDS: f64 = 4.0;
 /// Below the first share it grows, and the second proves a queue.
 const BALANCE: f64 = 0.4;
 const QUEUING: f64 = 0.55;
 /// A round of reads changes it by this part of the share's distance from the balance. It also adds so many bytes, so
 /// that nodes which share a link come to have equal windows.
 const GAIN: (f64, f64) = (0.7, MIB / 16.0);
-/// A round multiplies it by so much while it is under the size that last made a queue: beside other reads, and alone.
+/// A round multiplies it by so much while it is under the size that last made a queue: beside pages, and alone.
 /// A queue shows a round late, so the first is overshot by as much.
 const RAMP: (f64, f64) = (2.0, 3.0);
 /// That size is forgotten once the window has been so many times larger without a queue.
 const OUTGROWN: f64 = 2.0;
-/// Another read is taken to have followers for this long. A window that has not been full for as long is out of date.
+/// While no page reads, a read is late only after so many times as long. A scan ends with its slowest node, so one whose
+/// usual time is a little off must not stay at the least.
+const PATIENCE_ALONE: f64 = 1.5;
+/// A page's read is taken to have followers for this long. A window that has not been full for as long is out of date.
 const RECENT: Duration = Duration::from_secs(1);
 /// One that is out of date loses half in this time.
 const HALF_LIFE: Duration = Duration::from_secs(2);
@@ -45,6 +50,8 @@ pub(super) struct Landing {
     pub is_full: bool,
     /// Whether pages and writes wait for the CPU. Taking bytes in costs some that no team's turn covers, also outside the process.
     pub is_cpu_short: bool,
+    /// Whether all reads are limited for a queue. What they take then is not usual.
+    pub is_limiting: bool,
 }
 
 pub(super) struct Window {
@@ -54,7 +61,7 @@ pub(super) struct Window {
     late: f64,
     /// Its size when reads last queued.
     ceiling: f64,
-    last_other: Option<Instant>,
+    last_page: Option<Instant>,
     last_full: Instant,
     aged: Instant,
 }
@@ -68,7 +75,7 @@ impl Window {
             usual,
             late: LATE_SHARE.1,
             ceiling: f64::INFINITY,
-            last_other: None,
+            last_page: None,
             last_full: now,
             aged: now,
         }
@@ -84,28 +91,29 @@ impl Window {
         self.size = self.start + (self.size - self.start) * 0.5_f64.powf(idle.div_duration_f64(HALF_LIFE));
     }
 
-    /// Notes a read that is not in the background. What an earlier scan had to itself is not safe beside that.
+    /// Notes a page's read. What an earlier scan had to itself is not safe beside that.
     pub fn make_way(&mut self, now: Instant) {
-        self.last_other = Some(now);
+        self.last_page = Some(now);
         if now - self.last_full > RECENT {
             self.size = self.size.min(self.start);
         }
     }
 
-    /// Whether all reads have lately been in the background.
+    /// Whether no page has read lately.
     pub fn is_alone(&self, now: Instant) -> bool {
-        self.last_other.is_none_or(|at| now - at > RECENT)
+        self.last_page.is_none_or(|at| now - at > RECENT)
     }
 
-    pub fn landed(&mut self, Landing { took, bytes, cost, beside, is_full, is_cpu_short }: Landing, now: Instant) {
-        // One connection is seldom as slow as a hedge allows for.
-        let took = took.saturating_sub(transfer(bytes) / 4);
+    pub fn landed(&mut self, landing: Landing, now: Instant) {
+        let Landing { took, bytes, cost, beside, is_full, is_cpu_short, is_limiting } = landing;
         let company = match beside {
+            _ if is_limiting && self.usual.in_time().is_some() => Company::More,
             0 => Company::None,
             _ if beside <= cost.max((1.25 * LEAST) as usize) => Company::Least,
             _ => Company::More,
         };
-        self.usual.observe(took, company, now);
+        // One connection may be quick or slow with a long read. Neither may make short reads seem late, or long ones.
+        self.usual.observe(took.saturating_sub(transfer(bytes) / 4), company, now);
         if is_full {
             self.last_full = now;
         }
@@ -114,8 +122,13 @@ impl Window {
             self.size = if is_full { LEAST } else { self.size };
             return;
         };
-        let is_late = took > in_time || (is_cpu_short && self.size > self.start / 2.0);
-        self.late += (f64::from(is_late) - self.late) / LATE_SHARE.0;
+        let (in_time, for_short_cpu) = match self.is_alone(now) {
+            true => (in_time.mul_f64(PATIENCE_ALONE), self.start),
+            false => (in_time, self.start / 2.0),
+        };
+        let is_late = took > in_time + transfer(bytes) || (is_cpu_short && self.size > for_short_cpu);
+        let weight = ((cost as f64 / self.size).min(1.0) / LATE_ROUNDS).max(1.0 / LATE_SHARE.0);
+        self.late += (f64::from(is_late) - self.late) * weight;
         if self.late > QUEUING {
             self.ceiling = self.size;
         } else if self.size > OUTGROWN * self.ceiling {
