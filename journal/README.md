@@ -41,7 +41,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [hints](hints.md) | Say unasked what needs no read, and try the rest on a sample | Current |
 | [planner](planner.md) | One cost model sizes the waves | Current |
 | [first-wave](first-wave.md) | Start a search on the last view, with one call to each node | Current |
-| [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages | Current |
+| [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages | Partly replaced by [pages-before-scans](pages-before-scans.md) |
 | [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators | Current |
 | [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Current |
 | [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left | Current |
@@ -102,6 +102,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 |---|---|---|
 | [large-burst](large-burst.md) | A large burst's time follows its CPU cost. The door keeps the places that its rate needs, and late searches go first | Current |
 | [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it | Current |
+| [pages-before-scans](pages-before-scans.md) | Pages have a lead over scans in every budget, and scans' reads yield to delay | Current |
+| [costs-by-cause](costs-by-cause.md) | Every account has a cause, which names its reads and CPU time in the metrics | Current |
 | [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Current |
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Current |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |

@@ -261,7 +261,6 @@ async fn long_reads_on_slow_connections_are_not_taken_for_a_queue() {
         let reads = stream::iter(0..800).map(|_| cluster.read(&scan, 80)).buffer_unordered(90).try_collect::<()>();
         let began = Instant::now();
         let (took, _) = tokio::join!(reads.map(|read| read.map(|()| began.elapsed())), cluster.pages(pages));
-        println!("{took:?}");
         assert!(took.as_ref().unwrap() < &ms(9_000), "{took:?} for 5.2 s of the link, at {slower_by} ms more");
     }
 }
@@ -278,8 +277,7 @@ async fn a_queue_that_pages_made_is_not_taken_for_usual() {
     let begin = sleep(ms(3_000)).map(|()| scans = cluster.scans(&[2]));
     assert!(tokio::join!(crowd, begin).0.contains(&None), "it was no overload");
     let after = cluster.pages(60).await;
-    println!("{:?}", after[30]);
-    assert!(after[30] < alone[20] + ms(150), "pages then took {:?}", after[30]);
+    assert!(after[30] < alone[20] + ms(110), "pages then took {:?}", after[30]);
 }
 
 #[tokio::test(start_paused = true)]
