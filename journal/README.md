@@ -46,8 +46,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Current |
 | [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left | Current |
 | [passages](passages.md) | Spread a passage's keys over it, and learn guards from the rows that fail | Current |
-| [passage-windows](passage-windows.md) | Find a passage by short lists, and try other windows if it has many candidates; what else searches read needlessly |
-| [pages-from-the-map](pages-from-the-map.md) | Take a page's rows from the row map, so that a searcher need not hold the holders |
+| [passage-windows](passage-windows.md) | Find a passage by short lists, and try other windows if it has many candidates; what else searches read needlessly | Current |
+| [pages-from-the-map](pages-from-the-map.md) | Take a page's rows from the row map, so that a searcher need not hold the holders | Current |
 | [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces | Current |
 | [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those | Current |
 | [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping | Current |

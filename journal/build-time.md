@@ -41,7 +41,7 @@ It is optimized and incremental, without LTO. These are single runs, on a machin
 | One message in `read/trace.rs`, and the same undone | `cluster`'s library | 335; 334 |
 | One scenario's file | The simulation | 1,400 |
 | Two lines of `engine`, and a rename in 67 files of `cluster` | `engine`, `cluster` and the simulation | 2,940 |
-| For comparison, nothing but other people's crates was kept | The same, with `mesh` and `index` | 3,550 |
+| Many commits to `index`, `engine` and `cluster` | Those and the simulation | 3,390 |
 | For comparison, a cold build with the profile `dev` | All programs and tests | 9,100 |
 
 **Wrong guess.** An earlier trial had rebuilt `cluster`'s unit tests in 14 to 28 CPU-seconds after an edit, and we expected that of every target. The library and the simulation take far more, and the cause was not sought.
