@@ -351,3 +351,12 @@ No limit or workload has changed. Neither cause is proved.
 
 A model that wrote none of it found the meter only marginally looser. It turned down my first change to the second test, which would have excused rebuilds that began late.
 That had not helped. Nor did waiting for the pools to rest, or trying again when the event loops had run the search at full speed. Another model read the last change, and found it as strict.
+
+## Transcripts by the model calls
+
+| Test | Why | Now |
+|---|---|---|
+| `an_answer_that_equals_its_question_is_there_if_a_judge_gets_it` | [Bug 632](bugs/bug-632-invented-messages-under-a-bare-root.md) is decided the other way for a span of no kind | Its span is an agent's. The former input is a test of the open bug |
+| `refusals_retries_steps_and_long_errors_are_told_truly` | The first model's input orders what came before it | The same entries, with the critic's message first, as the model got it |
+| The table of `measures` through MCP | It expected advice to raise a limit that was not in the way | It expects only `max_bytes`. A new test has the other cases |
+| The harness's `reads` | It expected the root's copy of the question beside the model's | It expects the question once |

@@ -19,7 +19,7 @@ So I first wrote down what each of 39 agents must give, from its code and the fa
 |---|---|
 | Only the model calls, each without the start that it shares with the last | Not built. It has no answer for a call that two spans record, which was the first report. It also loses every agent without a model's span, and the answers that a guard replaces |
 | A case for each report | Not built. The chain's fault was that inputs were held in one place, outputs in a second, and spans with doubtful JSON in a third. Any of them could flush the others early |
-| **One draft of the last 64 entries, which the next model's input corrects** | All 39 are right, and the tests of five open bugs pass |
+| **One draft of the last 64 entries, which the next model's input corrects** | All 39 are right, and four open bugs close |
 
 The draft (`draft.rs`) replaces the held inputs, the doubts about outputs, the held spans (`typed.rs`) and the tree of agents (`turns.rs`). Each part mends its own cases:
 
@@ -73,6 +73,6 @@ Some entries are gone, as the changelog lists. The one that I doubt is the bare 
 
 ## What stands in the way
 
-- Bugs 573, 607 and 608 each have two histories with the same spans. No rule can tell them apart.
+- Bugs 573, 607, 608 and 632 each have two histories with the same spans. No rule can tell them apart. For [632](bugs/bug-632-invented-messages-under-a-bare-root.md) I took the side that 0.4.0 had turned down.
 - smolagents appends to an answer before it puts that in its history, so the answer is there twice. To hide the second would hide what the model was really told.
 - Two instrumentations that name one model by a deployment and by its own name, without ids, still give two answers.

@@ -558,6 +558,6 @@ One file for each bug that was worked on: who found it, its cause, its fix and i
 | [699](bug-699-equality-without-its-colon.md) | `@tool.name=pay` found nothing, with no hint |
 | [700](bug-700-follower-repeats-a-tied-hit.md) | A follower across teams repeated a hit after its cursor had expired |
 | [701](bug-701-empty-list-as-an-answer.md) | A transcript had an empty list of messages as the answer `[]` |
-| [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages (open) |
+| [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages |
 | [703](bug-703-count-reads-every-call-of-a-client.md) | A count of `@call` read every call of Bedrock's, Anthropic's or Gemini's client |
 | [704](bug-704-answer-that-three-spans-record.md) | A transcript doubled an answer that three spans record |

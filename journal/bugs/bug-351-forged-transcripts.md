@@ -13,3 +13,5 @@ Where a key may hold either, other evidence decides: if a model's input has the 
 
 **Test.** `a_transcript_invents_nothing_and_hides_nothing` in `crates/tidewrack/tests/contract/conversations.rs`, and `crates/tidewrack/web/test/speakers.test.js`.
 `typed_messages_stay_text_if_no_model_is_recorded` in `crates/tidewrack/tests/contract/transcripts.rs` shows what is left, and is expected to fail.
+
+**Closed after 0.4.0,** since [the model calls decide](../transcript-by-calls.md). Such a list is shown whole if it has a new message of another speaker. That test passes.

@@ -10,3 +10,5 @@ A model tester found it. With a tool or a retriever before the model, a typed li
 
 **Test.** `typed_messages_stay_text_if_a_step_comes_before_the_model` in `crates/tidewrack/tests/contract/transcripts.rs`.
 `typed_messages_stay_text_if_only_a_later_model_gets_them` there shows what is left, and is expected to fail.
+
+**Closed after 0.4.0,** since [the model calls decide](../transcript-by-calls.md). No spans wait any longer, and that test passes.

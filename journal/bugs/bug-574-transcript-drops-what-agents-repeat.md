@@ -15,3 +15,5 @@ unless a model that may work for it gave it meanwhile, or an agent below it does
 
 **Tests.** `what_agents_repeat_is_there_and_what_they_pass_along_is_not`, `typed_messages_stay_text_if_the_model_gets_them_trimmed` and the three after `what_agents_repeat…` in `crates/tidewrack/tests/contract/transcripts.rs`.
 `an_answer_is_there_once_if_two_instrumentations_send_log_records` there shows what is left, and is expected to fail.
+
+**Closed after 0.4.0,** since [the model calls decide](../transcript-by-calls.md). A log record's answer belongs to the span above it, and that test passes.

@@ -223,6 +223,7 @@ fn a_trace_id_as_other_tools_print_it_leads_to_its_trace() {
             assert_eq!(team.search(json!({"q": format!("@span.trace_id{form}")}))["hint"]["q"], q, "{form}");
         }
         eventually("the hint", || (team.search(asking(&json!({"q": typed})))["hint"]["trace_id"] == id).then_some(()));
+        hinted(&team, asking(&json!({"q": typed})), id);
         team.get(&format!("/v1/traces/{typed}")).refused(400, id);
         team.post("/v1/search", json!({"trace_id": typed})).refused(400, id);
         assert!(call(&team, "transcript", json!({"trace_id": typed}))["error"].to_string().contains(id));

@@ -980,3 +980,11 @@ fn turns_without_a_model_keep_their_repeats_beside_turns_with_one() {
         assert_eq!(shown([plain(2, "go"), plain(4, "go"), model(given)]), other[..2].repeat(2));
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 632")]
+fn an_answer_that_equals_its_question_is_there_in_a_span_of_no_kind() {
+    let agent = step(1, 2, json!({"input.value": "Taxi", "output.value": "Taxi"}));
+    let all = shown([agent, chat(1, 3, json!({"input.value": [said("user", "Taxi")], "output.value": "Right"}))]);
+    assert!(all.contains(&"assistant Taxi".into()), "bug 632: {all:?}");
+}

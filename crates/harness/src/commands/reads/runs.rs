@@ -65,7 +65,8 @@ fn is_chat(record: &Record) -> bool {
     record.span.name.starts_with("chat ")
 }
 
-/// The run's spans are in the order of their ends. Its root has an agent's name and a tool's keys, so its two entries may be of any kind.
+/// The run's spans are in the order of their ends. Its root has an agent's name and a tool's keys, so its answer may be of any kind.
+/// Its input is the question, which the first call has.
 fn require_transcript(entries: &[Entry], run: &[Record]) -> anyhow::Result<()> {
     let root = run.iter().find(|record| record.span.parent_span_id.is_empty());
     let mut expected = vec![(&run[0], "system"), (&run[0], "user")];
@@ -73,7 +74,6 @@ fn require_transcript(entries: &[Entry], run: &[Record]) -> anyhow::Result<()> {
         if is_chat(record) {
             expected.push((record, "assistant"));
         } else if record.span.parent_span_id.is_empty() {
-            expected.insert(0, (record, "any"));
             expected.push((record, "any"));
         } else {
             expected.extend([(record, "tool_call"), (record, "tool_result")]);

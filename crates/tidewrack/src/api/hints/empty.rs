@@ -37,7 +37,7 @@ impl Answered<'_> {
         let trace = self.as_trace_id()?;
         let trial = self.trial(Query::And(Vec::new()), &Filter { trace: Some(trace), ..Filter::default() });
         let (found, mut teams) = Box::pin(self.team.search(self.work, trial)).await.ok()?;
-        let message = format!("That is the id of a trace, and {TRACE_ID}");
+        let message = format!("That is the id of a trace, and {TRACE_ID} In full it is {trace}.");
         found.hits.first().map(|_| Hint { trace_id: Some(trace.to_string()), team: teams.pop(), ..hint(message, "") })
     }
 

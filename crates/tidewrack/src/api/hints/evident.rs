@@ -108,7 +108,7 @@ impl Answered<'_> {
         let query = &self.request.query;
         // A span's id, or a long number, may as well have been meant by fewer digits.
         if let Some(trace) = self.as_trace_id().filter(|trace| !trace.0.starts_with(&[0; 4]) || self.text.len() >= 32) {
-            let message = format!("That has the form of a trace's id, and {TRACE_ID}");
+            let message = format!("That has the form of a trace's id, and {TRACE_ID} In full it is {trace}.");
             return Some(Hint { trace_id: Some(trace.to_string()), ..hint(message, "") });
         }
         if self.text.len() >= SHORT_QUERY {
