@@ -71,7 +71,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [read-coalescing](read-coalescing.md) | Join near ranges, share reads in flight, and read S3 with our own client | Current |
 | [read-cost](read-cost.md) | Write the disk cache in batches; what else a read costs | Current |
 | [hedging](hedging.md) | Hedge reads by their recent latency, and send a short page's twice | Current |
-| [caches](caches.md) | Our own caches, which keep tables first, know teams and outlast a restart | Current |
+| [caches](caches.md) | Our own caches, which keep tables first, know teams and outlast a restart | Partly replaced by [one-plan](one-plan.md) |
+| [one-plan](one-plan.md) | A node holds the tables that follow from bytes and lasting members, cut to its cache, and fetches each once | Current |
 | [throttling](throttling.md) | Send a throttling store a window of reads, and let searches in to match | Partly replaced by [store-limiter](store-limiter.md) |
 | [upload-integrity](upload-integrity.md) | Send a checksum, and read back unless the store repeats it | Current |
 | [conditional-puts](conditional-puts.md) | Test a store's conditional puts before the first record is written | Current |
@@ -107,7 +108,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Current |
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Current |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
-| [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Current |
+| [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Partly replaced by [one-plan](one-plan.md) |
 | [admission](admission.md) | Separate fair budgets for CPU, memory and reads, behind a door | Partly replaced by [scheduler](scheduler.md) |
 | [limits-and-log](limits-and-log.md) | One node counts for each limit; every request leaves an entry, and is logged afterwards | Current |
 | [deadlines](deadlines.md) | A request has one deadline, which work moves and waiting does not | Current |
