@@ -158,3 +158,107 @@ A load machine has one request in flight for each of its agents at most, so requ
 | empty: 30 | 1503 | 87 | 350 | 0 | 0.17 | 1269 | 35014 |  |
 | empty: 40 | 1500 | 89 | 400 | 0 | 0.17 | 1284 | 34013 |  |
 | empty: 50 | 1498 | 89 | 500 | 0 | 0.20 | 1247 | 24189 |  |
+
+## The second run
+
+It is of `f3f686ca`, with the change to the link's window that became `f134c9f8`. The history, the options and the stores' machines were those of the first run, and the nodes and load machines were new ones. It had no bursts without ingest. The tables read as those above.
+
+**All 2,399 answers were checked whole, and none was wrong.** One count of the largest team got no answer in 30 s. All 923 lanes held their acknowledged spans, which were 5,408,080.
+A count that is open for many seconds may or may not see what is saved meanwhile, so the widest range that a total was allowed had 23,153 spans.
+
+**One store of the twelve was slow,** which was not planned. Its host took three of its eight cores. Its median round trip was 301 ms in the second burst and 232 in the third, and a tenth of all its round trips took 270 ms or more. That figure was 6-18 ms for the others.
+
+The nodes' peak memory was 4,965 MiB of 6,408. Filling the caches read 401 GB, and ended 150 s after the nodes' upgrade.
+
+### Its searches
+
+| searches, ms | top 20: median | p99 | counts: median | slowest | no answer | refusals | half had ended, s | 90% | all |
+|---|---|---|---|---|---|---|---|---|---|
+| burst 1: 600 | 520 | 2025 | 3555 | 19870 | 0 | 138 | 2.2 | 3.9 | 20.4 |
+| burst 2: 600 | 583 | 5929 | 2403 | 30000 | 1 | 234 | 2.4 | 5.5 | 32.2 |
+| burst 3: 600 | 711 | 8150 | 3267 | 20865 | 0 | 337 | 2.7 | 5.8 | 23.8 |
+| burst 4: 600, no counts | 334 | 1759 |  |  | 0 | 101 | 2.0 | 3.2 | 5.0 |
+| **3 bursts of 600** | 575 | 6490 | 3073 | 30000 | 1 | 709 | 2.7 | 5.8 | 32.2 |
+
+### Its machines, up to the 90%
+
+| cores of the median node | computing | sending | taken by the host | idle | disk busy, % | MB/s sent | idle of the fullest load machine | slowest store's round trip, ms |
+|---|---|---|---|---|---|---|---|---|
+| at rest | 0.03 | 0.07 | 0.04 | 1.90 | 0 | 0 | 1.87 | 4 |
+| ingest, 0-32 s | 0.60 | 0.42 | 0.17 | 0.72 | 9 | 24 | 0.35 | 4 |
+| ingest, 32-65 s | 0.59 | 0.40 | 0.12 | 0.83 | 10 | 25 | 0.55 | 5 |
+| burst 1 | 0.90 | 0.54 | 0.21 | 0.31 | 20 | 37 | 0.50 | 35 |
+| burst 2 | 0.78 | 0.53 | 0.20 | 0.41 | 15 | 32 | 0.30 | 301 |
+| burst 3 | 0.82 | 0.52 | 0.22 | 0.39 | 15 | 34 | 0.27 | 232 |
+| burst 4 | 0.70 | 0.48 | 0.11 | 0.65 | 14 | 33 | 0.36 | 55 |
+
+### Its slowest 3%
+
+| means, ms | all | client | store | transit | retries | CPU | tries | rounds | teams, by rank from 0 | first refused as |
+|---|---|---|---|---|---|---|---|---|---|---|
+| burst 1, top 20s | 1939 | 910 | 486 | 157 | 114 | 272 | 2.7 | 3.9 | 2 ×8, 0 ×4, 3 ×3 | overloaded ×8 |
+| burst 2, top 20s | 6902 | 3438 | 3049 | 124 | 2 | 290 | 4.6 | 3.5 | 0 ×11, 34 ×2, 2 ×1 | overloaded ×8, not answered in time ×7 |
+| burst 3, top 20s | 7643 | 3670 | 3399 | 109 | 232 | 232 | 5.4 | 2.7 | 0 ×11, 4 ×2, 5 ×1 | overloaded ×10, not answered in time ×6 |
+| burst 4, top 20s | 1721 | 640 | 683 | 39 | 152 | 207 | 2.8 | 3.4 | 0 ×8, 7 ×2, 2 ×1 | overloaded ×9 |
+| burst 1, counts | 19073 | 14553 | 2720 | 57 | 793 | 950 | 6.0 | 5.0 | 0 ×1, 1 ×1 | overloaded ×2 |
+| burst 2, counts | 29642 | 26781 | 2593 | 116 | 0 | 152 | 10.5 | 4.0 | 0 ×2 | overloaded ×2 |
+| burst 3, counts | 19792 | 8848 | 10191 | 73 | 0 | 680 | 8.0 | 8.0 | 2 ×1, 4 ×1 | overloaded ×1, the store failed ×1 |
+
+### Its cost
+
+The answers' figures include what they took over from earlier tries. In the first burst, what was in vain and what the answers report add up to more than was read, so some reads are counted as both.
+
+| when | s | stores: reads | GB | nodes: CPU-s | GB of second copies | GB in vain | CPU-s in vain | answers: first reads | second copies | GB | CPU-s |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| ingest, 0-32 s | 32 | 40385 | 1.03 | 1887.5 | 0.00 | 0.00 | 28.6 |  |  |  |  |
+| ingest, 32-65 s | 33 | 89030 | 7.74 | 1923.4 | 0.10 | 0.00 | 2.2 |  |  |  |  |
+| burst 1 | 21 | 469888 | 29.72 | 1617.9 | 1.28 | 22.64 | 203.7 | 364405 | 16745 | 23.18 | 207.8 |
+| burst 2 | 33 | 484824 | 34.16 | 2491.1 | 1.51 | 22.92 | 313.6 | 249488 | 15080 | 14.26 | 197.1 |
+| burst 3 | 24 | 398079 | 22.93 | 1741.1 | 1.34 | 10.66 | 124.0 | 273428 | 15311 | 12.29 | 146.0 |
+| burst 4 | 6 | 92691 | 4.44 | 403.8 | 0.75 | 0.58 | 3.9 | 37634 | 18587 | 1.35 | 21.0 |
+
+The nodes' CPU-s by cause:
+
+| when | ingest | lookup | seal | merge | page | scan | prefetch | upkeep | other |
+|---|---|---|---|---|---|---|---|---|---|
+| ingest, 0-32 s | 831 | 2 | 102 | 7 | 18 | 1 | 2 | 11 | 913 |
+| ingest, 32-65 s | 666 | 7 | 195 | 118 | 19 | 13 | 4 | 19 | 883 |
+| burst 1 | 435 | 3 | 178 | 63 | 54 | 218 | 2 | 13 | 651 |
+| burst 2 | 662 | 4 | 251 | 141 | 90 | 310 | 4 | 19 | 1010 |
+| burst 3 | 480 | 3 | 189 | 120 | 64 | 150 | 4 | 16 | 714 |
+| burst 4 | 115 | 1 | 45 | 38 | 32 | 4 | 1 | 4 | 164 |
+
+The gigabytes that they read, by cause:
+
+| when | lookup | merge | page | scan | prefetch | upkeep | copy |
+|---|---|---|---|---|---|---|---|
+| ingest, 0-32 s | 0.1 | 0.2 | 0.0 | 0.0 | 0.7 | 0.0 | 0.0 |
+| ingest, 32-65 s | 0.2 | 3.2 | 0.0 | 1.4 | 2.6 | 0.1 | 0.1 |
+| burst 1 | 0.2 | 1.7 | 1.8 | 23.0 | 1.6 | 0.0 | 1.3 |
+| burst 2 | 0.2 | 3.6 | 2.1 | 22.1 | 2.3 | 0.1 | 1.5 |
+| burst 3 | 0.2 | 2.8 | 2.0 | 12.8 | 2.4 | 0.1 | 1.3 |
+| burst 4 | 0.1 | 1.1 | 1.4 | 0.1 | 0.9 | 0.0 | 0.7 |
+
+### Its ingest
+
+It took **1,501 MB/s** of 1,500 for 174 s. Acknowledgments took 113 ms at the median, 3,850 at the p99 and 33,400 at most. A generator lagged by 2.8 s at most.
+
+| from second | MB/s | p50 ms | p99 ms | refusals | the stores gave, GB/s | sum of least weights | unsealed MB | bursts |
+|---|---|---|---|---|---|---|---|---|
+| 0 | 1362 | 400 | 5000 | 1077 | 0.00 | 1329 | 13035 |  |
+| 10 | 1558 | 118 | 8950 | 2249 | 0.03 | 1218 | 23723 |  |
+| 20 | 1500 | 84 | 8100 | 1622 | 0.05 | 1234 | 32922 |  |
+| 30 | 1580 | 87 | 14200 | 2513 | 0.22 | 1260 | 40380 |  |
+| 40 | 1504 | 85 | 500 | 40 | 0.19 | 1306 | 37398 |  |
+| 50 | 1496 | 84 | 450 | 152 | 0.23 | 1292 | 27709 |  |
+| 60 | 1472 | 112 | 1050 | 34 | 0.89 | 1256 | 31809 | 1 |
+| 70 | 1473 | 500 | 2950 | 238 | 1.99 | 1260 | 35983 | 1 |
+| 80 | 1556 | 97 | 2550 | 213 | 0.35 | 1204 | 32950 | 1 |
+| 90 | 1475 | 120 | 750 | 0 | 0.84 | 1214 | 37365 | 2 |
+| 100 | 1433 | 450 | 3050 | 132 | 1.64 | 1221 | 40384 | 2 |
+| 110 | 1571 | 173 | 2950 | 118 | 0.77 | 1219 | 37630 | 2 |
+| 120 | 1501 | 94 | 600 | 5 | 0.44 | 1232 | 33350 | 2 |
+| 130 | 1490 | 138 | 950 | 20 | 0.83 | 1247 | 35709 | 3 |
+| 140 | 1513 | 171 | 2300 | 36 | 1.12 | 1241 | 33680 | 3 |
+| 150 | 1521 | 94 | 2300 | 10 | 0.60 | 1238 | 33262 | 3 |
+| 160 | 1493 | 85 | 350 | 0 | 0.63 | 1273 | 31193 | 4 |

@@ -55,7 +55,7 @@ The scan of 123 GB took 6.3 s, and that of 56 GB took 3.4 s. The final count of 
 ## What was wrong at first
 
 - The first run with history lost its verdict. Ingest was so far behind that requests were acknowledged in periods after its end, and the table's code panicked on their windows, which ran backward. The verdict is now logged before the table is made.
-- The conductor pinged all machines at once, and measured 8-15 ms where the first run had found 2. The pings may have waited for each other, so they are now spread over the second.
+- The conductor pinged all machines at once, and measured 8-15 ms where the first run had found 2. The pings may have waited for each other. Spread over the second, they measured 2-6 ms to the sound stores in the next run.
 - The rate of ingest counted what was acknowledged after its end. A cluster that is behind holds 30,000 requests, which is five seconds of the rate.
 - The stores' latency and failures were measured during the final count, where that took 3-5 s of all machines. It is now done while the nodes warm.
 - On a starved machine, a line for each silent part buried the bursts' results in the log.
@@ -64,5 +64,7 @@ The scan of 123 GB took 6.3 s, and that of 56 GB took 3.4 s. The final count of 
 
 - On one machine, the stores, the loads and the conductor share a process, and the kernel's counters are those of all parts together.
 - Replies don't say which node held a search up. The table names the nodes that the slowest were first sent to, and the machines that computed most, lost most to their host or answered last.
+- A count that stays open for 20-30 s beside ingest has a wide range of right totals: up to 23,153 spans in the second run.
+- A load machine has one request in flight for each agent at most, so teams that are stuck hold back the others' ingest.
 - Counters are read once a second, so a window that ends between two readings is interpolated.
 - The load machines' counts of single requests are left out of the quiet stretch, where the first run made 18 a second.
