@@ -207,6 +207,7 @@ The nodes' peak memory was 4,965 MiB of 6,408. Filling the caches read 401 GB, a
 ### Its cost
 
 The answers' figures include what they took over from earlier tries. In the first burst, what was in vain and what the answers report add up to more than was read, so some reads are counted as both.
+The stretch of 32-65 s has 1.4 GB of scans, though no search ran in it. They are probably the first burst's, since counters are interpolated between readings. Without them it read 0.19 GB/s.
 
 | when | s | stores: reads | GB | nodes: CPU-s | GB of second copies | GB in vain | CPU-s in vain | answers: first reads | second copies | GB | CPU-s |
 |---|---|---|---|---|---|---|---|---|---|---|---|
