@@ -375,3 +375,16 @@ the three nodes were given only two cores of the shared machine, of which they u
 Compaction kept up: 30 s after the load stopped all was sealed and no merge was due. That left 462 segments, 21 of them the largest
 team's. Most are not at the size cap, but wait in tiers for others of their size, so their number grows with the logarithm of a team's
 size. No node passed 2,015 MiB. At this load, acknowledgments of up to 1 MB had a p99 of 62 ms.
+
+## The rig with all 900 teams, on twelve nodes of `013c79de`
+
+They addressed about 400 TB, with 16 ledger groups. The largest node used 7.3 GiB, of which 3.5 GB were cache. **Twelve nodes can't serve this burst, so the run says nothing of a hundred.**
+Their caches were 0.011% of the input, a hundredth of the design's.
+
+| Bursts of 600 | Top 20: median; p99 | A burst's reads with second copies; GB; CPU-seconds |
+|---|---|---|
+| Two without counts | 0.6 s; **2.0 s** | 85,000; **12**; 17 |
+| One with counts | 1.4 s; **10.1 s** | 467,000; **107; 266** |
+
+Of 1,801 searches none was answered wrongly, and **10 failed**. Without counts, a top 20 made 62 requests of 4.5 MB in all, and 48% of pages came from a cache.
+Acknowledgments had a p99 of **0.9 s**, and the slowest took 7 s.

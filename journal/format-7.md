@@ -1,6 +1,6 @@
 # Format 7, on paper
 
-Nothing here is built yet, apart from one experiment. Figures come from prototypes on release 0.4.0 unless they are marked *arithmetic* or *guess*.
+Nothing here is built yet, apart from one experiment. A model that had just changed the index read the design, and its objections are worked in. Figures come from prototypes on release 0.4.0 unless they are marked *arithmetic* or *guess*.
 A *full* segment has 9-13 GB of generated input in 250,000 spans. "Real" is 3.8 GB of public traces in 407,000 spans.
 
 ## The problem
@@ -19,7 +19,7 @@ Short lists, a new order of rows and text laid out by role all rewrite what stac
 ## The decisions
 
 1. **Positions and slots are given once, and afterwards only shifted.** A *slot* is a row's number in the order of traces. A stack lays its inputs' positions end to end, and their slots too.
-   So it copies lists, sets, the map and columns with an offset. Only the table of rows, which stays in order of time, is merged.
+   So it copies lists, sets, the map, the holders and columns with an offset. Only the table of rows, which stays in order of time, is merged, and the holders' index gets its rows' new bounds.
 2. **The map says in which field and role a row holds a position.** The text is not laid out by role. A narrowed phrase reads the lists of the plain one, and masks the map.
 3. **Short lists are in a volume only, which is a copy.** A segment stays whole by itself. A volume can be lost, dropped or built again at any time, and no answer changes.
 4. **A table of links replaces text and recipes in a passage's count.**
@@ -41,12 +41,17 @@ The ledger's record has the same list as a mask, for the planner and the merge p
 | Part | Holds | Cached | Stored, % of the input: generated; real | Needs |
 |---|---|---|---|---|
 | `secret` | 16 random bytes | in the footer | | |
-| `slots` | The row of each slot, the labels' ranges of slots, and the map and sets in slots | all but the sets | map 0.05; 0.13. Sets 0.8; 0.3, for today's 1.6; 0.8 | |
+| `slots` | The row of each slot, the labels' ranges of slots, and the map, holders and sets in slots | all but the holders and sets | map 0.05; 0.13. Sets 0.8; 0.3, for today's 1.6; 0.8 | |
 | `classes` | A class for each run of slots in the map, and the sets of heavy terms by side | with the map | map +25%; sets +0.9 (*guess*) | `slots`, roles |
 | `lexicon` | Today's ranked words, with a generation. Lists may have parts | in the footer | +1.3 for repeats that stay; 0 | |
 | `columns` | Short values and trace numbers, by slot | bounds only | 0.05; 0.16 | `slots` |
 | `words` | All distinct tokens, whole | no | 0.55; 0.1 | |
 | `noise` | Says that noise tokens are listed by their start | | less | |
+
+What is cached lies in one range just before the footer, so a cold segment costs one round more, and not today's two. It adds up to 0.095% (*arithmetic*) before volumes' indexes and directories' guides, so the goal of 0.1% needs a smaller map or footer.
+A map can be three times as long as the holders, and then the holders are cached in its place, as [today](pages-from-the-map.md).
+
+The least read of a list is 24 KB today, and the planner guesses the lengths of lists that share a block. [Those guesses](passage-windows.md) cause most extra rounds. So blocks of terms are 4 KB, in volumes too, and their index has the logarithm of each block's longest list.
 
 Skeletons move to a table of their own when `words` lands. They are 39% of real distinct bytes, which a sweep would inflate for nothing.
 
@@ -56,7 +61,7 @@ An indexing job orders its rows by service, name, status, trace and start. A wor
 
 - **A slot is the number of the row's recipe.** Recipes are nearly in that order already, and the cached row origins already lead from a row to its recipe. Only the way back is new: 0.004%; 0.025% (*arithmetic*).
 - **A label is a range of slots in each stacked input,** so the column of labels goes. A filter by service, name or status is a mask that takes no read. Past 4,096 labels the rest share one, as today, and their rows tell.
-- Pages still walk rows in order of time. They turn a set or the map's owners into rows as they read them, so `search/` does not change. Counts and measures stay in slots.
+- A page still walks rows in order of time, and tests each one's slot in a bitmap of slots. Turning whole sets into rows would cost it 0.5 ms for each set and segment. Only a rare term's few slots are turned into rows. Counts and measures stay in slots.
 - Dead rows stay rows in the ledger. A searcher turns them into slots, as it does the two ends of a time bound.
 
 The first design gave each column of a volume a map of its own, as the prototype has, so that old segments could join. But then two maps must be cached, which is 0.13% against a goal of 0.1%. Older segments join a volume only after a rewrite.
@@ -88,7 +93,7 @@ A job takes the lexicon of the highest generation among the team's indexed segme
 
 - A footer names a ranked word only if its segment has it, and leaves the other ranks empty. So erasure needs no rule for lexicons.
 - A stack keeps the grams of the words that each input either ranks alike or lacks. So a lexicon only decides costs, and never an answer.
-- A list has at most one part for each indexed input, and stacks are not stacked again.
+- A list has at most one part for each indexed input, the newest first, and stacks are not stacked again. Inputs that overlap in time give a page's first wave a zone in each part, and so up to eight reads of a long list. The prototype read 8-17% more bytes; its requests are still to be counted.
 - A stack keeps replaced rows as dead ones. An input with deleted or expired spans is blanked first.
 - Small seals stay as they are: indexing them stored two fifths more.
 
@@ -173,6 +178,8 @@ That is about 110 requests for a volume, so **two for each segment, against an a
 - The costs are counted, not paid: nothing was encoded or timed. A link is taken as 6 bytes and 3 for each run of slots, and a position as 2.
 - Every passage was drawn from the segment that it was counted in, by span and not by bytes. The study before this one drew them otherwise, and found 207 requests.
 - 200 KB in each of 5,000 segments is still 1 GB. So read three rare windows first, and the rest only for volumes that keep a candidate. A filter of the links' keys in the index would spare most of the 69.
+- Today's figures leave out the engine's pages and the gaps that it reads across. With those a count takes 69 requests and 5.5 MB, and 110 requests would take about 2 MB a volume. That is too dear for a single column, which is therefore not used for passages.
+- Four in five pages of real passages take a third round in their segment, for text beyond a seam that only a recipe names. If volumes' counts don't end that, the links go into the segment too.
 - Hashes of shared text, the earlier plan, settled 8% of real visits. They are not needed.
 
 ## Erasure
@@ -220,9 +227,9 @@ A column's job reads 5.5% of the input and the transposing 13%, which is 0.22 GB
 
 1. The commit of numbers, and the footer's list of parts with `secret`.
 2. Side by side, since they share no table:
-   - `slots` in today's merge. All that follows reads it, so it is the one to hurry.
+   - `slots` in today's merge, and straight after it `classes`, by key alone until there are roles. All that follows reads them, and a search in a field now depends on holders that are not cached.
    - Columns and volumes in the index, with the prototype's map until `slots` is there; then links.
    - Volumes in the ledger, the jobs and the read path. The rig's volumes, whose aliases need their own secrets.
    - The lexicon, and the stacking of text and lists; then of slots; then blanking.
    - Roles in the writer.
-3. `classes` and `columns`; then `words` and `noise`; then the joins.
+3. `columns`; then `words` and `noise`; then the joins.
