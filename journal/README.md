@@ -109,6 +109,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Current |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
 | [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Partly replaced by [one-plan](one-plan.md) |
+| [resends-in-the-ledger](resends-in-the-ledger.md) | Seek a resend's copy among the unsealed batches in place, since a few timeouts stopped a fast team's voters | Current |
 | [admission](admission.md) | Separate fair budgets for CPU, memory and reads, behind a door | Partly replaced by [scheduler](scheduler.md) |
 | [limits-and-log](limits-and-log.md) | One node counts for each limit; every request leaves an entry, and is logged afterwards | Current |
 | [deadlines](deadlines.md) | A request has one deadline, which work moves and waiting does not | Current |
@@ -177,6 +178,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
+| [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Current |
 | [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |
 | [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared | Current |

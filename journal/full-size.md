@@ -6,6 +6,48 @@
 Nor has one machine the tunnels and the stores' links that counts fill. With tables that follow one plan, counts that are done once and pages that go first:
 does ingest keep 1.5 GB/s, is every search answered, and is the top 20s' p99 under 1 s? A smaller cluster would have other homes, and fewer segments for each count, so this takes all 100 nodes.
 
+## The answer
+
+**Ingest keeps its rate and all answers are right, but pages are not yet under 1 s, and one count in 180 got no answer.** The tables follow below.
+
+| | Asked for | 0.4.0 | First run | Second run |
+|---|---|---|---|---|
+| Top 20s' p99, s | under 1; the limit is 0.28 | over 30 | over 30 | **2.0**; then 5.9 and 8.2 beside a slow store |
+| No answer, of 1,800 | 0 | 198 | 441 | **1** |
+| Wrong answers; lost spans | 0 | 0; not counted | not judged | 0; 0 |
+| Ingest, MB/s | 1,500 | 900-1,400 | 1,071 | 1,501 |
+| GB that a burst adds, without second copies | 22 | 90-138, without ingest | | **23.6, 25.1** and 16.2 |
+| That, against what its answers needed | 1.3 times | 6-8 | | 1.05, **1.8** and **1.4** |
+| Reads without searches, against an empty cluster's 0.18 GB/s | 1.5 times | 3-28 | 1.5, after 6.4 at first | 1.3 |
+| A cold start | | 1.6 TB in 8 minutes | 0.4 TB in 3 | 0.4 TB in 2.5 |
+
+The three runs had different machines and rigs, so only large differences mean anything. The second burst's ratio includes the count that failed, whose bytes no answer reports.
+
+### What the first run showed
+
+The reloads were gone: fetching ahead read 0.4-1.5 GB in 32 s, all of it new segments' tables. **Yet the job failed as badly as before, so the reloads had not been the only cause.** The counters by cause found three more.
+
+1. **Writers loaded old segments' fingerprints,** 30 GB and 178 CPU-s in ingest's first 32 s. Each took 52 MB for each team into a budget of 210. That made the first timeouts. Now only new and missed ones are loaded ([one-plan](one-plan.md)).
+2. **A resend cost each voter 7 ms,** so the timeouts stopped the largest team's ledger group for 80 s ([resends-in-the-ledger](resends-in-the-ledger.md)).
+3. **One node's window for scans stayed at its least,** and every count waited for it ([pages-before-scans](pages-before-scans.md)).
+
+All three were mended together, so the second run does not say what each gains. In it the lookups fell to 0.2 GB, and no ledger group stood still.
+
+### What stands in the way
+
+In the second run's first burst, with no store slow, 85 of 540 pages took over 1 s.
+
+1. **The store's door refuses pages.** It refused 69 of them, on a third of the nodes, and about as many in the burst without counts. The store itself limited nothing. A node's one throttle takes a queue on any connection for a full link, and one slow endpoint is enough.
+   That is also why the later bursts took 6-8 s. The throttle must be for each endpoint.
+2. **The nodes are full.** Pages that were never refused still had a p99 of 1.95 s. Ingest takes 1.15 of a node's two cores with its tunnel and what the host withholds, and the burst left the median node 0.31 idle, and every tenth under 0.10.
+   A page of the largest team waited 159 ms for the CPU and 159 in transit, beside 180 for the store. So each node needs less to do: the counts' 200 CPU-s and 12-23 GB, and ingest's plumbing.
+3. **A page of the largest team called 90 nodes** in the first burst, and 40 in the last. It waits for the slowest, and some lose over a core to their host. Twenty are its writers. The rest are probably keepers of new filters, since a team that has just begun to send has not merged those yet. That was not traced.
+4. **One count can be half of a burst.** A passage read 11.6 GB, and the boolean that failed 11.4 GB in the first run. No scheduler brings such a burst under 22 GB; [format 7](format-7.md) must.
+5. **Tails are rebuilt 1,100-4,100 times in a burst,** against 4 in the half minute before. They may be standbys, which a searched team gets. Neither their cause nor their cost was measured.
+6. **Ordinary ingest has a fifth of all weight taken away,** also on an empty cluster. Tables no longer move for that, but writers do. Acknowledgments took 5-14 s in the first 40 s, where the empty cluster needed 10 s to settle.
+
+The two runs and the control took 188 core-hours. Nodes and load machines were given back between the runs, and the rig stayed on the stores.
+
 ## The first run, and an empty cluster as its control
 
 Both are of `1483ea93`, with [`scale/job.sh`](one-command.md), one after the other on the same machines: 100 nodes of two cores and 8 GiB with 16 GB of disk cache, 12 stores and 18 load machines.
