@@ -39,12 +39,12 @@ These are on simulated time, with a page of three rounds and scans that ask for 
 
 | | 0.4.0's engine | now |
 |---|---|---|
-| One node at 15 MB/s: the pages' median; the slowest, ms | 698; refused | 279; 358 |
-| One node at 40 MB/s | | 261; 312 |
-| Six nodes that share 100 MB/s | | 328; 405 |
-| What scans get of those links | 80% of the first | 87%; 93%; 99% |
-| Four nodes that share 50 MB/s, after 80 s: the median | 759 | 368 |
-| A quiet team's count beside another's scans; it takes 244 alone | 565 | 410 |
+| One node at 15 MB/s: the pages' median; the slowest, ms | 698; refused | 282; 363 |
+| One node at 40 MB/s | | 263; 388 |
+| Six nodes that share 100 MB/s | | 333; 456 |
+| What scans get of those links | 80% of the first | 87%; 95%; 99% |
+| Four nodes that share 50 MB/s, after 80 s: the median | 759 | 379 |
+| A quiet team's count beside another's scans; it takes 244 alone | 565 | 448 |
 | 14 counts of one team on 10 MB/s | all refused | all answered |
 
 Wrong guesses, in order:
@@ -55,10 +55,11 @@ Wrong guesses, in order:
 4. **A long read needs only 10 ms for each MB.** At full size one node's window stayed at its least for 28 s, and the largest team's counts waited for it. Its reads were 300-700 KB, and their times were not recorded.
    In simulation such reads on slow connections took 40 s where the link needs 5.2. They take 7.7 now: long reads get 40 ms for each MB, all reads get half as long again while no page reads, and few reads move the mean sooner.
    That patience costs a quiet team's count, which went from 303 ms to 410.
+5. **A new node can start wide, and then learn the usual time.** That wasted a round, and a request counted as 16 KiB. A first scan of 1,000 small segments took 2.24 s where its rounds need 1.1. It takes 1.66 now that the node learns first, and a request counts as 4 KiB.
 
 ## On real nodes
 
-Each figure is **one run**, on a machine under a load of 60-150, before the third and fourth mends above. The new build also has that day's other changes to caches and counts.
+Each figure is **one run**, on a machine under a load of 60-150, before the last three mends above. The new build also has that day's other changes to caches and counts.
 Three nodes shared six cores. The narrow link was a token bucket on the loopback of a network namespace, so calls and ingest shared it.
 
 | | 0.4.0 | now |
@@ -70,11 +71,21 @@ Three nodes shared six cores. The narrow link was a token bucket on the loopback
 
 In those bursts the pages alone filled the link, so they show an overload and not scans' harm. Why 0.4.0 was quick the second time was not looked into.
 
-On 100 machines, without ingest and before the last two mends, the top 20s' p99 was 1.07 s with counts and 0.63 without. One count got no answer in 30 s, for the fourth reason above.
+On 100 machines, without ingest and before the last three mends, the top 20s' p99 was 1.07 s with counts and 0.63 without. One count got no answer in 30 s, for the fourth reason above.
 
-## What stands in the way
+## The main job, with ingest
 
-- The store's limiter still opened on nine of those nodes, and refused 17 searches. Its cause is not known.
+A second run on 100 machines had all but the fifth mend. Ingest kept its rate. **The top 20s' p99 was 2.0 s, so the goal of 1 s is missed.** It was 6-8 s while one store was slow, and 1.8 s without counts.
+Counts took 2.4-3.6 s at the median and 20 s at worst, and one of 180 got no answer in 30 s. These causes are inferred from the run's counters.
+
+| Seen | Likely cause | Next step |
+|---|---|---|
+| The store's door refused 110 searches in a burst **without counts**, and 147-389 with them | The limiter takes late reads for a full link. On a node that is short of CPU, or beside one slow endpoint, fewer reads cure nothing | Keep the limiter for each endpoint, and leave the node's own delay out of a read's time. Count this door's refusals by tier |
+| The window's peak was 25-37 MB on the median node, and 140-190 on the widest. In the first run it was mostly 2-5 | The fourth mend went too far. While no page reads on a node, it bears a long queue at stores that other nodes' pages need. One slow endpoint in twelve also makes too few reads late to shrink it | Bound the window by twice the bytes that land in a usual round trip, and keep one for each endpoint |
+| Pages that were never refused still had a p99 of 1.95 s. The median node had 0.3 cores idle | Sending and the host took 0.75 of two cores, and the process's CPU without an owner as much as ingest | Give that CPU time [owners](costs-by-cause.md), and then cut it |
+
+## What else stands in the way
+
 - A scan ends with its slowest node, and each node finds its window alone. Nodes that share a link get uneven windows, from 0.7 to 7 MB in simulation.
 - A store that turns 2 to 2.5 times as slow in the middle of a scan can hold the window at its least until the scan pauses.
 - A lone scan needs a few round trips more than before to fill a fast link. That cost was not timed on real nodes.

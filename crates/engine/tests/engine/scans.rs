@@ -207,6 +207,20 @@ async fn a_lone_scan_starts_with_little_and_soon_has_all_of_a_fast_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_new_nodes_first_scan_of_many_small_segments_takes_few_rounds_more_than_it_needs() {
+    let cluster = Cluster::new(1, 1e6).await;
+    cluster.way.lock().slower_by = ms(210);
+    let (began, scan) = (Instant::now(), cluster.nodes[0].admit_scan(OWN).await.unwrap());
+    let segment = async |_| cluster.read(&scan, 1).await.and(cluster.read(&scan, 1).await);
+    let mut segments = stream::iter(0..1_000).map(segment).buffer_unordered(512);
+    // The last few have had a read fail.
+    for _ in 0..980 {
+        segments.next().await.unwrap().unwrap();
+    }
+    assert!(began.elapsed() < ms(1_800), "{:?} for four rounds of 275 ms", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_one_scan_had_to_itself_is_not_given_to_the_next_beside_pages() {
     let cluster = Cluster::new(1, 300.0).await;
     cluster.scan(0, OWN, (5_000, 500)).await.unwrap();

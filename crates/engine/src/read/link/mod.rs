@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A request costs the way as much as so many of its bytes.
-const REQUEST_BYTES: usize = 16 << 10;
+const REQUEST_BYTES: usize = 4 << 10;
 
 pub(crate) struct Link {
     room: Arc<Budget>,

@@ -82,7 +82,8 @@ impl Window {
     }
 
     pub fn size(&self) -> usize {
-        self.size as usize
+        // Reads that queued from the first would make that seem usual.
+        (if self.usual.in_time().is_some() { self.size } else { LEAST }) as usize
     }
 
     /// Goes back towards the start while nothing fills it.
@@ -117,11 +118,7 @@ impl Window {
         if is_full {
             self.last_full = now;
         }
-        let Some(in_time) = self.usual.in_time() else {
-            // Reads that queue from the first would make that seem usual.
-            self.size = if is_full { LEAST } else { self.size };
-            return;
-        };
+        let Some(in_time) = self.usual.in_time() else { return };
         let (in_time, for_short_cpu) = match self.is_alone(now) {
             true => (in_time.mul_f64(PATIENCE_ALONE), self.start),
             false => (in_time, self.start / 2.0),
