@@ -3,7 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
 };
@@ -27,6 +27,13 @@ const LAYERS: [&str; 16] = [
     "upkeep",
     "node",
 ];
+
+/// The same for the modules of `read`, whose `mod.rs` says what they are.
+const READ_LAYERS: [&str; 12] = [
+    "memory", "wire", "snapshot", "serve", "attempt", "scatter", "plan", "scan", "keys", "repeats", "totals", "routes",
+];
+/// The most modules in one of those that may use each other in a circle.
+const LONGEST_CIRCLE: usize = 3;
 
 /// The root, and the files that hold only unit tests.
 const EXEMPT: [&str; 3] = ["lib.rs", "tests.rs", "ledger/scale.rs"];
@@ -100,6 +107,49 @@ fn folder_of<'a>(name: &'a str, lib: &'a str) -> &'a str {
     if LAYERS.contains(&name) { name } else { export.map_or("api", |(folder, _)| folder) }
 }
 
+fn module_of(file: &Path) -> Vec<String> {
+    file.with_extension("").iter().map(|part| part.to_str().unwrap().to_owned()).filter(|part| part != "mod").collect()
+}
+
+/// What a module's `use` statements name of this crate, from its root, outside its unit tests.
+fn used_paths(text: &str, module: &[String]) -> Vec<Vec<String>> {
+    let code = text.split("mod tests {").next().unwrap();
+    let starts = ["\nuse ", "\npub use "].map(|word| code.match_indices(word).map(|(at, word)| at + word.len()));
+    let mut paths = Vec::new();
+    for at in BTreeSet::from_iter(starts.into_iter().flatten()) {
+        let (mut path, mut opened) = (Vec::<String>::new(), vec![0]);
+        for piece in code[at..].split_inclusive(';').next().unwrap().split_inclusive(['{', '}', ',', ';']) {
+            let (names, end) = piece.split_at(piece.len() - 1);
+            path.extend(names.split("::").map(str::trim).filter(|name| !name.is_empty()).map(str::to_owned));
+            if end == "{" {
+                opened.push(path.len());
+                continue;
+            }
+            paths.extend((!names.trim().is_empty()).then(|| path.clone()));
+            opened.pop_if(|_| end == "}");
+            path.truncate(*opened.last().unwrap());
+        }
+    }
+    let from_root = |path: Vec<String>| match (&*path[0], path.iter().take_while(|name| *name == "super").count()) {
+        ("crate", _) => Some(path[1..].to_vec()),
+        ("self", _) => Some([module, &path[1..]].concat()),
+        (_, 0) => None,
+        (_, up) => Some([&module[..module.len() - up], &path[up..]].concat()),
+    };
+    paths.into_iter().filter_map(from_root).collect()
+}
+
+/// All that something uses, directly or not.
+fn reached<'a, T: Ord>(uses: &'a BTreeMap<T, BTreeSet<T>>, from: &T) -> BTreeSet<&'a T> {
+    let (mut reached, mut next) = (BTreeSet::new(), Vec::from_iter(uses.get(from).into_iter().flatten()));
+    while let Some(used) = next.pop() {
+        if reached.insert(used) {
+            next.extend(uses.get(used).into_iter().flatten());
+        }
+    }
+    reached
+}
+
 #[test]
 fn imports_go_one_way() {
     let src = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
@@ -115,6 +165,42 @@ fn imports_go_one_way() {
         wrong.extend(upward.map(|name| format!("{} uses {name}", parts.join("/"))));
     }
     assert!(wrong.is_empty(), "these imports go up: {wrong:#?}");
+}
+
+#[test]
+fn the_read_path_is_in_layers_and_has_no_long_circle() {
+    let read = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/read");
+    let rank = |name: &str| READ_LAYERS.iter().position(|layer| *layer == name);
+    let (mut wrong, mut uses) = (Vec::new(), BTreeMap::<_, BTreeSet<_>>::new());
+    for path in files(&read).iter().filter(|path| !path.ends_with("read/mod.rs") && !path.ends_with("tests.rs")) {
+        let module = module_of(path.strip_prefix(&read).unwrap());
+        let own = rank(&module[0]).unwrap_or_else(|| panic!("{} is in no layer", path.display()));
+        let text = fs::read_to_string(path).unwrap();
+        for used in used_paths(&text, &[&["read".to_owned()], &module[..]].concat()) {
+            let Some(used) = used.strip_prefix(&["read".to_owned()]) else { continue };
+            // What `read` exports comes from any layer, so only the node's state may be taken from there.
+            if used[0] != "Reading" && rank(&used[0]).is_none_or(|other| other > own) {
+                wrong.push(format!("{} uses {}", module.join("/"), used.join("::")));
+            }
+            if module.len() > 1 && used.len() > 1 && used[0] == module[0] {
+                uses.entry(module[..2].to_vec()).or_default().insert(used[..2].to_vec());
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "these imports go up: {wrong:#?}");
+    assert!(uses.len() > 20, "the imports were not understood");
+    for module in uses.keys() {
+        let circle =
+            Vec::from_iter(reached(&uses, module).into_iter().filter(|it| reached(&uses, it).contains(module)));
+        assert!(circle.len() <= LONGEST_CIRCLE, "these use each other: {circle:?}");
+    }
+}
+
+#[test]
+fn imports_are_followed_from_the_root() {
+    let text = "use std::a;\nuse super::{B, c::{d, e}};\npub use self::f::G;\nuse crate::{\n    h,\n    i::j,\n};\nmod tests {\nuse super::k;";
+    let paths = used_paths(text, &["x".into(), "y".into()]);
+    assert_eq!(Vec::from_iter(paths.iter().map(|it| it.join("/"))), ["x/B", "x/c/d", "x/c/e", "x/y/f/G", "h", "i/j"]);
 }
 
 #[test]

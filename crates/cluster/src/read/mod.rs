@@ -1,62 +1,43 @@
 //! The read path: a coordinator takes a snapshot and decides which extents and segments to search; searchers and
 //! holders search exactly those, and keep no state but caches.
+//!
+//! Each module here uses only those below it, which `tests/layers.rs` checks.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`routes`] | Searches, traces, fields, following, keys across teams, and cursors |
+//! | [`totals`] | Turns groups into counts and tables |
+//! | [`repeats`] | Has a call count once though two spans record it |
+//! | [`keys`] | Replaces `TRACE(...)` and annotations by sets of traces and spans |
+//! | [`scan`] | Counts by any number of keys, in steps of bounded size |
+//! | [`plan`] | One search: its sources, its page in waves, and its count |
+//! | [`scatter`] | Puts an operator to many sources: owners, hedges and failover |
+//! | [`attempt`] | One request on one snapshot, and planning it again |
+//! | [`serve`] | The searcher's side |
+//! | [`snapshot`] | What is visible |
+//! | [`wire`] | Messages and operators |
+//! | [`memory`] | Room for results, and spills |
 
-mod across;
-mod aside;
-mod best;
-mod by_trace;
-mod changes;
-mod coordinator;
-mod cursor;
-mod directories;
-mod early_snippets;
-mod failures;
-mod fields;
-mod first_wave;
-#[path = "../earlier/read/former.rs"]
-mod former;
-mod gathered;
-mod hedge;
-mod lacking;
-mod listed;
-mod matches;
-mod notes;
-mod once;
-mod origins;
-mod pace;
-mod part;
+mod attempt;
+mod keys;
+mod memory;
 mod plan;
 mod repeats;
-mod route;
+mod routes;
 mod scan;
 mod scatter;
-mod searcher;
-mod sequence;
-mod shared_traces;
+mod serve;
 mod snapshot;
-mod spill;
-mod standing;
-mod started;
-mod stream;
-mod tails_page;
-mod target;
-mod token;
 mod totals;
-mod trace;
-mod verdicts;
-mod waves;
+mod wire;
 
 use std::sync::Arc;
 
-pub use fields::FieldCursor;
-pub use notes::NoteReader;
-pub use once::Kept;
-pub use trace::TraceReader;
-
+pub use self::{
+    routes::{FieldCursor, NoteReader, TraceReader},
+    serve::Kept,
+};
 use crate::{base::Context, members::Members, tails::Replica, views::Views};
-
-/// Marks that one search has on its way to searchers at most, unless one source has more.
-const MARKS: usize = 250_000;
 
 /// The read path's state on one node.
 pub struct Reading {
@@ -65,17 +46,17 @@ pub struct Reading {
     views: Arc<Views>,
     replica: Arc<Replica>,
 
-    witnesses: fields::Witnesses,
-    awaited: changes::Awaited,
+    witnesses: routes::Witnesses,
+    awaited: routes::Awaited,
     requests: tidewrack_engine::Requests,
     gate: Arc<tidewrack_engine::Gate>,
-    pub kept: Arc<once::Kept>,
+    pub kept: Arc<Kept>,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
     /// How long short searches take at their coordinators, their calls for segments, and their waits for writers.
-    coordinating: hedge::Usual,
-    searching: hedge::Usual,
-    first_waves: hedge::Usual,
+    coordinating: scatter::Usual,
+    searching: scatter::Usual,
+    first_waves: scatter::Usual,
 }
 
 impl Reading {
@@ -86,22 +67,22 @@ impl Reading {
             views: views.clone(),
             replica: replica.clone(),
 
-            witnesses: fields::Witnesses::default(),
+            witnesses: routes::Witnesses::default(),
             awaited: Default::default(),
             requests: Default::default(),
             gate: tidewrack_engine::Gate::new(&cx.engine, cx.config.cores),
-            kept: once::Kept::new(&cx.engine),
+            kept: Kept::new(&cx.engine),
             spilled: Arc::default(),
-            coordinating: hedge::Usual::default(),
-            searching: hedge::Usual::default(),
-            first_waves: hedge::Usual::default(),
+            coordinating: scatter::Usual::default(),
+            searching: scatter::Usual::default(),
+            first_waves: scatter::Usual::default(),
         }
     }
 
     pub fn start(self: &Arc<Self>) {
-        self.cx.serve::<route::Coordinate>(self);
-        self.cx.serve::<searcher::Asked>(self);
-        self.cx.serve::<changes::Changed>(self);
-        self.cx.tasks.keep_running(changes::watch(self.clone()));
+        self.cx.serve::<routes::Coordinate>(self);
+        self.cx.serve::<serve::Asked>(self);
+        self.cx.serve::<routes::Changed>(self);
+        self.cx.tasks.keep_running(routes::watch(self.clone()));
     }
 }

@@ -17,8 +17,11 @@ use tidewrack_index::{
 };
 use tidewrack_spans::TraceId;
 
-use super::{notes, pace::Pace, plan::Plan, snapshot::Snapshot, spill::Spill, totals::check_buckets};
-use crate::base::fault::{Fault, Outcome};
+use super::{attempt::Attempt, memory::Spill, plan::Plan, serve::Pace};
+use crate::{
+    Error,
+    base::fault::{Fault, Outcome},
+};
 
 /// Windows that are under way at once. Each has its share of the room.
 const AT_ONCE: usize = 4;
@@ -29,6 +32,14 @@ const SPAN_BYTES: f64 = 128.0;
 /// The most windows that one is cut into, and how finely its matches are surveyed for that.
 const MOST_WINDOWS: u64 = 256;
 const BUCKETS: u64 = 4_096;
+
+const MAX_BUCKETS: usize = 10_000;
+
+/// Refuses a histogram that is too long.
+pub fn check_buckets(count: usize) -> Outcome<()> {
+    let cause = "the histogram has over 10,000 buckets; make histogram_interval_ms longer";
+    if count > MAX_BUCKETS { Err(Error::Invalid(cause.into()).into()) } else { Ok(()) }
+}
 
 /// The start times of a step.
 type Window = RangeInclusive<u64>;
@@ -63,15 +74,15 @@ impl Rest {
 }
 
 impl<'a> Keyed<'a> {
-    pub fn new(snapshot: &'a Snapshot, asked: &Breakdown) -> Self {
-        let scratch = &snapshot.scratch;
+    pub fn new(attempt: &'a Attempt, asked: &Breakdown) -> Self {
+        let scratch = &attempt.scratch;
         Self {
-            trace: Spill::new(scratch, snapshot.room()),
-            sightings: Spill::new(scratch, snapshot.room()),
+            trace: Spill::new(scratch, attempt.room()),
+            sightings: Spill::new(scratch, attempt.room()),
             groups: asked
                 .groups
                 .keys()
-                .map(|grouping| (grouping.clone(), Spill::new(scratch, snapshot.room())))
+                .map(|grouping| (grouping.clone(), Spill::new(scratch, attempt.room())))
                 .collect(),
             histogram: None,
         }
@@ -133,23 +144,15 @@ where
 
 /// One scan of a search that has no `TRACE(...)`.
 pub struct Scan<'a> {
-    pub snapshot: &'a Arc<Snapshot>,
+    pub attempt: &'a Arc<Attempt>,
     pub search: &'a Search,
     pub into: &'a Keyed<'a>,
 }
 
 impl Scan<'_> {
     /// Returns the number of matches, and the facets that are not [`Keyed`]. The first step uses a `plan` that has been made
-    /// already, unless its data has moved.
+    /// already, unless its data has moved. The search must have the annotations that `asked` names.
     pub async fn run(&self, plan: Option<&Plan<'_>>, asked: &Breakdown) -> Outcome<(u64, Facets)> {
-        match notes::named_by(asked) {
-            names if names.is_empty() => self.run_as_it_is(plan, asked).await,
-            names => self.run_with_notes(names, asked).boxed().await,
-        }
-    }
-
-    /// The same for a search that has the annotations which `asked` names.
-    pub(super) async fn run_as_it_is(&self, plan: Option<&Plan<'_>>, asked: &Breakdown) -> Outcome<(u64, Facets)> {
         let page = self.with_room(asked, 1);
         if let Some(fitting) = page.as_ref().and_then(|page| self.may_overflow(page)) {
             let (spans, facets) = self.step_of_all(plan, &None).boxed().await?;
@@ -163,7 +166,7 @@ impl Scan<'_> {
         }
         let (spans, mut facets) = self.step_of_all(plan, &page).await?;
         if let Some(rest) =
-            self.into.take((0..=u64::MAX, asked), (spans, &mut facets), Some(&self.snapshot.work)).await?
+            self.into.take((0..=u64::MAX, asked), (spans, &mut facets), Some(&self.attempt.work)).await?
         {
             self.finish(rest).boxed().await?;
         }
@@ -175,24 +178,24 @@ impl Scan<'_> {
     fn may_overflow(&self, page: &Breakdown) -> Option<f64> {
         let lists = page.groups.keys().map(Grouping::listed_columns).max().filter(|&lists| lists > 0)?;
         let fitting = (page.room / size_of::<f64>() / lists).max(1) as f64;
-        let outlines = self.snapshot.current.catalog().segments.outlines();
+        let outlines = self.attempt.current.catalog().segments.outlines();
         let stored: f64 = outlines.iter().map(|outline| f64::from(outline.spans)).sum();
         (self.search.query.leaves().next().is_none() && stored / fitting > FEW_PAGES + 1.0).then_some(fitting)
     }
 
     async fn step_of_all(&self, plan: Option<&Plan<'_>>, asked: &Option<Breakdown>) -> Outcome<(u64, Facets)> {
-        let tally = move |snapshot: Arc<Snapshot>| async move {
-            match plan.filter(|_| Arc::ptr_eq(&snapshot, self.snapshot)) {
+        let tally = move |attempt: Arc<Attempt>| async move {
+            match plan.filter(|_| Arc::ptr_eq(&attempt, self.attempt)) {
                 Some(plan) => plan.tally(asked.clone()).await,
-                None => Box::pin(Plan::new(&snapshot, self.search.clone()).tally(asked.clone())).await,
+                None => Box::pin(Plan::new(&attempt, self.search.clone()).tally(asked.clone())).await,
             }
         };
-        self.snapshot.step(tally).await
+        self.attempt.step(tally).await
     }
 
     async fn finish(&self, rest: Rest) -> Outcome<()> {
-        let Snapshot { reading, work, .. } = &**self.snapshot;
-        let rest = Rest { window: self.snapshot.starts(&self.search.filter), ..rest };
+        let Attempt { reading, work, .. } = &**self.attempt;
+        let rest = Rest { window: self.attempt.starts(&self.search.filter), ..rest };
         let (windows, asked) = self.page_or_cut(rest, (1, AT_ONCE)).await?;
         let asked = &asked;
         // The newest spans are the next to be sealed or merged, so their windows go first.
@@ -273,16 +276,16 @@ impl Scan<'_> {
         let (whole, asked) = (&self.search.filter, &asked);
         let end = whole.end.into_iter().chain(window.end().checked_add(1)).min();
         let filter = &Filter { start: whole.start.max(*window.start()), end, ..whole.clone() };
-        let tally = move |snapshot: Arc<Snapshot>| async move {
-            Plan::new(&snapshot, Search { filter: filter.clone(), ..self.search.clone() }).tally(asked.clone()).await
+        let tally = move |attempt: Arc<Attempt>| async move {
+            Plan::new(&attempt, Search { filter: filter.clone(), ..self.search.clone() }).tally(asked.clone()).await
         };
-        self.snapshot.step(tally).await
+        self.attempt.step(tally).await
     }
 
     /// `None` if only the number of matches is wanted.
     fn with_room(&self, asked: &Breakdown, ways: usize) -> Option<Breakdown> {
         let lists = usize::from(asked.trace.is_some()) + usize::from(asked.sightings.is_some()) + asked.groups.len();
-        let room = self.snapshot.room_for_keys() / lists.max(1) / ways;
+        let room = self.attempt.room_for_keys() / lists.max(1) / ways;
         (*asked != Breakdown::default()).then(|| Breakdown { room, ..asked.clone() })
     }
 }

@@ -18,17 +18,16 @@ use self::{
     shelf::Shelf,
     table::{Distinct, Spills},
 };
-use super::{gathered::Room, matches::Matches, repeats::Repeats, scan::Keyed, snapshot::Snapshot, spill::Scratch};
-use crate::{Commonest, Error, SearchRequest, Totals, base::fault::Outcome};
+use super::{
+    attempt::Attempt,
+    keys::Matches,
+    memory::{Room, Scratch},
+    repeats::Repeats,
+    scan::{Keyed, check_buckets},
+};
+use crate::{Commonest, SearchRequest, Totals, base::fault::Outcome};
 
-const MAX_BUCKETS: usize = 10_000;
 const MAX_COUNTED_VALUES: usize = 1_000;
-
-/// Refuses a histogram that is too long.
-pub fn check_buckets(count: usize) -> Outcome<()> {
-    let cause = "the histogram has over 10,000 buckets; make histogram_interval_ms longer";
-    if count > MAX_BUCKETS { Err(Error::Invalid(cause.into()).into()) } else { Ok(()) }
-}
 
 /// The grouping that lists the traces of each group. In a [`Pool`] a trace is told by its team too.
 fn with_traces(by: impl IntoIterator<Item = Dimension>, is_pooled: bool) -> Grouping {
@@ -71,9 +70,9 @@ pub struct Grouped<'a> {
     pub may_repeat_calls: bool,
 }
 
-impl Snapshot {
+impl Attempt {
     /// No key of these groups has the team, which sources don't know.
-    pub(super) async fn grouped(
+    pub async fn grouped(
         self: &Arc<Self>,
         (matches, repeats): (&Matches<'_>, &Repeats<'_>),
         search: &Search,
@@ -100,12 +99,7 @@ impl Snapshot {
     }
 
     /// With a `pool`, the groups go there and only the total is returned.
-    pub(super) async fn totals(
-        &self,
-        grouped: Grouped<'_>,
-        request: &SearchRequest,
-        pool: Option<&Pool>,
-    ) -> Outcome<Totals> {
+    pub async fn totals(&self, grouped: Grouped<'_>, request: &SearchRequest, pool: Option<&Pool>) -> Outcome<Totals> {
         let team = &self.current.view.settings.name;
         let totals = match pool {
             Some(pool) => pool.add(&grouped, team).await.map(|()| Totals::default())?,

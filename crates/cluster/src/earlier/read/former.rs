@@ -18,8 +18,12 @@ use tidewrack_spans::{
     query::{Query, Traces},
 };
 
-use super::{Reading, TraceReader, snapshot::Snapshot, stream::Stream};
-use crate::{Caller, Result, base::fault::Outcome};
+use super::{stream::Stream, trace::TraceReader};
+use crate::{
+    Caller, Result,
+    base::fault::Outcome,
+    read::{Reading, attempt::Attempt},
+};
 
 impl Reading {
     /// Leaves out the spans of the `records` that are saved already under a former id.
@@ -35,7 +39,7 @@ impl Reading {
             return Ok(spans);
         }
         let work = write.reads_beside();
-        let (snapshot, starts) = work.within(self.earlier_starts(caller, &work)).await??;
+        let (attempt, starts) = work.within(self.earlier_starts(caller, &work)).await??;
         let sort = async move {
             let is_early = |start| {
                 let next = starts.get(starts.partition_point(|starts| *starts.end() < start));
@@ -71,7 +75,7 @@ impl Reading {
             }
         };
         let query = Query::InTraces(Traces::Among(traces.into_iter().collect()));
-        let mut reader = TraceReader::sifting(Stream::new(snapshot, query, filter, None), Box::new(sieve));
+        let mut reader = TraceReader::sifting(Stream::new(attempt, query, filter, None), Box::new(sieve));
         while let Some(chunk) = reader.next().await? {
             let resends = resends.clone();
             let tell = async move {
@@ -101,9 +105,9 @@ impl Reading {
         self: &Arc<Self>,
         caller: &Caller,
         work: &Work,
-    ) -> Outcome<(Snapshot, Vec<RangeInclusive<u64>>)> {
-        let snapshot = Snapshot::take(self, caller, work, None).await?;
-        let view = &snapshot.current.view;
+    ) -> Outcome<(Attempt, Vec<RangeInclusive<u64>>)> {
+        let attempt = Attempt::take(self, caller, work, None).await?;
+        let view = &attempt.current.view;
         let segments = view.segments.values().map(|sealed| &sealed.segment);
         let sealed = segments.flat_map(|segment| segment.starts().map(|starts| (segment.first_saved, starts)));
         let unsealed = view.extents.bounded().map(|(.., bounds)| bounds);
@@ -119,6 +123,6 @@ impl Reading {
                 None => apart.push(first..=end),
             }
         }
-        Ok((snapshot, apart))
+        Ok((attempt, apart))
     }
 }

@@ -29,11 +29,11 @@ use tidewrack_spans::{
 
 use self::pairs::{NEAR, Record, Verdict};
 use super::{
-    coordinator::HIT_MEMORY,
-    gathered::Room,
-    matches::{Hits, Matches},
+    attempt::Attempt,
+    keys::Matches,
+    memory::{HIT_MEMORY, Room},
     scan::Keyed,
-    snapshot::Snapshot,
+    wire::Hits,
 };
 use crate::{SearchRequest, base::fault::Outcome};
 
@@ -168,7 +168,7 @@ fn in_traces(traces: impl IntoIterator<Item = TraceId>) -> Query {
 
 /// What a request has found out about repeats.
 pub struct Repeats<'a> {
-    snapshot: &'a Arc<Snapshot>,
+    attempt: &'a Arc<Attempt>,
     /// Those indexes of [`SUSPECTS`] and [`RELATIVES`] that it asks about.
     sides: BTreeSet<usize>,
     /// Each with whether it is one of a pair.
@@ -187,11 +187,11 @@ pub struct Repeats<'a> {
 }
 
 impl<'a> Repeats<'a> {
-    pub fn new(snapshot: &'a Arc<Snapshot>, request: &SearchRequest) -> Self {
-        Self::of(snapshot, &request.query, request.fields.iter().chain(request.count_by.fields()).collect())
+    pub fn new(attempt: &'a Arc<Attempt>, request: &SearchRequest) -> Self {
+        Self::of(attempt, &request.query, request.fields.iter().chain(request.count_by.fields()).collect())
     }
 
-    fn of(snapshot: &'a Arc<Snapshot>, query: &Query, fields: Vec<&Fields>) -> Self {
+    fn of(attempt: &'a Arc<Attempt>, query: &Query, fields: Vec<&Fields>) -> Self {
         let uses = Cell::new(1);
         without(query, &|| {
             uses.set(uses.get() + 1);
@@ -199,14 +199,14 @@ impl<'a> Repeats<'a> {
         });
         let named = query.fields().into_iter().chain(fields);
         let sides = named.filter_map(|it| Some(usize::from(it.base().call_field()? == CallField::Tool))).collect();
-        let room = Room::new(&snapshot.reading.cx.engine, &snapshot.work, 0);
+        let room = attempt.room();
         let (judged, found, may_remain, hits, records) = Default::default();
-        Repeats { snapshot, sides, judged, found, may_remain, hits, records, traces: 0, uses: uses.get(), room }
+        Repeats { attempt, sides, judged, found, may_remain, hits, records, traces: 0, uses: uses.get(), room }
     }
 
     /// Finds those that lose some `@call` fields among a query's matches. Returns the query for the other matches too.
-    pub async fn among(snapshot: &'a Arc<Snapshot>, query: Query, fields: Vec<&Fields>) -> Outcome<(Self, Query)> {
-        let mut repeats = Self::of(snapshot, &query, fields);
+    pub async fn among(attempt: &'a Arc<Attempt>, query: Query, fields: Vec<&Fields>) -> Outcome<(Self, Query)> {
+        let mut repeats = Self::of(attempt, &query, fields);
         if !repeats.sides.is_empty() {
             repeats.find_for(&Search::new(query.clone(), 0)).boxed().await?;
         }
@@ -271,7 +271,7 @@ impl<'a> Repeats<'a> {
     /// A query for the traces of another's matches, unless those are too many.
     async fn traces_of(&mut self, query: Query, filter: &Filter) -> Outcome<Option<Query>> {
         let mut search = Box::new(Search { filter: filter.clone(), by_trace: true, ..Search::new(query, PAGES.0) });
-        let (mut traces, most) = (BTreeSet::new(), self.snapshot.room_for_part() / size_of::<TraceId>());
+        let (mut traces, most) = (BTreeSet::new(), self.attempt.room_for_part() / size_of::<TraceId>());
         loop {
             self.cover(search.limit * HIT_MEMORY + 64 * traces.len())?;
             let (hits, _) = self.read(&search, &[]).await?;
@@ -360,7 +360,7 @@ impl<'a> Repeats<'a> {
 
     async fn count(&self, search: &Search) -> Outcome<usize> {
         let (all, total) = (Search { after: None, by_trace: false, ..search.clone() }, Breakdown::default());
-        let keyed = Keyed::new(self.snapshot, &total);
+        let keyed = Keyed::new(self.attempt, &total);
         Ok(self.tally_among(Query::And(Vec::new()), &all, &total, &keyed).boxed().await? as usize)
     }
 
@@ -466,7 +466,7 @@ impl<'a> Repeats<'a> {
 
     /// Notes the verdicts on some hits. Returns false if they have more repeats than a query can list.
     async fn compare(&mut self, keys: &[SpanKey], mut records: Vec<Record>) -> bool {
-        let (most, starts) = (self.snapshot.room_for_part() / REPEAT_BYTES / self.uses, starts(keys));
+        let (most, starts) = (self.attempt.room_for_part() / REPEAT_BYTES / self.uses, starts(keys));
         let (hits, verdicts) = (BTreeSet::from_iter(keys.iter().map(id)), pairs::verdicts(&mut records).await);
         // Those on the other calls are kept while there is room, since later pages may have them.
         let repeats = verdicts.iter().filter(|it| it.original.is_some()).count();
@@ -496,7 +496,7 @@ impl<'a> Repeats<'a> {
 
     /// The bytes of its verdicts, and of the queries that list the repeats.
     fn held(&self) -> usize {
-        let copies = self.snapshot.copies();
+        let copies = self.attempt.copies();
         let traces = self.traces * size_of::<TraceId>() * copies;
         64 * self.judged.len() + self.found.len() * REPEAT_BYTES * (1 + self.uses * copies) + traces
     }
@@ -508,12 +508,12 @@ impl<'a> Repeats<'a> {
 
     /// A page, with its values in some fields.
     async fn read(&self, search: &Search, fields: &[Fields]) -> Outcome<(Hits, Vec<Values>)> {
-        let matches = &Matches::new(self.snapshot, search, false).boxed().await?;
-        let read = move |snapshot: Arc<Snapshot>| async move {
-            let hits = matches.page(&snapshot).await?;
-            snapshot.values(fields, &hits).await.map(|values| (hits, values))
+        let matches = &Matches::new(self.attempt, search, false).boxed().await?;
+        let read = move |attempt: Arc<Attempt>| async move {
+            let hits = matches.page(&attempt).await?;
+            attempt.values(fields, &hits).await.map(|values| (hits, values))
         };
-        self.snapshot.step(read).boxed().await
+        self.attempt.step(read).boxed().await
     }
 
     /// A query for the repeats.
@@ -528,7 +528,7 @@ impl<'a> Repeats<'a> {
     }
 
     /// Judges a page that was found in a view. If that shows further repeats, it is found again without them.
-    pub async fn settle(&mut self, view: &Arc<Snapshot>, search: &Search, mut hits: Hits) -> Outcome<Hits> {
+    pub async fn settle(&mut self, view: &Arc<Attempt>, search: &Search, mut hits: Hits) -> Outcome<Hits> {
         let (is_mended, mut limit) =
             (names_calls(&search.query) && only_loses(&search.query) && !search.by_trace, search.limit);
         while !self.sides.is_empty() {
@@ -581,7 +581,7 @@ impl<'a> Repeats<'a> {
 
     async fn tally_among(&self, among: Query, search: &Search, asked: &Breakdown, into: &Keyed<'_>) -> Outcome<u64> {
         let search = Search { query: Query::And(vec![among, search.query.clone()]), ..search.clone() };
-        Ok(Matches::new(self.snapshot, &search, true).await?.tally(asked, into).await?.0)
+        Ok(Matches::new(self.attempt, &search, true).await?.tally(asked, into).await?.0)
     }
 }
 

@@ -16,9 +16,9 @@ use crate::{
     Aggregate, By,
     base::fault::{Fault, Outcome},
     read::{
+        attempt::Attempt,
+        memory::{Merged, Spill},
         repeats::{Repeats, is_of_call},
-        snapshot::Snapshot,
-        spill::{Merged, Spill},
     },
 };
 
@@ -29,7 +29,7 @@ const STEP: usize = 1024;
 
 type Groups<'a> = Merged<'a, GroupKey, Group>;
 
-impl Snapshot {
+impl Attempt {
     /// The groupings of an aggregate, with all its keys in order, and whether those may have the values of repeats.
     pub(super) async fn joined(
         self: &Arc<Self>,

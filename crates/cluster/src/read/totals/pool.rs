@@ -16,8 +16,7 @@ use crate::{
     base::fault::{Fault, Outcome},
     read::{
         Reading,
-        gathered::Room,
-        spill::{Runs, Scratch, Spill},
+        memory::{Room, Runs, Scratch, Spill},
     },
 };
 

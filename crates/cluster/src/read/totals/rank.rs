@@ -4,7 +4,7 @@ use tidewrack_index::{NumberList, Sortable, pause};
 
 use crate::{
     base::fault::{Fault, Outcome},
-    read::spill::{Block, Scratch},
+    read::memory::{Block, Scratch},
 };
 
 /// The most bytes of numbers that are kept in memory, and so gone through in one step.

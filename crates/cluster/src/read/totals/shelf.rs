@@ -7,10 +7,7 @@ use tidewrack_index::{GroupKey, Key, pause};
 
 use crate::{
     base::fault::{Fault, Outcome},
-    read::{
-        gathered::Room,
-        spill::{Block, Scratch},
-    },
+    read::memory::{Block, Room, Scratch},
 };
 
 pub struct Shelf<'a> {

@@ -13,10 +13,7 @@ use super::{
 use crate::{
     Aggregate, Aggregated, AggregatedRow, By, Measure, Statistic,
     base::fault::{Fault, Outcome},
-    read::{
-        gathered::Room,
-        spill::{Merged, Scratch, Spill},
-    },
+    read::memory::{Merged, Room, Scratch, Spill},
 };
 
 /// The groups of some groupings.

@@ -1,0 +1,12 @@
+//! Conditions that no single source can decide. Each is replaced by the traces or spans that meet it, which may spill to disk.
+
+mod listed;
+mod matches;
+mod notes;
+mod sequence;
+
+pub use self::{
+    listed::{Gaps, Listed},
+    matches::Matches,
+    notes::among,
+};

@@ -1,0 +1,203 @@
+//! What one search has sent for. It outlasts the view that the search began on.
+//!
+//! A short page begins on the last view that its coordinator had, which may be of any age, while the read barrier is on its way.
+//! It is then planned on the confirmed view, and that plan takes over what still holds, whether it has been answered or not:
+//!
+//! | | holds |
+//! |---|---|
+//! | a directory's answer | always |
+//! | a tail's hits | as far as the confirmed view [shows](super::tails) them |
+//! | a searcher's hits | if each of its segments shows the same spans in both views |
+//!
+//! What has failed is asked again, so an old view can fail no search.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
+use tidewrack_index::{
+    Order, Search,
+    directory::{Directory, Lookup},
+};
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use super::waves::may_be_rare;
+use crate::{
+    base::fault::Outcome,
+    read::{
+        attempt::Attempt,
+        wire::{Ask, FirstWave, Hits, OfTails, Operation, Question, Response},
+    },
+};
+
+/// How long the store is left alone while the read barrier and the tails answer: at least, and if they seem to have the page.
+const HEAD_START: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(60));
+
+/// An answer that may have come already.
+pub type Pending<T> = Shared<BoxFuture<'static, Outcome<T>>>;
+
+pub struct Started {
+    at: Instant,
+    /// What it looks for in directories.
+    pub lookup: OnceLock<Option<Arc<Lookup>>>,
+    /// The calls of the first wave that ask for tails.
+    tails: Mutex<BTreeMap<Addr, Pending<Arc<Response>>>>,
+    /// Those that ask about each directory, by its object.
+    kept: Mutex<BTreeMap<u128, Kept>>,
+    /// The directories that are being read for the last view.
+    pub reads: Mutex<BTreeMap<u128, Pending<Vec<bool>>>>,
+    waves: Mutex<Vec<EarlyWave>>,
+}
+
+#[derive(Clone)]
+pub struct Kept {
+    pub reply: Pending<Arc<Response>>,
+    /// The directory's place in it.
+    pub at: usize,
+    pub sent: Instant,
+}
+
+/// A question to some segments of the last view.
+pub struct EarlyWave {
+    attempt: Arc<Attempt>,
+    question: Arc<Question>,
+    sources: Vec<u32>,
+    hits: Pending<Hits>,
+}
+
+impl Started {
+    pub fn now() -> Self {
+        let (lookup, tails, kept, reads, waves) = Default::default();
+        Self { at: Instant::now(), lookup, tails, kept, reads, waves }
+    }
+
+    /// Makes one call for a node's tails and some of its directories, unless it has been asked for all that already.
+    pub fn call(
+        &self,
+        (attempt, search): (&Attempt, &Arc<Search>),
+        node: &Addr,
+        tails: Option<&Arc<OfTails>>,
+        directories: Option<&Arc<[Directory]>>,
+    ) {
+        let (mut of_tails, mut kept) = (self.tails.lock(), self.kept.lock());
+        let tails = tails.filter(|_| !of_tails.contains_key(node)).cloned();
+        let is_new = |directory: &Directory| !kept.contains_key(&directory.object.id);
+        let mut directories = directories.cloned().unwrap_or_default();
+        if !directories.iter().all(is_new) {
+            directories = directories.iter().filter(|directory| is_new(directory)).cloned().collect();
+        }
+        if tails.is_none() && directories.is_empty() {
+            return;
+        }
+        let is_confirmed = attempt.is_confirmed;
+        let wave = Arc::new(FirstWave { search: search.clone(), tails, directories, is_confirmed });
+        let (team, operation) = (attempt.current.view.team, Operation::FirstWave(wave.clone()));
+        let question = Arc::new(Question { team, snapshot: 0, deleted: Arc::default(), operation });
+        let (reading, work, spent, to) =
+            (attempt.reading.clone(), attempt.work.clone(), attempt.remote.clone(), node.clone());
+        let call = async move {
+            work.earn_hedge();
+            let ask = Ask { question, targets: Vec::new(), is_first_choice: true };
+            let response = reading.ask(&to, &ask, &work).await?;
+            spent.lock().add(response.remote);
+            Ok(Arc::new(response))
+        };
+        let (reply, sent) = (call.boxed().shared(), Instant::now());
+        for (at, directory) in wave.directories.iter().enumerate() {
+            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent });
+        }
+        if wave.tails.is_some() {
+            of_tails.insert(node.clone(), reply);
+        }
+    }
+
+    pub fn tails_of(&self, node: &Addr) -> Option<Pending<Arc<Response>>> {
+        self.tails.lock().get(node).cloned()
+    }
+
+    /// The answers of all who were asked for tails.
+    pub async fn all_tails(&self) -> Vec<Arc<Response>> {
+        // Unlike `join_all`, this polls only the call whose answer has come.
+        let calls = FuturesUnordered::from_iter(self.tails.lock().values().cloned());
+        calls.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    }
+
+    /// Ends when it is time to read from the store beside the first wave. What tails have much of is in every segment too,
+    /// so the searches that need no segment are also those whose segments would cost the most.
+    pub async fn head_start(&self, search: &Search) {
+        sleep_until(self.at + HEAD_START.0).await;
+        let mut calls = FuturesUnordered::from_iter(self.tails.lock().values().cloned());
+        let (asked, mut answered, mut hits) = (calls.len(), 0, 0);
+        // A rare phrase takes the most rounds, so it waits only on evidence.
+        let is_urgent = may_be_rare(search) && calls.iter().all(|call| call.peek().is_none());
+        if asked == 0 || search.order != Order::Newest || is_urgent {
+            return;
+        }
+        let until_sparse = async {
+            while hits * asked >= search.limit * answered {
+                let Some(answer) = calls.next().await else { return std::future::pending().await };
+                hits += answer.iter().flat_map(|answer| &answer.tails).map(|page| page.hits.len()).sum::<usize>();
+                answered += 1;
+            }
+        };
+        _ = timeout_at(self.at + HEAD_START.1, until_sparse).await;
+    }
+
+    pub fn kept(&self, directory: &Directory) -> Option<Kept> {
+        self.kept.lock().get(&directory.object.id).cloned()
+    }
+
+    /// Asks segments of the last view.
+    pub fn wave(&self, attempt: &Arc<Attempt>, question: &Arc<Question>, sources: &[u32]) -> Pending<Hits> {
+        let copy = || (attempt.clone(), question.clone(), sources.to_vec());
+        let (attempt, question, sources) = copy();
+        let hits = async move { Ok(attempt.scatter_question(&question, &sources).await?.hits) }.boxed().shared();
+        let (attempt, question, sources) = copy();
+        self.waves.lock().push(EarlyWave { attempt, question, sources, hits: hits.clone() });
+        hits
+    }
+
+    /// The waves that hold in the confirmed view, each with its segments' numbers there. The others are dropped.
+    pub fn take_waves(&self, confirmed: &Attempt, search: &Search) -> Vec<(Vec<u32>, EarlyWave)> {
+        let waves = std::mem::take(&mut *self.waves.lock());
+        waves.into_iter().filter_map(|wave| Some((wave.sources_in(confirmed, search)?, wave))).collect()
+    }
+
+    /// Drops what is unanswered, unless somebody else waits for it. Nothing would poll it, and it may hold memory.
+    pub fn drop_unanswered(&self) {
+        self.tails.lock().clear();
+        self.kept.lock().retain(|_, kept| kept.reply.peek().is_some());
+        self.reads.lock().clear();
+    }
+}
+
+impl EarlyWave {
+    /// A searcher gives only the first hits of all its segments together, so none of them may have changed.
+    fn sources_in(&self, confirmed: &Attempt, search: &Search) -> Option<Vec<u32>> {
+        let early = self.question.operation.search()?;
+        let (old, new) = (self.attempt.current.catalog(), confirmed.current.catalog());
+        let unchanged = |&source: &u32| {
+            let now = new.segments.find(old.segments.outlines()[source as usize].object.id)?;
+            let (before, after) = (self.attempt.target(source), confirmed.target(now));
+            let shown = before.shown(self.question.snapshot, &early.filter);
+            (shown == after.shown(confirmed.sequence, &search.filter)).then_some(now)
+        };
+        let sources: Option<_> = self.sources.iter().map(unchanged).collect();
+        sources.filter(|_| self.question.deleted == confirmed.deleted())
+    }
+
+    /// Its hits, as those of these sources.
+    pub async fn hits(self, sources: &[u32]) -> Option<Hits> {
+        let renumbered = |(old, hit)| Some((sources[self.sources.iter().position(|&source| source == old)?], hit));
+        self.hits.await.ok()?.into_iter().map(renumbered).collect()
+    }
+}

@@ -1,0 +1,27 @@
+//! What a node's public methods read: searches, traces, annotations, fields and changes.
+
+mod across;
+mod annotations;
+mod aside;
+mod changes;
+mod coordinator;
+mod cursor;
+mod fields;
+#[path = "../../earlier/read/former.rs"]
+mod former;
+mod lacking;
+mod origins;
+mod route;
+mod standing;
+mod stream;
+mod token;
+mod trace;
+mod verdicts;
+
+pub use self::{
+    annotations::NoteReader,
+    changes::{Awaited, Changed, watch},
+    fields::{FieldCursor, Witnesses},
+    route::Coordinate,
+    trace::TraceReader,
+};

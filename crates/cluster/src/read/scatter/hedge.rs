@@ -1,0 +1,123 @@
+//! Asks a second node when the first fails, falls quiet or is late. Both answer for a snapshot that is valid for the
+//! request, so it doesn't matter which comes first. See `journal/failover.md`.
+
+use std::{future::pending, pin::pin, time::Duration};
+
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tidewrack_engine::{Wait, Work};
+use tidewrack_mesh::Addr;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    base::fault::{Fault, Outcome},
+    read::Reading,
+};
+
+/// While calls usually take this long, a peer that is quiet is more likely starved than gone, and so are the others. A hedge
+/// would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
+const OVERLOADED: Duration = Duration::from_millis(500);
+
+/// A moving mean of how long calls of one kind take.
+#[derive(Default)]
+pub struct Usual(Mutex<Duration>);
+
+impl Usual {
+    fn note(&self, took: Duration) {
+        let mut mean = self.0.lock();
+        *mean = (*mean * 7 + took) / 8;
+    }
+
+    /// When all calls are slow, the nodes or the store are overloaded, and hedges would keep them so. The allowance
+    /// alone would not prevent that, since a call's many reads earn more than its hedge is charged.
+    fn late_after(&self, least: Duration) -> Duration {
+        least.max(*self.0.lock() * 2)
+    }
+}
+
+pub struct Hop<'a> {
+    pub node: &'a Addr,
+    pub work: &'a Work,
+    pub until: Until<'a>,
+}
+
+/// When others are asked too. They always are once the call has failed.
+#[derive(Clone, Copy)]
+pub enum Until<'a> {
+    /// A short page waits for it, and any node could answer. This is its kind, and the soonest that it is late.
+    Late(&'a Usual, Duration),
+    /// Once the node leaves a ping unanswered, or loses all its weight.
+    Quiet,
+    /// Only once the node loses all its weight. Others would start cold, and read many times as much.
+    Cut,
+}
+
+impl Reading {
+    fn is_overloaded(&self) -> bool {
+        [&self.coordinating, &self.searching].iter().any(|usual| *usual.0.lock() > OVERLOADED)
+    }
+
+    /// Whether new work that others can do as well should pass a node over, though it has not failed yet.
+    pub fn is_doubtful(&self, node: &Addr) -> bool {
+        self.cx.network.quiet(node) && !self.is_overloaded()
+    }
+
+    /// `first` calls the hop's node, and also gives the time that the call queued there. `second` asks others.
+    pub async fn hedged<T, F: Future<Output = Outcome<T>>>(
+        &self,
+        Hop { node, work, until }: Hop<'_>,
+        first: impl Future<Output = Outcome<(T, Duration)>>,
+        second: impl FnOnce() -> F,
+    ) -> Outcome<T> {
+        let began = Instant::now();
+        work.earn_hedge();
+        let step = work.trail().step();
+        let second = || {
+            step.waited_for(Wait::Retry);
+            second()
+        };
+        let mut first = pin!(async {
+            let (answer, _) = first.await?;
+            if let Until::Late(usual, _) = until {
+                usual.note(began.elapsed());
+            }
+            Ok(answer)
+        });
+        let late = async {
+            let Until::Late(usual, least) = until else { return pending().await };
+            while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|left| !left.is_zero()) {
+                sleep(left).await;
+            }
+            // A node that is only late is doing the work. One that is quiet is not, so its hedge adds no load, and needs no leave.
+            if !work.may_hedge() {
+                pending().await
+            }
+        };
+        let is_patient = matches!(until, Until::Cut);
+        let outcome = tokio::select! {
+            biased;
+            outcome = &mut first => Some(outcome),
+            () = self.cx.network.until_quiet(node), if !is_patient && !self.is_overloaded() => None,
+            () = self.members.until_cut(node) => None,
+            () = late => None,
+        };
+        let outcome = match outcome {
+            Some(outcome) => outcome,
+            None => {
+                self.cx.metrics.hedges.inc();
+                return match select(first, pin!(second())).await {
+                    Either::Left((Err(Fault::Elsewhere(_)), second)) => second.await,
+                    Either::Left((outcome, _)) => outcome,
+                    Either::Right((Ok(answer), _)) => Ok(answer),
+                    Either::Right((Err(fault), first)) => {
+                        first.await.map_err(|own| if matches!(own, Fault::Elsewhere(_)) { fault } else { own })
+                    }
+                };
+            }
+        };
+        match outcome {
+            Err(Fault::Elsewhere(_)) => second().await,
+            outcome => outcome,
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! Searches each segment once for a question, however many requests ask it.
+//!
+//! A retry, a client's copy, a hedge and a search that is planned again all take over what is finished, and join what is under
+//! way. See `journal/work-done-once.md`.
+
+mod basis;
+mod kept;
+
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tidewrack_engine::{Reused, Stats, Wait, Work};
+use tidewrack_index::Search;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::kept::Kept;
+use self::{
+    basis::{Asked, Basis, Likeness, encoded},
+    kept::{Begun, Earlier, Finished, News},
+};
+use crate::{
+    base::{
+        cpu::cpu_if,
+        fault::{Fault, Outcome},
+    },
+    read::wire::{Question, Response, Target, memory},
+};
+
+/// A segment that nobody waits for any more has this long to finish, since its request is likely to come again. What would be
+/// lost is mostly its reads, so it gets only this much more CPU time, which is looked at so often.
+const GRACE: Duration = Duration::from_secs(3);
+const GRACE_CPU: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How often a request that waits for another's work takes on the time that this has earned.
+const KEEP_UP_EVERY: Duration = Duration::from_millis(250);
+/// A larger result is encoded on the pool.
+const SMALL: usize = 16 << 10;
+
+/// A search of one segment that may begin now.
+pub type Ready = BoxFuture<'static, Outcome<Response>>;
+
+/// One request's use of what is kept, for one question.
+pub struct Once<'a> {
+    kept: &'a Arc<Kept>,
+    work: &'a Work,
+    question: &'a Arc<Question>,
+    search: &'a Search,
+    asked: Arc<Asked>,
+    /// How it stands to the earlier searches that it has met. Most segments share one.
+    met: Mutex<Vec<(Arc<Asked>, Likeness)>>,
+    /// How much of the request's cost is put down to segments so far. Each that is under way has a copy.
+    spent: Arc<Mutex<Stats>>,
+}
+
+impl<'a> Once<'a> {
+    pub fn new(kept: &'a Arc<Kept>, work: &'a Work, question: &'a Arc<Question>, search: &'a Search) -> Self {
+        let (asked, spent) = (Arc::new(Asked::new(question, search, work.request())), Arc::new(work.stats().into()));
+        Self { kept, work, question, search, asked, met: Mutex::default(), spent }
+    }
+
+    /// Notes that the request's own figures have what was done here, so that it won't count that again as reused.
+    pub fn reported(&self) {
+        self.asked.is_reported.store(true, Relaxed);
+    }
+
+    /// A target's result. `prepare` waits until a question may be put to it.
+    pub async fn answer<F: Future<Output = Ready>>(
+        &self,
+        target: &Target,
+        prepare: impl Fn(Arc<Question>) -> F,
+    ) -> Outcome<Response> {
+        let Some(basis) = Basis::new(&self.asked, (self.question.snapshot, self.search), target) else {
+            return prepare(self.question.clone()).await.await;
+        };
+        let (mut earlier, mut may_join) = (self.kept.find(&basis), true);
+        loop {
+            if let Some(earlier) = earlier {
+                if let Some(mut response) = self.take_over(earlier, &prepare).await? {
+                    // Sources have other numbers in another view.
+                    response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
+                    return Ok(response);
+                }
+                may_join = false;
+            }
+            let ready = prepare(self.question.clone()).await;
+            match self.kept.begin(&basis, self.work, may_join) {
+                Ok(begun) => return self.run(begun, ready).await,
+                Err(other) => earlier = Some(other),
+            }
+        }
+    }
+
+    /// Another search's result, unless it proves not to hold, or that search fails.
+    async fn take_over<F: Future<Output = Ready>>(
+        &self,
+        earlier: Earlier,
+        prepare: impl Fn(Arc<Question>) -> F,
+    ) -> Outcome<Option<Response>> {
+        let holds = match self.likeness(earlier.asked()) {
+            Likeness::Same => true,
+            Likeness::Unless(doubt) => prepare(doubt).await.await?.hits.is_empty(),
+            Likeness::Other => false,
+        };
+        if !holds {
+            return Ok(None);
+        }
+        let Some(finished) = self.finished(earlier).await else { return Ok(None) };
+        let Asked { request, is_reported, .. } = &*finished.basis.asked;
+        if *request != self.asked.request || !is_reported.load(Relaxed) {
+            self.work.reuse(finished.cost);
+        }
+        Ok(postcard::from_bytes(&finished.response).ok())
+    }
+
+    fn likeness(&self, earlier: &Arc<Asked>) -> Likeness {
+        let mut met = self.met.lock();
+        if let Some((_, likeness)) = met.iter().find(|(asked, _)| Arc::ptr_eq(asked, earlier)) {
+            return likeness.clone();
+        }
+        let likeness = self.asked.compare(earlier, self.question);
+        met.push((earlier.clone(), likeness.clone()));
+        likeness
+    }
+
+    /// While it waits, the other request's progress counts as its own.
+    async fn finished(&self, earlier: Earlier) -> Option<Arc<Finished>> {
+        let (mut news, other) = match earlier {
+            Earlier::Finished(finished) => return Some(finished),
+            Earlier::UnderWay(_, news, other) => (news, other),
+        };
+        let step = self.work.trail().step();
+        loop {
+            let heard = timeout(KEEP_UP_EVERY, async { news.wait_for(Option::is_some).await.ok()?.clone() }).await;
+            self.work.extend_to(other.earned_until());
+            if let Ok(finished) = heard {
+                step.waited_for(Wait::Store);
+                return finished;
+            }
+        }
+    }
+
+    /// Searches a segment in a task of its own, which outlasts the request.
+    async fn run(&self, begun: Begun, ready: Ready) -> Outcome<Response> {
+        let (work, spent, room) = (self.work.without_place(), self.spent.clone(), self.kept.room);
+        let _waiting = begun.news.subscribe();
+        let task = tokio::spawn(async move {
+            let response = tokio::select! {
+                biased;
+                response = ready => response?,
+                cause = work.stopped() => return Err(cause.into()),
+                () = abandoned(&begun.news, &work, &spent) => return Err(Fault::unavailable("nobody waits for it")),
+            };
+            let bytes = memory(&response);
+            if bytes > room / 4 {
+                return Ok(response);
+            }
+            // Segments share one account, so each is given what has been spent since the last one ended.
+            let cost = {
+                let (mut spent, now) = (spent.lock(), work.stats());
+                Reused::between(&std::mem::replace(&mut *spent, now), &now)
+            };
+            let keep = async move {
+                begun.finish(encoded(&response), cost);
+                response
+            };
+            Ok(cpu_if(bytes > SMALL, &work, keep).await)
+        });
+        task.await.unwrap_or_else(|error| match error.try_into_panic() {
+            Ok(panic) => std::panic::resume_unwind(panic),
+            Err(_) => Err(Fault::elsewhere("the node has stopped")),
+        })
+    }
+}
+
+/// Ends once nobody waits for a segment, and it has had its [`GRACE`]. The request's segments share their CPU time.
+async fn abandoned(news: &News, work: &Work, segments: &Arc<Mutex<Stats>>) {
+    loop {
+        news.closed().await;
+        let (end, most) = (Instant::now() + GRACE, work.stats().cpu + GRACE_CPU * Arc::strong_count(segments) as u32);
+        while news.is_closed() {
+            if Instant::now() >= end || work.stats().cpu > most {
+                return;
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}

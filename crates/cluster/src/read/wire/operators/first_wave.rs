@@ -1,0 +1,48 @@
+//! A search's first call to a node. It names no sources, since [the node answers](crate::read::serve) for those that it has in memory.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, future::BoxFuture};
+use serde::{Deserialize, Serialize};
+use tidewrack_index::{self as index, Search, directory::Directory};
+
+use super::{Cost, Kind, Operator, Visit};
+use crate::read::wire::Response;
+
+#[derive(Serialize, Deserialize)]
+pub struct FirstWave {
+    pub search: Arc<Search>,
+    pub tails: Option<Arc<OfTails>>,
+    /// The node gives no answer for one that it would have to read.
+    pub directories: Arc<[Directory]>,
+    /// Whether they are from a confirmed view, in which case release 0.4.0 fetches those that it lacks.
+    pub is_confirmed: bool,
+}
+
+/// How many hits are wanted of the tails. All of it is advice: an answer says itself what it covers.
+#[derive(Serialize, Deserialize)]
+pub struct OfTails {
+    /// So many of each, from batches that are known to be committed, or twice as many from any.
+    pub share: usize,
+    /// The node's first so many come with their snippets, which saves a second call.
+    pub with_snippets: usize,
+    /// The open extents, with how many batches each has committed, and the number from which extents are new to the caller.
+    pub open: Vec<(u64, u32)>,
+    pub first_new: u64,
+}
+
+impl Operator for Arc<FirstWave> {
+    type Reply = Response;
+
+    fn cost(&self, _: usize) -> Cost {
+        Cost::of(if self.tails.is_some() { Kind::Page } else { Kind::Fetch })
+    }
+
+    fn on<'a>(&'a self, _: Visit<'a>) -> BoxFuture<'a, index::Result<Response>> {
+        std::future::ready(Ok(Response::default())).boxed()
+    }
+
+    fn reply(response: Response) -> Response {
+        response
+    }
+}
