@@ -36,8 +36,10 @@ const SOURCES_AT_ONCE: usize = 512;
 const LONG: Duration = Duration::from_secs(1);
 /// What a scan's segments are taken to need until one has finished: if the index decides, and if values are read.
 const FIRST_GUESS: (usize, usize) = (1 << 20, 4 << 20);
-/// A small segment is taken to need no more than so many times its stored size.
+/// A small segment is taken to need no more than so many times its stored size. The gate leaves room for steps to grow, which
+/// the smallest never do, so those count for less than they reserve.
 const INFLATION: usize = 8;
+const SMALLEST: usize = USUAL_MEMORY / 3 * 2;
 
 /// What the searches of a part's sources share. They may outlast its request.
 struct Part {
@@ -116,7 +118,7 @@ impl Part {
         let pass = match (&self.entrance, &target.stored) {
             (Some((entrance, first)), Stored::Segment(_)) => {
                 let _first = first.lock().await;
-                let most = USUAL_MEMORY.saturating_add(INFLATION.saturating_mul(target.stored_bytes() as usize));
+                let most = INFLATION.saturating_mul(target.stored_bytes() as usize).max(SMALLEST);
                 let pass = entrance.pass(self.memory.load(Relaxed).min(most)).await;
                 if entrance.is_crowded() {
                     self.pace.crowded();

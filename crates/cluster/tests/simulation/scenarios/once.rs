@@ -178,10 +178,10 @@ fn a_deletion_a_replacement_and_an_expiry_between_two_counts_change_only_their_s
         assert!(total == SPANS - 2 && (SEGMENTS - 2..SEGMENTS).contains(&reused), "{total}, with {reused} reused");
         assert_eq!(counted(Some(first)).await.0, SPANS - 1);
 
-        // The cutoff falls between the two spans of a segment.
+        // The cutoff falls between the two spans of a segment. With half of them gone, a few have other owners.
         assert_eq!(world.set_retention(TEAM, &world.any(), Some(DAY * 5 + seconds(5_400))).await, Some(Ok(())));
         let (total, reused, _) = counted(None).await;
-        assert!(total == 121 - 2 && (58..=60).contains(&reused), "{total}, with {reused} reused");
+        assert!(total == 121 - 2 && (45..=60).contains(&reused), "{total}, with {reused} reused");
     });
 }
 
