@@ -79,12 +79,11 @@ impl<'a> Once<'a> {
         let (mut earlier, mut may_join) = (self.kept.find(&basis), true);
         loop {
             if let Some(earlier) = earlier {
-                if let Some(mut response) = self.take_over(earlier, &prepare).await? {
-                    // Sources have other numbers in another view.
-                    response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
-                    return Ok(response);
+                // If the other search fails, those who waited for it begin one between them.
+                may_join = self.holds(earlier.asked(), &prepare).await?;
+                if may_join && let Some(finished) = self.finished(earlier).await {
+                    return self.take_over(&finished, target);
                 }
-                may_join = false;
             }
             let ready = prepare(self.question.clone()).await;
             match self.kept.begin(&basis, self.work, may_join) {
@@ -94,26 +93,28 @@ impl<'a> Once<'a> {
         }
     }
 
-    /// Another search's result, unless it proves not to hold, or that search fails.
-    async fn take_over<F: Future<Output = Ready>>(
+    /// Whether a segment's result for an earlier search is that of this one.
+    async fn holds<F: Future<Output = Ready>>(
         &self,
-        earlier: Earlier,
+        earlier: &Arc<Asked>,
         prepare: impl Fn(Arc<Question>) -> F,
-    ) -> Outcome<Option<Response>> {
-        let holds = match self.likeness(earlier.asked()) {
+    ) -> Outcome<bool> {
+        Ok(match self.likeness(earlier) {
             Likeness::Same => true,
             Likeness::Unless(doubt) => prepare(doubt).await.await?.hits.is_empty(),
             Likeness::Other => false,
-        };
-        if !holds {
-            return Ok(None);
-        }
-        let Some(finished) = self.finished(earlier).await else { return Ok(None) };
+        })
+    }
+
+    fn take_over(&self, finished: &Finished, target: &Target) -> Outcome<Response> {
         let Asked { request, is_reported, .. } = &*finished.basis.asked;
         if *request != self.asked.request || !is_reported.load(Relaxed) {
             self.work.reuse(finished.cost);
         }
-        Ok(postcard::from_bytes(&finished.response).ok())
+        let mut response: Response = postcard::from_bytes(&finished.response).map_err(Fault::elsewhere)?;
+        // Sources have other numbers in another view.
+        response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
+        Ok(response)
     }
 
     fn likeness(&self, earlier: &Arc<Asked>) -> Likeness {
