@@ -42,6 +42,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [planner](planner.md) | One cost model sizes the waves | Current |
 | [first-wave](first-wave.md) | Start a search on the last view, with one call to each node | Current |
 | [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages | Partly replaced by [pages-before-scans](pages-before-scans.md) |
+| [work-done-once](work-done-once.md) | Keep a scan's results by question and segment, so that retries, copies and hedges join them | Current |
 | [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators | Current |
 | [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Current |
 | [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left | Current |
@@ -150,6 +151,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | Entry | Decision | State |
 |---|---|---|
 | [structure](structure.md) | A node is parts that are handed what they use, in layers | Current |
+| [read-path](read-path.md) | Lay the read path out in layers, with one typed operator for each thing that a source is asked | Current |
 | [build-time](build-time.md) | Box the node's public futures; where a build's time goes | Current |
 | [ci-time](ci-time.md) | A landing judges no speed. Its steps run side by side, and those with real clocks have their own cores | Current |
 | [open-bugs-in-ci](open-bugs-in-ci.md) | Run a script for each open bug, and expect it to fail | Partly replaced by [ci-time](ci-time.md) |

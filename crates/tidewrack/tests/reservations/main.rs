@@ -259,7 +259,7 @@ fn work_ends_with_its_caller_on_every_node() {
             // hedge which rebuilds a tail.
             let mut tries = 0;
             let (done, after) = loop {
-                let (done, after, rebuilds) = trial.leave(&call, whole / 20).await;
+                let (done, after, rebuilds) = trial.leave(&requests::anew(&call, tries), whole / 20).await;
                 tries += 1;
                 if (done <= whole / 4 && rebuilds == 0) || tries == 6 {
                     break (done, after);

@@ -52,6 +52,16 @@ pub fn grpc(team: &Team, spans: &[Record]) -> Call {
     Call { body, ..Call::new(reqwest::Method::POST, path, &team.api_key) }.with(CONTENT_TYPE, "application/grpc")
 }
 
+/// The same work as a search that was made before, but with an end of its own, so that it takes over none of that one's results.
+pub fn anew(call: &Call, number: u64) -> Call {
+    if call.path != "/v1/search" {
+        return call.clone();
+    }
+    let mut search: Value = serde_json::from_slice(&call.body).unwrap();
+    search["end"] = ((1 << 62) + number).to_string().into();
+    Call { body: search.to_string().into(), ..call.clone() }
+}
+
 pub fn search(team: &Team, search: Value) -> Call {
     Call::post("/v1/search", &team.api_key, &search)
 }
