@@ -50,9 +50,9 @@ One run at full size had this change together with the plan of tables and the cl
 | GB that the nodes read | 90-138 | 30.0 |
 | GB that the answers report | 13-17 | 13.6 |
 | GB that one count had gathered which got no answer in 30 s | | 11.4 |
-| Read for each byte that those needed | 7-8 | 1.2 |
+| Read for each byte that those needed | about 7 | 1.2 |
 
-Six counts of the largest team took 15-29 s and three or four tries each. Their last tries took over 97% of their bytes or more from earlier ones. The last to end all waited for one node, whose window on the link to the store had stayed near its floor.
+Six counts of the largest team took 15-29 s and three or four tries each. The tries that answered reused 96% or more of their bytes. The last to end all waited for one node, whose window on the link to the store had stayed near its floor.
 
 LOCAL
 
