@@ -1,4 +1,4 @@
-//! Refuses a new page at a node where its team's others already wait too long, before any work is done for it.
+//! Refuses a new search at a node where its team's others already wait too long, before any work is done for it.
 //!
 //! Doors can't prevent that. Each lets in a few however narrow it is, and all nodes' searches may need the same searcher. Newcomers
 //! go first there, so it would begin every search and finish none. See `journal/bugs/bug-413-refused-after-the-work.md`.
@@ -27,7 +27,7 @@ impl Entered {
     }
 }
 
-/// One team's parts.
+/// One team's pages, or its scans.
 struct Line {
     /// In order of arrival.
     parts: BTreeMap<u64, Entered>,
@@ -61,7 +61,7 @@ impl Line {
 }
 
 pub(crate) struct Lines {
-    lines: Mutex<Map<u32, Line>>,
+    lines: Mutex<Map<(u32, bool), Line>>,
     /// A line always takes so many, which keep the cores busy.
     least: usize,
 }
@@ -72,8 +72,8 @@ impl Lines {
     }
 
     /// Takes in a part, unless its search is to be refused. Later parts have higher numbers.
-    pub fn join(self: &Arc<Self>, account: &Arc<Account>, number: u64) -> Option<InLine> {
-        let (mut lines, key, since) = (self.lines.lock(), account.team, Instant::now());
+    pub fn join(self: &Arc<Self>, account: &Arc<Account>, is_scan: bool, number: u64) -> Option<InLine> {
+        let (mut lines, key, since) = (self.lines.lock(), (account.team, is_scan), Instant::now());
         if lines.get(&key).is_none_or(|line| line.is_forgotten(since)) {
             lines.retain(|_, line| !line.is_forgotten(since));
         }
@@ -96,7 +96,7 @@ impl Lines {
 /// A part's place in its line. Giving it up tells the line how long the part waited.
 pub struct InLine {
     lines: Arc<Lines>,
-    key: u32,
+    key: (u32, bool),
     number: u64,
     inside: usize,
     since: Instant,

@@ -459,11 +459,11 @@ impl Work {
         self.account.note_refusal(waited);
     }
 
-    /// Counts this node's part of a page among its team's, until the result is dropped. A search that has hardly begun is
+    /// Counts this node's part of a page or a scan among its team's, until the result is dropped. A search that has hardly begun is
     /// refused if those leave it too little time.
-    pub fn join_line(&self) -> Result<InLine, Overloaded> {
-        self.engine.0.lines.join(&self.account, self.engine.next_number()).ok_or_else(|| {
-            let door = &self.engine.0.searches;
+    pub fn join_line(&self, is_scan: bool) -> Result<InLine, Overloaded> {
+        self.engine.0.lines.join(&self.account, is_scan, self.engine.next_number()).ok_or_else(|| {
+            let door = if is_scan { &self.engine.0.scans } else { &self.engine.0.searches };
             door.refused.fetch_add(1, Relaxed);
             self.account.note_refusal(Duration::ZERO);
             door.hint(&self.account, WAIT_LIMIT / 2)

@@ -347,17 +347,17 @@ async fn a_door_narrows_when_other_nodes_refuse_its_searches() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_searcher_refuses_only_the_new_pages_of_the_team_that_wait_too_long() {
+async fn a_searcher_refuses_only_the_new_searches_of_the_team_and_kind_that_wait_too_long() {
     let engine = engine(limits());
     let part = |team| engine.work(team, Class::Search);
     let late = Vec::from_iter((0..8).map(|_| part(1)));
-    let _in_line = Vec::from_iter(late.iter().map(|work| work.join_line().unwrap()));
+    let _in_line = Vec::from_iter(late.iter().map(|work| work.join_line(true).unwrap()));
     let wait = |queued| late.iter().for_each(|work| work.charge_remote(Stats { queued, ..Stats::default() }));
     wait(ms(700));
-    assert!(part(1).join_line().is_ok(), "all will end in time");
+    assert!(part(1).join_line(true).is_ok(), "all will end in time");
     wait(ms(1000));
-    assert!(part(1).join_line().is_err());
-    assert!(part(2).join_line().is_ok());
+    assert!(part(1).join_line(true).is_err());
+    assert!(part(1).join_line(false).is_ok() && part(2).join_line(true).is_ok());
     let half_done = part(1).inherit(Past { earned: ms(2000), ..Past::default() });
-    assert!(half_done.join_line().is_ok() && late[0].join_line().is_ok());
+    assert!(half_done.join_line(true).is_ok() && late[0].join_line(true).is_ok());
 }

@@ -78,7 +78,7 @@ impl Reading {
         if !is_own && matches!(cost.kind, Kind::Bulk | Kind::Scan) {
             work.become_scan();
         }
-        let in_line = cost.joins_line.then(|| work.join_line()).transpose()?;
+        let in_line = cost.joins_line.then(|| work.join_line(false)).transpose()?;
         // Boxed, since most calls go to other nodes and would only copy the room for these.
         match &ask.question.operation {
             Operation::FirstWave(wave) => Box::pin(self.answer_first_wave(wave, work)).await,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use tidewrack_engine::{Entrance, Pass, Work};
+use tidewrack_engine::{Entrance, InLine, Pass, Work};
 use tidewrack_index::Source;
 
 use super::{
@@ -81,7 +81,12 @@ impl Reading {
         });
         let (past, has_segments) = (work.past(), ask.segments().next().is_some());
         let is_kept = has_segments && (is_scan || past.age.saturating_sub(past.waited) >= LONG);
-        let once = &search.filter(|_| is_kept).map(|search| Once::new(&self.kept, work, question, search));
+        let once =
+            &search.filter(|_| is_kept).map(|search| Once::new(&self.kept, work, (question, search), is_by_index));
+        // Under overload, a scan that is likely to pass the limit on its waits is better refused now. One that goes on from
+        // an earlier try has been let in before.
+        let is_new_scan = is_scan && !once.as_ref().is_some_and(Once::was_asked_before);
+        let in_line = is_new_scan.then(|| work.join_line(true)).transpose()?;
         once.iter().filter(|_| is_own).for_each(Once::reported);
         let targets = &targets;
         let each = stream::iter(0..targets.len()).map(|at| async move {
@@ -100,6 +105,7 @@ impl Reading {
                 gathered.add(one)?;
             }
             once.iter().for_each(Once::reported);
+            in_line.map_or((), InLine::done);
             Ok(gathered.finish())
         };
         // Tails need no bucket, and this node may be the only one to hold them.

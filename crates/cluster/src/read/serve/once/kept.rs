@@ -141,6 +141,12 @@ impl Kept {
         self.state.lock().find(basis)
     }
 
+    pub fn knows(&self, asked: &Asked) -> bool {
+        let state = self.state.lock();
+        state.finished.contains_key(&asked.name)
+            || state.under_way.range((asked.name, 0)..=(asked.name, u128::MAX)).next().is_some()
+    }
+
     /// Lists a segment as under way, unless another request has got there first and the caller `may_join` that one.
     pub fn begin(self: &Arc<Self>, basis: &Basis, work: &Work, may_join: bool) -> Result<Begun, Earlier> {
         let mut state = self.state.lock();

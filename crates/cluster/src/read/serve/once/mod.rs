@@ -30,10 +30,10 @@ use crate::{
     read::wire::{Question, Response, Target, memory},
 };
 
-/// A segment that nobody waits for any more has this long to finish, since its request is likely to come again. What would be
-/// lost is mostly its reads, so it gets only this much more CPU time, which is looked at so often.
+/// A segment that nobody waits for any more has this long to finish, since its request is likely to come again. That is to save
+/// its reads, so it gets only this much more CPU time, which is looked at so often.
 const GRACE: Duration = Duration::from_secs(3);
-const GRACE_CPU: Duration = Duration::from_millis(10);
+const GRACE_CPU: Duration = Duration::from_millis(5);
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// How often a request that waits for another's work takes on the time that this has earned.
 const KEEP_UP_EVERY: Duration = Duration::from_millis(250);
@@ -50,6 +50,8 @@ pub struct Once<'a> {
     question: &'a Arc<Question>,
     search: &'a Search,
     asked: Arc<Asked>,
+    /// Whether its segments take little CPU time. Only those get a [`GRACE`].
+    is_cheap: bool,
     /// How it stands to the earlier searches that it has met. Most segments share one.
     met: Mutex<Vec<(Arc<Asked>, Likeness)>>,
     /// How much of the request's cost is put down to segments so far. Each that is under way has a copy.
@@ -57,9 +59,19 @@ pub struct Once<'a> {
 }
 
 impl<'a> Once<'a> {
-    pub fn new(kept: &'a Arc<Kept>, work: &'a Work, question: &'a Arc<Question>, search: &'a Search) -> Self {
+    pub fn new(
+        kept: &'a Arc<Kept>,
+        work: &'a Work,
+        (question, search): (&'a Arc<Question>, &'a Search),
+        is_cheap: bool,
+    ) -> Self {
         let (asked, spent) = (Arc::new(Asked::new(question, search, work.request())), Arc::new(work.stats().into()));
-        Self { kept, work, question, search, asked, met: Mutex::default(), spent }
+        Self { kept, work, question, search, asked, is_cheap, met: Mutex::default(), spent }
+    }
+
+    /// Whether this node has results for the question, or is working on some.
+    pub fn was_asked_before(&self) -> bool {
+        self.kept.knows(&self.asked)
     }
 
     /// Notes that the request's own figures have what was done here, so that it won't count that again as reused.
@@ -147,13 +159,14 @@ impl<'a> Once<'a> {
     /// Searches a segment in a task of its own, which outlasts the request.
     async fn run(&self, begun: Begun, ready: Ready) -> Outcome<Response> {
         let (work, spent, room) = (self.work.without_place(), self.spent.clone(), self.kept.room);
+        let grace = if self.is_cheap { GRACE } else { Duration::ZERO };
         let _waiting = begun.news.subscribe();
         let task = tokio::spawn(async move {
             let response = tokio::select! {
                 biased;
                 response = ready => response?,
                 cause = work.stopped() => return Err(cause.into()),
-                () = abandoned(&begun.news, &work, &spent) => return Err(Fault::unavailable("nobody waits for it")),
+                () = abandoned(&begun.news, grace, &work, &spent) => return Err(Fault::unavailable("nobody waits for it")),
             };
             let bytes = memory(&response);
             if bytes > room / 4 {
@@ -177,11 +190,11 @@ impl<'a> Once<'a> {
     }
 }
 
-/// Ends once nobody waits for a segment, and it has had its [`GRACE`]. The request's segments share their CPU time.
-async fn abandoned(news: &News, work: &Work, segments: &Arc<Mutex<Stats>>) {
+/// Ends once nobody waits for a segment, and it has had its `grace`. The request's segments share their CPU time.
+async fn abandoned(news: &News, grace: Duration, work: &Work, segments: &Arc<Mutex<Stats>>) {
     loop {
         news.closed().await;
-        let (end, most) = (Instant::now() + GRACE, work.stats().cpu + GRACE_CPU * Arc::strong_count(segments) as u32);
+        let (end, most) = (Instant::now() + grace, work.stats().cpu + GRACE_CPU * Arc::strong_count(segments) as u32);
         while news.is_closed() {
             if Instant::now() >= end || work.stats().cpu > most {
                 return;
