@@ -34,7 +34,8 @@ Owners, hedges, failover, memory and [the keeping of results](work-done-once.md)
 
 ## Showing that nothing changed
 
-DIGEST
+The simulation's digest of its messages was the same before and after, for seeds 0 and 1, as were its simulated time and its counts. Only those two were compared, since the machine was short of CPU.
+The cuts landed together, since each build took a quarter of an hour.
 
 ## What is left
 

@@ -105,7 +105,7 @@ impl Reading {
                 gathered.add(one)?;
             }
             once.iter().for_each(Once::reported);
-            in_line.map_or((), InLine::done);
+            in_line.into_iter().for_each(InLine::done);
             Ok(gathered.finish())
         };
         // Tails need no bucket, and this node may be the only one to hold them.

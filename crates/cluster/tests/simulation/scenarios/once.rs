@@ -76,14 +76,18 @@ fn play_slow_counts(scenario: impl AsyncFnOnce(&World, u64)) {
 
 #[test]
 fn a_retry_at_another_coordinator_goes_on_from_where_the_first_try_was() {
-    play_slow_counts(async |world, alone| {
+    play_slow_counts(async |world, _| {
+        // The write reads pages too.
+        let requests =
+            || world.machines().iter().map(|it| it.metric("cause_store_requests_total{cause=\"scan\"}")).sum::<u64>();
+        let alone = requests();
         let both = async {
             assert!(timeout(seconds(1), world.scan(&world.machines()[0], count(1))).await.is_err());
             world.save_unmarked([span(SPANS + 1)]).await;
             world.scan(&world.machines()[1], count(1)).await.unwrap()
         };
-        let (pages, SearchReply { total, stats, .. }) = world.pages_for(both).await;
-        assert_eq!((total, pages), (Some(SPANS + 1), alone));
+        let (_, SearchReply { total, stats, .. }) = world.pages_for(both).await;
+        assert_eq!((total, requests()), (Some(SPANS + 1), 2 * alone));
         assert!((10..SEGMENTS).contains(&stats.reused.segments) && stats.reused.store_bytes > 0, "{stats:?}");
     });
 }
