@@ -15,10 +15,10 @@ A quiet node's whole part also went to other nodes, which were cold.
 | | Where |
 |---|---|
 | A segment's result is kept by team, question, segment and visible rows. A later request takes it over, or joins the search that is under way | `read/serve/once/` |
-| A segment that has begun is a task of its own. It has 3 s and a little CPU time to finish after its last request has left | the same |
+| A segment that has begun is a task of its own. A plain count's has 3 s and a little CPU time to finish after its last request has left | the same |
 | A scan picks among a segment's owners by a hash of its query, so every coordinator picks the same | `read/scatter/owners.rs` |
 | One gate bounds the segments of all scans on a node, by their memory and by the cores. Each scan has one segment beside that | `engine/src/gate.rs` |
-| Searchers no longer refuse a scan by their line, or by a guess at its pace beside others | deleted |
+| A searcher's line refuses only a new scan that has hardly begun, and never one that goes on from an earlier try. Nothing is refused on a guess at its pace beside others | `read/serve/part.rs` |
 | A scan's part stays with a quiet node. It moves when the call fails or the node loses all its weight | `read/scatter/hedge.rs` |
 
 The key has no snapshot number, since ingest moves that all the time. It has the segment's record, its marks, the cutoff if that falls inside it, and the last change that the snapshot sees.
@@ -54,13 +54,15 @@ One run at full size had this change together with the plan of tables and the cl
 
 Six counts of the largest team took 15-29 s and three or four tries each. The tries that answered reused 96% or more of their bytes. The last to end all waited for one node, whose window on the link to the store had stayed near its floor.
 
-LOCAL
+The same burst on 18 local nodes showed no ratio worth having, since compilers left them about five cores. Of 601 searches 25 and 27 failed, and 165 with 0.4.0.
 
 The changes were not measured one by one, but for the first prototype.
 
 ## Wrong guesses
 
 - That 128 segments for each core, at a guessed 1 MiB each, were enough. A cold count of 1,000 tiny segments on one node then took 2.5 s, and was refused too late for a node that never answered. A small segment now counts for less.
+- That with results kept, the searchers' line for scans could go. It helps no client that does not come again. In an overload by distinct tables, three starved nodes then answered 1 in 25 s, and 0.4.0 answered 22. With the line back they answered 16, in a build with assertions. Each is one run.
+- That every scan should finish its segments after its client has left. Clients that hung up on tables were then billed a third more than in 0.4.0, so only plain counts do now. That was not measured again, or apart from the line.
 - That the 20.7 GB which that run counted as done in vain were searches that failed to join. Half were the count that got no answer. Most of the rest were first tries that lost to their own copies, which had taken over their results.
 
 ## What it costs, and what is left
