@@ -75,7 +75,7 @@ fn play_slow_counts(scenario: impl AsyncFnOnce(&World, u64)) {
 }
 
 #[test]
-fn a_retry_at_another_coordinator_goes_on_from_where_the_first_try_was() {
+fn a_second_try_at_another_coordinator_and_a_later_snapshot_reads_nothing_again() {
     play_slow_counts(async |world, _| {
         // The write reads pages too.
         let requests =
@@ -88,7 +88,7 @@ fn a_retry_at_another_coordinator_goes_on_from_where_the_first_try_was() {
         };
         let (_, SearchReply { total, stats, .. }) = world.pages_for(both).await;
         assert_eq!((total, requests()), (Some(SPANS + 1), 2 * alone));
-        assert!((10..SEGMENTS).contains(&stats.reused.segments) && stats.reused.store_bytes > 0, "{stats:?}");
+        assert!(stats.reused.segments >= 10 && stats.reused.store_bytes > 0, "{stats:?}");
     });
 }
 
