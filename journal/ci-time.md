@@ -63,6 +63,12 @@ One build for everything, with the profile `quick`, would save that build, but a
 **Wrong guess.** The seeds ran in Linux's idle class, so I took them to disturb nothing. But this kernel shares a core among sessions first, and each fault test is a session.
 A loop in the idle class got 0.8 s of 2 beside an ordinary one in another session. Each step now sets its session's niceness as well.
 
+## What stands in the way
+
+**The 15 minutes have not been shown.** The first run of this schedule shared the machine with other builds, and its own took 22 minutes. Their CPU time was 8,300 s for `build`, 4,900 for `release`, 7,500 for `previous` and 1,000 for `lint`.
+On a full machine that is up to twice what it would be on an idle one. Even so, it is 7 minutes of all cores once the earlier releases are kept, and 11 before. The steps that follow should take about 8 more.
+So [the size of the generated code](build-time.md) is what to cut next. Don't start `.ci/run` under `nice` beside other work: its sessions take on that niceness, and every other session then outweighs them.
+
 ## Where each step runs
 
 | Step | What it runs | Where, on 32 cores |
