@@ -85,6 +85,10 @@ impl Pace {
         }
     }
 
+    pub fn has_started(&self, at: usize) -> bool {
+        self.sources[at].is_started.load(Relaxed)
+    }
+
     /// Does a source's work, and notes its CPU time.
     pub fn measure<F: Future>(self: Arc<Self>, work: Work, at: usize, operation: F) -> impl Future<Output = F::Output> {
         let mut operation = Box::pin(operation);

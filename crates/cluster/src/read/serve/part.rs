@@ -92,7 +92,7 @@ impl Reading {
         let each = stream::iter(0..targets.len()).map(|at| async move {
             let prepare = |question| part.prepare(question, targets[at], at);
             let response = match once {
-                Some(once) => once.answer(targets[at], prepare).boxed().await?,
+                Some(once) => once.answer(targets[at], (&part.pace, at), prepare).boxed().await?,
                 None => prepare(question.clone()).await.await?,
             };
             part.pace.finished();

@@ -22,6 +22,7 @@ use self::{
     basis::{Asked, Basis, Likeness, encoded},
     kept::{Begun, Earlier, Finished, News},
 };
+use super::pace::Pace;
 use crate::{
     base::{
         cpu::cpu_if,
@@ -79,10 +80,11 @@ impl<'a> Once<'a> {
         self.asked.is_reported.store(true, Relaxed);
     }
 
-    /// A target's result. `prepare` waits until a question may be put to it.
+    /// A target's result. It has a `place` in its part's order, and `prepare` waits until a question may be put to it.
     pub async fn answer<F: Future<Output = Ready>>(
         &self,
         target: &Target,
+        place: (&Arc<Pace>, usize),
         prepare: impl Fn(Arc<Question>) -> F,
     ) -> Outcome<Response> {
         let Some(basis) = Basis::new(&self.asked, (self.question.snapshot, self.search), target) else {
@@ -99,7 +101,7 @@ impl<'a> Once<'a> {
             }
             let ready = prepare(self.question.clone()).await;
             match self.kept.begin(&basis, self.work, may_join) {
-                Ok(begun) => return self.run(begun, ready).await,
+                Ok(begun) => return self.run(begun, ready, place).await,
                 Err(other) => earlier = Some(other),
             }
         }
@@ -157,9 +159,11 @@ impl<'a> Once<'a> {
     }
 
     /// Searches a segment in a task of its own, which outlasts the request.
-    async fn run(&self, begun: Begun, ready: Ready) -> Outcome<Response> {
+    async fn run(&self, begun: Begun, ready: Ready, (pace, at): (&Arc<Pace>, usize)) -> Outcome<Response> {
         let (work, spent, room) = (self.work.without_place(), self.spent.clone(), self.kept.room);
-        let grace = if self.is_cheap { GRACE } else { Duration::ZERO };
+        // One that still waits for its memory has nothing to lose, and would keep other searches waiting.
+        let (pace, is_cheap) = (pace.clone(), self.is_cheap);
+        let grace = move || if is_cheap && pace.has_started(at) { GRACE } else { Duration::ZERO };
         let _waiting = begun.news.subscribe();
         let task = tokio::spawn(async move {
             let response = tokio::select! {
@@ -191,10 +195,10 @@ impl<'a> Once<'a> {
 }
 
 /// Ends once nobody waits for a segment, and it has had its `grace`. The request's segments share their CPU time.
-async fn abandoned(news: &News, grace: Duration, work: &Work, segments: &Arc<Mutex<Stats>>) {
+async fn abandoned(news: &News, grace: impl Fn() -> Duration, work: &Work, segments: &Arc<Mutex<Stats>>) {
     loop {
         news.closed().await;
-        let (end, most) = (Instant::now() + grace, work.stats().cpu + GRACE_CPU * Arc::strong_count(segments) as u32);
+        let (end, most) = (Instant::now() + grace(), work.stats().cpu + GRACE_CPU * Arc::strong_count(segments) as u32);
         while news.is_closed() {
             if Instant::now() >= end || work.stats().cpu > most {
                 return;
