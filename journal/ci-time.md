@@ -67,7 +67,10 @@ A loop in the idle class got 0.8 s of 2 beside an ordinary one in another sessio
 
 **The 15 minutes have not been shown.** The first run of this schedule shared the machine with other builds, and its own took 22 minutes. Their CPU time was 8,300 s for `build`, 4,900 for `release`, 7,500 for `previous` and 1,000 for `lint`.
 On a full machine that is up to twice what it would be on an idle one. Even so, it is 7 minutes of all cores once the earlier releases are kept, and 11 before. The steps that follow should take about 8 more.
-So [the size of the generated code](build-time.md) is what to cut next. Don't start `.ci/run` under `nice` beside other work: its sessions take on that niceness, and every other session then outweighs them.
+In that run `tests` shared its cores with four other steps, and ran three programs of `tidewrack` at once. It was starved, and five tests of `exact` failed. Those programs run in turn again, on cores that it has nearly to itself.
+So far that has not been tried.
+
+[The size of the generated code](build-time.md) is what to cut next. Don't start `.ci/run` under `nice` beside other work: its sessions take on that niceness, and every other session then outweighs them.
 
 ## Where each step runs
 
@@ -77,8 +80,9 @@ So [the size of the generated code](build-time.md) is what to cut next. Don't st
 | `previous`, `lint` | Builds three earlier commits; rustfmt and clippy | Any core, at low priority |
 | `simulation`, `index`, `throttling` | The scenarios and 300 seeds; the index's tests and the odd spans; a throttled store under 30 and 100 nodes | Any core, at low priority |
 | `faults`, `scripts` | The fault tests and [the scripts of bugs](open-bugs-in-ci.md) that mostly wait | Twelve cores |
-| `tests`, `page`, `interop`, `deploy` | The other Rust tests, with their programs side by side; the page in Chromium; other people's programs; packaging | Twelve others |
-| `upgrade`, `earlier` | The upgrade from 0.4.0; that from 0.3.0, and two tests of format 2 | The same twelve |
+| `tests` | The other Rust tests, with their packages side by side | Twelve others |
+| `page`, `interop`, `deploy` | The page in Chromium; other people's programs; packaging | The first twelve, and two of those |
+| `upgrade`, `earlier` | The upgrade from 0.4.0; that from 0.3.0, and two tests of format 2 | The same fourteen |
 | `apart` | The fault tests with cores of their own | The last eight, and the others once their steps have ended |
 
 `.ci/run speed` names six more. They begin once any of those above have ended.
