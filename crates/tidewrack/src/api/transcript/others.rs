@@ -41,6 +41,7 @@ struct Place {
 
 /// A span that has not ended.
 struct Open {
+    parent: Option<SpanId>,
     start: u64,
     end: u64,
     place: Place,
@@ -62,7 +63,7 @@ struct Open {
 
 #[derive(Default)]
 pub struct Others {
-    /// In the reverse of the order in which they end. At one time, a span ends before those that began earlier.
+    /// In the reverse of the order in which they end. At one time, a span ends before those that began earlier, but after its siblings.
     open: Vec<Open>,
     bytes: usize,
     /// That of the span without a parent, which is above those whose parents are missing too.
@@ -171,8 +172,11 @@ impl Others {
         let bytes = 200 + gave.iter().chain(&whole).map(Said::weight).sum::<usize>();
         self.bytes += bytes;
         let (start, is_agent) = (span.key.start, actor == Actor::Agent);
-        let at = self.open.partition_point(|open| open.end > end || open.end == end && open.start < start);
+        let is_sooner = |open: &Open| open.end < end || open.parent == span.parent || open.start >= start;
+        let later = self.open.partition_point(|open| open.end > end);
+        let at = later + self.open[later..].iter().take_while(|open| !is_sooner(open)).count();
         let open = Open {
+            parent: span.parent,
             start,
             end,
             place,
