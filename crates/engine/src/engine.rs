@@ -202,7 +202,8 @@ impl Engine {
 
     fn account(&self, team: u32, cause: impl Into<Cause>) -> Arc<Account> {
         let account = Account::new(cause, team, self.next_number());
-        if account.class == Class::Search {
+        // What a write looks up is no search of its team's.
+        if matches!(account.cause(), Cause::Page | Cause::Scan) {
             account.meter.get_or_init(|| self.0.meters.of(team));
         }
         account
