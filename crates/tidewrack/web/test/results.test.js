@@ -408,6 +408,6 @@ pageTest("a hint is shown beside hits too, and leads to its search", async (page
   await open("#q=siskin @span.root:=true");
   await counted(page, "1 span");
   await page.locator(".hint", { hasText: hint.message }).locator("a").click();
-  await page.getByRole("link", { name: "rootless siskin" }).click();
+  await page.getByRole("link", { name: "rootless siskin", exact: true }).click();
   assert.deepEqual(await texts(page, ".row .name"), ["rootless siskin"]);
 });
