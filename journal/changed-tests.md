@@ -360,11 +360,3 @@ That had not helped. Nor did waiting for the pools to rest, or trying again when
 | `refusals_retries_steps_and_long_errors_are_told_truly` | The first model's input orders what came before it | The same entries, with the critic's message first, as the model got it |
 | The table of `measures` through MCP | It expected advice to raise a limit that was not in the way | It expects only `max_bytes`. A new test has the other cases |
 | The harness's `reads` | It expected the root's copy of the question beside the model's | It expects the question once |
-
-## Scans that are done once
-
-| Test | Why | Now |
-|---|---|---|
-| `count_via` in `deadlines.rs`, `test_a_long_count_does_not_start_again_…`, `work_ends_with_its_caller_…` | A repeated count takes over the last one's results | Each count has a word or an end of its own. The limits are the same |
-| `a_large_team_gets_no_more_time_…` | Its scenario was given nodes without caches. The coordinator's own 2,000 reads then last 2.5 s, so the 503 came after 5.5 s | It leaves caches to chance again, as in 0.4.0, with the same limit. Nodes now fetch their tables at once, so it is probably less cold than it was. Without caches it still takes 5.5 s |
-| The unit tests of `read/recall.rs` | That module is replaced | The cases on when a result holds are in `read/serve/once/basis.rs`, with more. The rule that only long requests keep results is gone for scans. `kept.rs` tests the bound and the sweep |

@@ -56,17 +56,12 @@ impl World {
 
 /// Plays a scenario with many segments, no caches and a slow store.
 fn play_with_many_segments(segments: u64, scenario: impl AsyncFnOnce(&World)) {
-    play_with_caches(Some(false), segments, scenario);
-}
-
-/// The same on nodes that have just started, with or without caches, or with those left to chance.
-fn play_with_caches(caches: Option<bool>, segments: u64, scenario: impl AsyncFnOnce(&World)) {
     play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
         for first in (1..segments).step_by(100) {
             world.save(TEAM, &Vec::from_iter((first..first + 100).map(span))).await;
             world.flush().await;
         }
-        world.machines().iter().for_each(|machine| machine.caches.set(caches));
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
         world.restart_all().await;
         wait(2_000).await;
         world.bucket.set_weather(250..300, 0.0);
@@ -137,7 +132,7 @@ fn a_node_that_reads_nothing_itself_does_not_refuse_a_scan_of_a_slow_store_for_g
 
 #[test]
 fn a_large_team_gets_no_more_time_for_searchers_that_do_not_answer() {
-    play_with_caches(None, SEGMENTS, async |world| {
+    play_with_many_segments(SEGMENTS, async |world| {
         world.sim.intercept(|message| only_if(is(message, Service::Ask), Verdict::Hold));
         let (total, took) = world.count_via(&world.any()).await;
         assert!(matches!(total, Err(Error::Unavailable(_))) && took < seconds(5), "{total:?} after {took:?}");
