@@ -360,3 +360,13 @@ That had not helped. Nor did waiting for the pools to rest, or trying again when
 | `refusals_retries_steps_and_long_errors_are_told_truly` | The first model's input orders what came before it | The same entries, with the critic's message first, as the model got it |
 | The table of `measures` through MCP | It expected advice to raise a limit that was not in the way | It expects only `max_bytes`. A new test has the other cases |
 | The harness's `reads` | It expected the root's copy of the question beside the model's | It expects the question once |
+
+## Scans that are done once
+
+| Test | Why | Now |
+|---|---|---|
+| `count_via` in `deadlines.rs`, `test_a_long_count_does_not_start_again_…`, `work_ends_with_its_caller_…` | A repeated count takes over the last one's results | Each count has a word or an end of its own. The limits are the same |
+| The scenarios of `deadlines.rs` with many segments | Nodes now fetch their tables at once, so a restart no longer left them cold | Their nodes have no caches. The limits are the same |
+| The unit tests of `read/recall.rs` | That module is replaced | The cases on when a result holds are in `read/serve/once/basis.rs`, with more. The rule that only long requests keep results is gone for scans. `kept.rs` tests the bound and the sweep |
+
+The tests of `reservations` wait until no request holds memory. Kept results were first charged to the searches' share, so each step waited a minute for them. They now have a share of their own, and those tests are unchanged.

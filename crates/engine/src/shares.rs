@@ -32,14 +32,19 @@ pub enum Share {
     Ledger,
     /// Long requests from other nodes, and log records on their way to them.
     Calls,
+    /// The results of scans that outlast their requests.
+    Kept,
     /// What the process has in use beyond all of these, once it is short of memory.
     Unreserved,
 }
 
 impl Share {
-    pub(crate) const ALL: [Share; 13] = {
+    pub(crate) const ALL: [Share; 14] = {
         use Share::*;
-        [Ingest, Parts, Indexing, Downloads, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls, Unreserved]
+        [
+            Ingest, Parts, Indexing, Downloads, Search, Marks, Replies, Steps, Upkeep, Tails, Ledger, Calls, Kept,
+            Unreserved,
+        ]
     };
 
     /// Its name in metrics.
@@ -57,6 +62,7 @@ impl Share {
             Share::Tails => "tail_bytes",
             Share::Ledger => "ledger_bytes",
             Share::Calls => "call_bytes",
+            Share::Kept => "kept_bytes",
             Share::Unreserved => "unreserved_bytes",
         }
     }
@@ -143,7 +149,7 @@ impl Shares {
             Share::Upkeep => (self.sealing + self.merging, 0),
             Share::Tails => (self.tails, 0),
             Share::Ledger => (self.ledger, 0),
-            Share::Calls | Share::Unreserved => (0, 0),
+            Share::Calls | Share::Kept | Share::Unreserved => (0, 0),
         };
         // A slow client holds memory for seconds, so others can't count on a busy team's coming free.
         let heavy = match share {

@@ -200,7 +200,7 @@ fn results_are_erased_with_their_segment_though_they_are_still_asked_for() {
         world.flush().await;
         let query = Query::parse("REGEX(\"x+|.\")").unwrap();
         let page = || world.scan(&via, SearchRequest { query: query.clone(), limit: 10, count: false, ..count(0) });
-        let kept = async || via.ask(async |node: Node| node.engine().charged(Share::Search)).await.unwrap();
+        let kept = async || via.ask(async |node: Node| node.engine().charged(Share::Kept)).await.unwrap();
         assert_eq!(page().await.unwrap().hits.len(), 2);
         wait(1_000).await;
         assert!(kept().await > name.len());

@@ -133,7 +133,7 @@ impl State {
 impl Kept {
     pub fn new(engine: &Engine) -> Arc<Self> {
         let state =
-            State { finished: BTreeMap::new(), under_way: BTreeMap::new(), charge: engine.charge(Share::Search, 0) };
+            State { finished: BTreeMap::new(), under_way: BTreeMap::new(), charge: engine.charge(Share::Kept, 0) };
         Arc::new(Self { room: engine.shares().search / 2, state: Mutex::new(state) })
     }
 
@@ -242,13 +242,13 @@ mod tests {
         let (kept, both) = (Kept::new(&engine), [basis(1, 0, 1), basis(1, 0, 2)]);
         let are_kept = || both.each_ref().map(|basis| kept.find(basis).is_some());
         both.iter().for_each(|basis| finish(&engine, &kept, basis, 1 << 20));
-        assert!(engine.charged(Share::Search) > 2 << 20 && kept.find(&basis(2, 0, 1)).is_none());
+        assert!(engine.charged(Share::Kept) > 2 << 20 && kept.find(&basis(2, 0, 1)).is_none());
         assert_eq!((kept.objects(), are_kept()), ([1, 2].into(), [true, true]));
         kept.sweep(&[1].into());
-        assert_eq!((engine.charged(Share::Search) >> 20, are_kept()), (1, [false, true]));
+        assert_eq!((engine.charged(Share::Kept) >> 20, are_kept()), (1, [false, true]));
         tokio::time::sleep(LONGEST_READ).await;
         kept.sweep(&BTreeSet::new());
-        assert_eq!((engine.charged(Share::Search), are_kept()), (0, [false, false]));
+        assert_eq!((engine.charged(Share::Kept), are_kept()), (0, [false, false]));
     }
 
     #[tokio::test(start_paused = true)]
@@ -259,7 +259,7 @@ mod tests {
         for word in 0..100 {
             tokio::time::advance(LONGEST_READ / 1_000).await;
             finish(&engine, &kept, &basis(1, word, 1), 1 << 20);
-            assert!(engine.charged(Share::Search) <= kept.room);
+            assert!(engine.charged(Share::Kept) <= kept.room);
         }
         let are_kept = [basis(2, 0, 1), basis(1, 0, 1), basis(1, 99, 1)].map(|basis| kept.find(&basis).is_some());
         assert_eq!(are_kept, [true, false, true]);
