@@ -148,3 +148,9 @@ now waits for its record, so its revision is older when it arrives. `import` now
 **At release 0.3.0** a cold run takes 22 minutes on 32 Xeon cores: 7:09 to build, 6:24 for the steps that follow, and 8:41 for the timed tests. [Halving the compiler's front end](build-time.md) took over a minute off the build, and
 the timed tests grew by nearly as much. The first 13.5 minutes use three quarters of all the cores' time. What is left is the timed tests' half of the machine, which their limits need.
 In those runs `erasure` and `limits` were beside the timed tests. After [a timed test failed](write-backlog.md#the-freezes-test-has-little-margin) they follow them again, which should add three minutes. It is not shown that they were the cause.
+
+## The first whole run of the new order
+
+It took 22:35 on a quiet machine, with the old releases already built: 10 minutes to build, and 11-12 for the rest. **The aim of 15 is missed,** and the build is what to cut.
+
+Four tests of `contract` count for 50 s alone, and failed at their limit of 60 while a build shared their cores. So the steps with real clocks now wait for all builds, and the simulation waits for `tests`. That should add about four minutes.
