@@ -48,7 +48,6 @@ start. Putting it back changed nothing. The scenario failed on the parent commit
 
 `write/gateway.rs` had 694 lines, and was the file that changed most. It keeps a request's entry and its tries. Routing a part, staging, committing and logging the outcome each have a file beside it.
 
-A `View` mixes what commits change with what only swaps change, though writers need just the latter. `experiments/view/parts.patch` parts it into `Layout` and `Fresh`. A flat record keeps the order of the stored fields, which mixes the two.
-**That patch is not in the product.** It renames about 270 uses in 67 files, and the read path was being moved at the same time. To renew it, apply its part for `ledger/view`, and add `layout.` or `fresh.` wherever the compiler asks.
+A `View` mixed what commits change with what only swaps change, though writers need just the latter. It now has a `Layout` and a `Fresh`. A flat record keeps the order of the stored fields, which mixes the two.
 
-With both changes, the digests of eight seeds in each of the four random simulations were the same as without. The samples of stored formats were not opened with the patch.
+With both changes, the digests of eight seeds in each of the four random simulations were the same as without.

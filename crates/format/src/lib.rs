@@ -18,7 +18,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use self::stored::in_format;
 
 /// The format that this release brings.
-const RELEASED: u8 = 6;
+const RELEASED: u8 = 7;
 /// The earliest that this build can write. It reads earlier ones, but their nodes must stop before it starts.
 pub const OLDEST: u8 = 5;
 

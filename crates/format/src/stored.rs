@@ -57,6 +57,7 @@ since!(since_3, 3);
 since!(since_4, 4);
 since!(since_5, 5);
 since!(since_6, 6);
+since!(since_7, 7);
 
 #[cfg(test)]
 mod tests {

@@ -45,7 +45,7 @@ pub use notes::{ListedNote, NoteListing, NoteTable};
 pub use numbers::{Measured, NumberList, Numbers, Sortable};
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
-pub use segment::{Burial, Dead, Essentials, Fingerprint, Segment, Written};
+pub use segment::{Burial, Dead, Essentials, Fingerprint, Part, Parts, Segment, Written};
 pub use sightings::{Sighting, Sightings};
 pub use source::Source;
 pub use sum::Sum;
@@ -53,6 +53,5 @@ pub use tail::{Draft, Lend, Lender, Loan, Prepared, Salvage, Salvaged, Tail};
 pub use threshold::with_shrunk_thresholds;
 pub use tidewrack_format::stored;
 
-/// The format of the segments and log records that this build writes. It also reads the earlier ones.
+/// The layout of directories and log records, and of segments until their cluster reaches [format 7](Keep::has_parts).
 pub const FORMAT: u8 = 5;
-const _: () = assert!(FORMAT == tidewrack_format::OLDEST, "a later layout must wait for `tidewrack_format::current`");

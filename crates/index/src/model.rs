@@ -264,6 +264,10 @@ pub struct Keep {
     /// Whether a merge makes no new grams, and makes its filter as coarse as [`Self::memory`] requires. The output gives the same
     /// answers, more slowly. See [`lean_merge_memory`](crate::lean_merge_memory).
     pub is_lean: bool,
+    /// Whether the cluster has reached format 7, whose segments have [parts](crate::Part).
+    pub has_parts: bool,
+    /// The [secret](crate::Part::Secret) of a merge's output. It must be new, and be kept nowhere else.
+    pub secret: Option<[u8; 16]>,
 }
 
 impl Default for Keep {
@@ -282,6 +286,8 @@ impl Default for Keep {
             filters: Vec::new(),
             is_interim: false,
             is_lean: false,
+            has_parts: true,
+            secret: None,
         }
     }
 }

@@ -133,7 +133,8 @@ pub async fn backup_as(from: &Store, to: &Store, random: u64, asked: Backup) -> 
     // Failing this, the next run reads more.
     checks.compact(|id| needed.contains(id) && copier.present.contains(id)).await.ok();
     let not_read = checks.not_read(views(&checkpoints).flat_map(View::objects).filter(|it| trusted.contains(&it.id)));
-    let spans = views(&checkpoints).flat_map(|view| view.segments.values()).map(|sealed| sealed.segment.standing);
+    let spans =
+        views(&checkpoints).flat_map(|view| view.layout.segments.values()).map(|sealed| sealed.segment.standing);
     Ok(format!(
         "The backup holds {} teams with their keys, and about {} spans. {}{}{}{losses}{kept}",
         views(&checkpoints).count(),

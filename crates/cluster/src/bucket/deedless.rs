@@ -60,7 +60,7 @@ impl Charter {
         sleep(EMPTYING).await;
         if store.has_no_objects().await? {
             let checkpoints = newest_checkpoints(store, self).await?;
-            if views(&checkpoints).any(|view| !view.segments.is_empty()) {
+            if views(&checkpoints).any(|view| !view.layout.segments.is_empty()) {
                 return Ok(false);
             }
         }

@@ -266,7 +266,7 @@ pub(crate) fn views(checkpoints: &[Option<Checkpoint>]) -> impl Iterator<Item = 
 }
 
 fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
-    let segments = || views(checkpoints).flat_map(|view| view.segments.values());
+    let segments = || views(checkpoints).flat_map(|view| view.layout.segments.values());
     let strays =
         match views(checkpoints).flat_map(|view| view.unsaved_strays()).map(|it| it.batches.len()).sum::<usize>() {
             0 => String::new(),
@@ -283,7 +283,7 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
         views(checkpoints).count(),
         segments().map(|sealed| u64::from(sealed.segment.standing)).sum::<u64>(),
         segments().count(),
-        views(checkpoints).flat_map(|view| view.extents.values()).map(|extent| extent.content.spans).sum::<u64>(),
+        views(checkpoints).flat_map(|view| view.fresh.extents.values()).map(|extent| extent.content.spans).sum::<u64>(),
     )
 }
 
@@ -291,7 +291,7 @@ fn summary(checkpoints: &[Option<Checkpoint>]) -> String {
 fn expiring(checkpoints: &[Option<Checkpoint>], now: u64) -> String {
     let has_passed_some = |view: &&View| {
         let cutoff = retention::cutoff(view.settings.retention, now.saturating_mul(1_000_000_000));
-        view.segments.values().any(|sealed| sealed.expiring().starts.0 < cutoff)
+        view.layout.segments.values().any(|sealed| sealed.expiring().starts.0 < cutoff)
             || view.found.values().any(|found| found.starts.0 < cutoff)
     };
     let teams = Vec::from_iter(views(checkpoints).filter(has_passed_some).map(|view| &view.settings.name));
@@ -323,7 +323,7 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
     for (group, _) in checkpoints.iter().enumerate().filter(|(_, checkpoint)| checkpoint.is_none()) {
         _ = write!(lines, "\nLedger group {group} has no whole checkpoint, so any teams that it had are lost.");
     }
-    let segments = views(checkpoints).flat_map(|view| view.segments.values().map(move |sealed| (view, sealed)));
+    let segments = views(checkpoints).flat_map(|view| view.layout.segments.values().map(move |sealed| (view, sealed)));
     let lost: Vec<_> = segments.filter(|(_, sealed)| damaged.contains(&sealed.id())).collect();
     if !lost.is_empty() {
         let spans: u64 = lost.iter().map(|(_, sealed)| u64::from(sealed.segment.standing)).sum();
@@ -358,11 +358,11 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
     let objects = view.objects().filter(|object| damaged.contains(&object.id));
     let objects =
-        Vec::from_iter(objects.map(|part| view.directory_with(part.id).map_or(part, |whole| whole.object).id));
+        Vec::from_iter(objects.map(|part| view.layout.directory_with(part.id).map_or(part, |whole| whole.object).id));
     let mut lost = BTreeSet::new();
-    for bounds in objects.iter().filter_map(|id| view.segments.get(id)).map(|sealed| sealed.bounds()) {
+    for bounds in objects.iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| sealed.bounds()) {
         // It may have the marked copy, the replacement, or a later copy that has replaced that in turn.
-        for mark in view.marks_within(Bounds { saved: (0, bounds.saved.1), ..bounds }) {
+        for mark in view.fresh.marks_within(Bounds { saved: (0, bounds.saved.1), ..bounds }) {
             lost.extend((mark.saved >= bounds.saved.0).then_some(mark.saved));
             lost.extend((mark.replaced <= bounds.saved.1).then_some(mark.replaced));
         }

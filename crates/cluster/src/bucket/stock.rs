@@ -31,8 +31,9 @@ pub async fn read(store: &Store) -> Result<BTreeMap<String, Stock>, StartError> 
     let (charter, mut teams) = (Deed::required(store, false).await?.title.charter, BTreeMap::new());
     for group in 0..charter.groups {
         for (view, _) in charter.newest_checkpoint(store, group).await?.iter().flat_map(|newest| &newest.teams) {
-            let segments = view.segments.values().map(|sealed| sealed.segment.clone()).collect();
-            let directories = view.directories.values().map(|it| (it.directory.clone(), it.segments.clone())).collect();
+            let segments = view.layout.segments.values().map(|sealed| sealed.segment.clone()).collect();
+            let directories =
+                view.layout.directories.values().map(|it| (it.directory.clone(), it.segments.clone())).collect();
             teams.insert(view.settings.name.clone(), Stock { segments, directories });
         }
     }

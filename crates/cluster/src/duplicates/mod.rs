@@ -90,12 +90,14 @@ impl Checkers {
     pub fn publish(&self, view: &View) -> Arc<Checker> {
         let known = self.get(view.team);
         let new = Arc::new(Checker {
-            layout: view.layout,
+            layout: view.layout.version,
             through: view.sealed_through(),
-            segments: view.segments.clone(),
+            segments: view.layout.segments.clone(),
             outlines: known.as_ref().map_or(&Outlines::default(), |known| &known.outlines).updated(view),
             leaves: view.leaves.clone(),
-            met: known.as_ref().map_or_else(|| Arc::new(Mutex::new(view.segments.clone())), |known| known.met.clone()),
+            met: known
+                .as_ref()
+                .map_or_else(|| Arc::new(Mutex::new(view.layout.segments.clone())), |known| known.met.clone()),
         });
         let mut published = self.published.lock();
         let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
@@ -269,7 +271,7 @@ impl Checkers {
 
     async fn load_ahead(self: &Arc<Self>, view: &View, known: Arc<Checker>) -> Outcome<()> {
         let (checkers, segments, work) =
-            (self.clone(), view.segments.clone(), self.cx.engine.work(view.team, Cause::Lookup));
+            (self.clone(), view.layout.segments.clone(), self.cx.engine.work(view.team, Cause::Lookup));
         let missing = work.run(async move { checkers.missing(&segments, &known) }).await;
         let load = async |(object, ranges): (Object, Vec<Range<u64>>)| {
             let read = |io| {

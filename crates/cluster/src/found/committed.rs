@@ -29,13 +29,13 @@ pub struct Committed {
 impl Committed {
     pub fn of(view: &View, doubtful: &Sifted, whole: impl Fn(u64) -> u32) -> Self {
         let mut marks = HashMap::<_, HashMap<_, _>>::new();
-        for ((key, saved), &replaced) in view.marks.iter() {
+        for ((key, saved), &replaced) in view.fresh.marks.iter() {
             marks.entry(*saved).or_default().insert(hash_of(key), replaced);
         }
         let copied = doubtful.wanted.iter().flat_map(|(&extent, all)| all.iter().map(move |it| (extent, it.batch)));
         let (copied, mut gone) = (BTreeSet::from_iter(copied), BTreeSet::new());
-        let whole = BTreeMap::from_iter(view.extents.keys().map(|&id| (id, whole(id))));
-        for (&id, extent) in view.extents.iter() {
+        let whole = BTreeMap::from_iter(view.fresh.extents.keys().map(|&id| (id, whole(id))));
+        for (&id, extent) in view.fresh.extents.iter() {
             let leaving = (0..).zip(&extent.saved).filter(|&(at, _)| at >= whole[&id] || copied.contains(&(id, at)));
             gone.extend(leaving.map(|(_, &saved)| saved));
         }
@@ -67,7 +67,7 @@ impl Committed {
 
     /// Those of an extent's first `held` batches whose notes are needed: from the first with such a copy on, for the receipts.
     pub fn batches(&self, id: u64, held: u32) -> BTreeMap<u32, State> {
-        let Some(extent) = self.evidence.view.extents.get(&id) else { return BTreeMap::new() };
+        let Some(extent) = self.evidence.view.fresh.extents.get(&id) else { return BTreeMap::new() };
         let state = |batch: u32| match extent.saved.get(batch as usize) {
             Some(&saved @ 1..) => (batch, State::Logged(saved)),
             _ => (batch, State::Unlisted),

@@ -47,8 +47,8 @@ pub enum State {
 /// deposed leader's. So only the `settled` one says which extents took no more commits.
 pub fn doubtful(view: &View, settled: &View, extent: u64, batches: u32) -> BTreeMap<u32, State> {
     let saved =
-        |view: &View, batch: u32| view.extents.get(&extent).map(|it| *it.saved.get(batch as usize).unwrap_or(&0));
-    let may_take = |view: &View, batch| match view.extents.get(&extent) {
+        |view: &View, batch: u32| view.fresh.extents.get(&extent).map(|it| *it.saved.get(batch as usize).unwrap_or(&0));
+    let may_take = |view: &View, batch| match view.fresh.extents.get(&extent) {
         // Reading a state of format 1 closes all its extents, whatever its log went on to commit.
         Some(listed) => (!listed.closed || (listed.outdated && view.epoch() == 0)) && saved(view, batch) == Some(0),
         None => view.may_issue(extent),
@@ -230,7 +230,7 @@ pub fn sift(batches: Doubtful, evidence: &Evidence) -> Sifted {
             // Without a note, only its place tells when it was written.
             _ => (Rank::Unproven(0), (loss, Claim::Unproven)),
         };
-        let is_gone = !evidence.view.extents.contains_key(&place.0) && !evidence.view.may_issue(place.0);
+        let is_gone = !evidence.view.fresh.extents.contains_key(&place.0) && !evidence.view.may_issue(place.0);
         let expiry = retentions.expiry(state, noted.note, is_gone);
         candidates.push(Candidate { place, spans: noted.spans, limits: BTreeMap::new(), rank, claim, expiry });
     }

@@ -117,7 +117,11 @@ fn only_the_settled_view_shuts_batches_out() {
     let view = |next_id, closed, saved: &[u64]| {
         let (replicas, saved, content) = (Vec::new(), saved.to_vec(), crate::ledger::Content::NONE);
         let extent = Extent { replicas, roster: 0, opened: 0, deletions: 0, closed, saved, content, outdated: false };
-        View { next_id, extents: [(1, extent.into())].into(), ..View::default() }
+        View {
+            next_id,
+            fresh: crate::ledger::Fresh { extents: [(1, extent.into())].into(), ..Default::default() },
+            ..View::default()
+        }
     };
     let (settled, end) = (view(2, false, &[]), view(100, true, &[7]));
     let states = |settled, extent, batches| Vec::from_iter(doubtful(&end, settled, extent, batches));

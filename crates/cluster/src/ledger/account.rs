@@ -153,7 +153,13 @@ impl Account {
         let settings = Arc::new(Settings { deleted: true, ..Settings::default() });
         let retired = self.view.objects().map(|object| object.id).collect();
         *self = Self {
-            view: View { team, version, layout: version, settings, ..View::default() },
+            view: View {
+                team,
+                version,
+                layout: super::Layout { version, ..Default::default() },
+                settings,
+                ..View::default()
+            },
             retired,
             ..Self::default()
         };
@@ -172,7 +178,7 @@ impl Account {
         if let Change::Swap(swap) = &change {
             self.dead_bytes.take();
             self.damaged_bounds.take();
-            self.swaps.push((swap.clone(), swap.extent.and_then(|id| self.view.extents.get(&id).cloned())));
+            self.swaps.push((swap.clone(), swap.extent.and_then(|id| self.view.fresh.extents.get(&id).cloned())));
         }
         let version = self.view.version;
         self.view.apply(&change);
@@ -276,25 +282,27 @@ impl Account {
 
     /// How many identities and marks the team keeps in the group's memory.
     pub fn held(&self) -> u64 {
-        (self.recent.len() + self.repeats.len() + self.view.marks.len()) as u64
+        (self.recent.len() + self.repeats.len() + self.view.fresh.marks.len()) as u64
             + self.staged.values().map(|staged| staged.spans).sum::<u64>()
     }
 
     /// What its segments' dead rows take in their records.
     pub fn dead_bytes(&self) -> u64 {
-        *self.dead_bytes.get_or_init(|| self.view.segments.values().map(|it| it.segment.dead.stored() as u64).sum())
+        *self
+            .dead_bytes
+            .get_or_init(|| self.view.layout.segments.values().map(|it| it.segment.dead.stored() as u64).sum())
     }
 
     /// Those of its damaged segments.
     pub(super) fn damaged_bounds(&self) -> &[Bounds] {
-        let damaged = || self.view.segments.values().filter(|sealed| sealed.damaged);
+        let damaged = || self.view.layout.segments.values().filter(|sealed| sealed.damaged);
         self.damaged_bounds.get_or_init(|| damaged().map(|sealed| sealed.bounds()).collect())
     }
 
     pub fn leap(&mut self, epoch: Epoch) {
         let View { version, layout, sequence, next_id, deletions, jobs, .. } = &mut self.view;
         [&mut *version, sequence, next_id, deletions].into_iter().for_each(|counter| epoch::advance(counter, epoch));
-        *layout = *version;
+        layout.version = *version;
         // A worker may have taken its marks and deletions from the lost end.
         *jobs = Arc::default();
         self.history = History::default();

@@ -34,7 +34,7 @@ struct Retired {
 impl Retired {
     fn account(&self, team: TeamId) -> Arc<Account> {
         let mut account = Account::clone(&self.rest);
-        (account.view.team, account.view.version, account.view.layout) = (team, self.version, self.layout);
+        (account.view.team, account.view.version, account.view.layout.version) = (team, self.version, self.layout);
         Arc::new(account)
     }
 }
@@ -77,7 +77,8 @@ impl Accounts {
         let stored = |account: &Account| postcard::to_stdvec(account).expect("an account is plain data");
         for (team, account) in self.active.extract_if(.., |_, account| account.is_past_change()) {
             let (mut rest, retired) = (Arc::unwrap_or_clone(account), Arc::make_mut(&mut self.retired));
-            let (version, layout) = (std::mem::take(&mut rest.view.version), std::mem::take(&mut rest.view.layout));
+            let (version, layout) =
+                (std::mem::take(&mut rest.view.version), std::mem::take(&mut rest.view.layout.version));
             (rest.view.team, rest.history) = Default::default();
             let before = retired.range(..team).next_back().map(|(_, other)| other.rest.clone());
             let rest = before.filter(|other| stored(other) == stored(&rest)).unwrap_or_else(|| Arc::new(rest));

@@ -14,7 +14,7 @@ impl Account {
             return Err(Refusal::Taken);
         }
         // The marks and deletions of an earlier epoch may have been lost with its log.
-        let old = self.view.segments.get(&id).filter(|_| epoch == self.view.epoch()).ok_or(Refusal::Gone)?;
+        let old = self.view.layout.segments.get(&id).filter(|_| epoch == self.view.epoch()).ok_or(Refusal::Gone)?;
         let segment = old.segment.after(&burial, self.view.settings.horizon).ok_or(Refusal::Gone)?;
         let purged_through = old.purged_through.max(if old.segment.dead.has_deleted() { 0 } else { clean_through });
         let new_segments = vec![Arc::new(Sealed { segment, purged_through, ..Sealed::clone(old) })];

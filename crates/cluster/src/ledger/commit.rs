@@ -55,14 +55,14 @@ impl Account {
     }
 
     pub fn close(&mut self, id: u64) -> Done {
-        if let Some(extent) = self.view.extents.get(&id).filter(|extent| !extent.closed) {
+        if let Some(extent) = self.view.fresh.extents.get(&id).filter(|extent| !extent.closed) {
             self.change(Change::Extent(id, Arc::new(Extent { closed: true, ..Extent::clone(extent) })));
         }
         Done::Plain
     }
 
     fn has_too_many_extents(&self) -> bool {
-        let unsealed = self.view.extents.values().filter(|extent| !extent.saved.is_empty()).count();
+        let unsealed = self.view.fresh.extents.values().filter(|extent| !extent.saved.is_empty()).count();
         unsealed > EXTENTS_PER_WRITER * self.spread.extents()
     }
 
@@ -76,7 +76,7 @@ impl Account {
         Advice {
             expiry,
             floor: self.floor,
-            layout: self.view.layout,
+            layout: self.view.layout.version,
             sequence: self.view.sequence,
             ..self.spread.advice()
         }
@@ -202,7 +202,8 @@ impl Account {
             self.has_room(context)?;
         }
         for part in parts {
-            let extent = self.view.extents.get(&part.extent).filter(|extent| !extent.closed).ok_or(Refusal::Gone)?;
+            let extent =
+                self.view.fresh.extents.get(&part.extent).filter(|extent| !extent.closed).ok_or(Refusal::Gone)?;
             if extent.saved.get(part.batch as usize).is_some_and(|&saved| saved != 0) {
                 return Err(Refusal::Gone);
             }

@@ -254,7 +254,7 @@ impl Ledger {
     /// Edits an account, and notes what that means for checkpoints and the collector.
     pub(super) fn edit<T>(&mut self, team: TeamId, edit: impl FnOnce(&mut Account) -> T) -> Option<T> {
         let account = Arc::make_mut(self.accounts.get_mut(&team)?);
-        let state = |view: &View| (view.layout, view.deletions, view.settings.clone());
+        let state = |view: &View| (view.layout.version, view.deletions, view.settings.clone());
         let before = state(&account.view);
         let outcome = edit(account);
         self.durable += u64::from(before != state(&account.view));
@@ -390,7 +390,7 @@ impl Ledger {
         let account = self.accounts.find(team);
         let view = account.as_ref().map(|account| &account.view);
         let needs =
-            |view: &View| view.extents.contains_key(&extent) || view.settings.originals.all.contains_key(&extent);
+            |view: &View| view.fresh.extents.contains_key(&extent) || view.settings.originals.all.contains_key(&extent);
         view.is_none_or(|view| !view.may_issue(extent) && !needs(view))
     }
 
@@ -411,7 +411,8 @@ impl Ledger {
     }
 
     pub fn extents(&self, holder: Option<&Addr>) -> Vec<ExtentSummary> {
-        let all = self.views().flat_map(|(view, _)| view.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
+        let all =
+            self.views().flat_map(|(view, _)| view.fresh.extents.iter().map(|(&id, extent)| (view.team, id, extent)));
         all.filter(|(_, _, extent)| holder.is_none_or(|holder| extent.replicas.contains(holder)))
             .map(|(team, id, extent)| ExtentSummary {
                 team,
@@ -533,15 +534,17 @@ impl Machine for Ledger {
 
 /// Whether its extents' and segments' records may count copies that are replaced, deleted or expired.
 fn hides_spans(view: &View) -> bool {
-    let (settings, segments) = (&view.settings, view.segments.values().map(|sealed| sealed.bounds()));
-    view.marks.len() > 0
+    let (settings, segments) = (&view.settings, view.layout.segments.values().map(|sealed| sealed.bounds()));
+    view.fresh.marks.len() > 0
         || view.purging.values().any(|&number| number > settings.buried_through)
-        || segments.chain(view.extents.bounded().map(|(.., bounds)| bounds)).any(|bounds| settings.hides_some(bounds))
+        || segments
+            .chain(view.fresh.extents.bounded().map(|(.., bounds)| bounds))
+            .any(|bounds| settings.hides_some(bounds))
 }
 
 fn status(view: &View, caps: &Caps) -> TeamStatus {
-    let segments = || view.segments.values().map(|sealed| &sealed.segment);
-    let contents = || view.extents.values().map(|extent| extent.content);
+    let segments = || view.layout.segments.values().map(|sealed| &sealed.segment);
+    let contents = || view.fresh.extents.values().map(|extent| extent.content);
     let copies = segments()
         .filter(|segment| !segment.has_notes())
         .map(|segment| u64::from(segment.standing))
@@ -553,8 +556,8 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         demand: Default::default(),
         limits: Default::default(),
         name: view.settings.name.clone(),
-        spans: copies.saturating_sub(view.marks.len() as u64),
-        segments: view.segments.len() as u64,
+        spans: copies.saturating_sub(view.fresh.marks.len() as u64),
+        segments: view.layout.segments.len() as u64,
         stored_bytes: view.objects().map(|object| object.len).sum(),
         ingested_bytes: view.ingested_bytes,
         unsealed_bytes: contents().map(|content| content.bytes).sum(),

@@ -48,8 +48,9 @@ impl Update {
                     newest.settings = with_keys(&newest.settings, view.settings.keys.clone());
                 }
                 if let Some(swapped) = swapped {
-                    newest.segments = replacing(&view.segments, &swapped, &newest.segments);
-                    newest.directories = replacing(&view.directories, &swapped, &newest.directories);
+                    newest.layout.segments = replacing(&view.layout.segments, &swapped, &newest.layout.segments);
+                    newest.layout.directories =
+                        replacing(&view.layout.directories, &swapped, &newest.layout.directories);
                 }
                 *view = Arc::new(newest);
             }
@@ -157,10 +158,12 @@ impl History {
     pub fn tick(&mut self, view: &View) {
         let busy = std::mem::take(&mut self.changes_since_tick);
         let is_heavy = busy == 0 && self.changes.iter().any(|(_, change)| change.marks() > MARKS_KEPT.0);
-        let entries = view.segments.len() + view.marks.len() + view.purging.len() + view.settings.keys.len();
+        let entries =
+            view.layout.segments.len() + view.fresh.marks.len() + view.purging.len() + view.settings.keys.len();
         self.keep(if is_heavy { 0 } else { 4 * busy + entries.clamp(CHANGES_KEPT.1, CHANGES_KEPT.2) });
         self.changes.shrink_to(2 * self.changes.len());
-        let dropped = self.swapped.drain(..self.swapped.len().saturating_sub(view.segments.len() / 2)).next_back();
+        let dropped =
+            self.swapped.drain(..self.swapped.len().saturating_sub(view.layout.segments.len() / 2)).next_back();
         if let Some((version, _)) = dropped {
             self.since(version).swapped = version + 1;
         }
@@ -202,8 +205,8 @@ impl History {
                     BTreeSet::from_iter(self.swapped.range(first..).map(|&(_, id)| id))
                 });
                 if let Some(swapped) = &swapped {
-                    (view.segments, view.directories) =
-                        (only(&view.segments, swapped), only(&view.directories, swapped));
+                    (view.layout.segments, view.layout.directories) =
+                        (only(&view.layout.segments, swapped), only(&view.layout.directories, swapped));
                 }
                 Update::Rest { view, has_same_keys, swapped }
             }

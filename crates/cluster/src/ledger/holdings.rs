@@ -53,7 +53,9 @@ impl Ledger {
             }
             // Their unlisted batches are in the lost and found, so a second loss need not look at them again.
             if holdings.has_lost_its_end {
-                Vec::from_iter(account.view.extents.keys().copied()).into_iter().for_each(|id| _ = account.close(id));
+                Vec::from_iter(account.view.fresh.extents.keys().copied())
+                    .into_iter()
+                    .for_each(|id| _ = account.close(id));
             }
             if let Some(found) = holdings.found.get(&team).filter(|_| !account.view.settings.deleted) {
                 account.swap(Swap { new_found: found.clone(), ..Swap::default() });
@@ -65,7 +67,7 @@ impl Ledger {
 impl Account {
     /// Gives up these batches' commits. The repair then brings back the copies that they had replaced.
     fn take_back(&mut self, id: u64, batches: &[u32]) {
-        let Some(mut extent) = self.view.extents.get(&id).map(|extent| Extent::clone(extent)) else { return };
+        let Some(mut extent) = self.view.fresh.extents.get(&id).map(|extent| Extent::clone(extent)) else { return };
         let take = |&batch: &u32| {
             extent.saved.get_mut(batch as usize).filter(|it| ![0, VOID].contains(it)).map(std::mem::take)
         };
@@ -86,7 +88,7 @@ impl Account {
 
     /// A node may have copied an extent to seal it, or have been started on another address's folder.
     fn add_holders(&mut self, id: u64, nodes: &[Addr]) {
-        let Some(extent) = self.view.extents.get(&id) else { return };
+        let Some(extent) = self.view.fresh.extents.get(&id) else { return };
         let mut replicas = extent.replicas.clone();
         replicas.extend(nodes.iter().filter(|node| !extent.replicas.contains(node)).cloned());
         if replicas != extent.replicas {

@@ -35,11 +35,11 @@ impl Account {
 
     fn is_current(&self, inputs: &Inputs) -> bool {
         match inputs {
-            Inputs::Extent(extent) => self.view.extents.contains_key(extent),
+            Inputs::Extent(extent) => self.view.fresh.extents.contains_key(extent),
             Inputs::DeletedIds => self.leaving.is_none(),
             Inputs::Found => true,
-            Inputs::Segments(ids) => ids.iter().all(|id| self.view.segments.contains_key(id)),
-            Inputs::Directories(ids) => ids.iter().all(|id| self.view.directories.contains_key(id)),
+            Inputs::Segments(ids) => ids.iter().all(|id| self.view.layout.segments.contains_key(id)),
+            Inputs::Directories(ids) => ids.iter().all(|id| self.view.layout.directories.contains_key(id)),
             Inputs::Part { merge, part } => {
                 self.view.merges.get(merge).is_some_and(|merge| merge.unwritten().any(|other| other == *part))
             }
@@ -114,13 +114,13 @@ impl Account {
     /// Swaps, and with that drops the directories that are left without a segment.
     pub(super) fn swap(&mut self, mut swap: Swap) {
         let (leaving, busy): (BTreeSet<_>, _) = (swap.objects.iter().copied().collect(), self.view.busy());
-        let stays = |segment: &u128| self.view.segments.contains_key(segment) && !leaving.contains(segment);
+        let stays = |segment: &u128| self.view.layout.segments.contains_key(segment) && !leaving.contains(segment);
         let useless =
-            self.view.directories.iter().filter(|(id, listing)| {
+            self.view.layout.directories.iter().filter(|(id, listing)| {
                 !leaving.contains(id) && !busy.contains(id) && !listing.segments.iter().any(stays)
             });
         swap.objects.extend(useless.map(|(&id, _)| id));
-        let directories = swap.objects.iter().filter_map(|id| self.view.directories.get(id));
+        let directories = swap.objects.iter().filter_map(|id| self.view.layout.directories.get(id));
         let parts = directories.flat_map(|listing| listing.directory.objects().skip(1)).map(|part| part.id);
         self.retired.extend(swap.objects.iter().copied().chain(parts).chain(self.view.left_by_merges(&swap)));
         self.change(Change::Swap(Arc::new(swap)));
@@ -128,10 +128,11 @@ impl Account {
 
     /// A damaged directory or long merge is dropped, as it can be made again. Any other object stays, since it may come back.
     pub fn damaged(&mut self, objects: &[u128]) -> Done {
-        let segments = objects.iter().filter_map(|id| self.view.segments.get(id));
+        let segments = objects.iter().filter_map(|id| self.view.layout.segments.get(id));
         let leaves = self.view.leaves.iter().filter(|leaf| objects.contains(&leaf.object.id));
         let found = objects.iter().filter_map(|id| self.view.found.get(id));
-        let dropped = |&id| self.view.directory_with(id).map(|it| it.object).or_else(|| self.view.written_part(id));
+        let dropped =
+            |&id| self.view.layout.directory_with(id).map(|it| it.object).or_else(|| self.view.written_part(id));
         self.swap(Swap {
             new_found: found
                 .map(|found| Arc::new(FoundObject { damaged: true, ..FoundObject::clone(found) }))
@@ -151,8 +152,8 @@ impl Account {
             let kept = if sealed.damaged && sealed.segment.has_notes() { &held } else { &kept };
             sealed.segment.last_time() < kept.at(sealed.segment.last_saved) && !busy.contains(&sealed.id())
         };
-        let objects: Vec<_> = self.view.segments.values().filter(expired).map(|sealed| sealed.id()).collect();
-        let marks = self.view.marks.iter().take_while(|((key, _), _)| key.start < kept.retain_from);
+        let objects: Vec<_> = self.view.layout.segments.values().filter(expired).map(|sealed| sealed.id()).collect();
+        let marks = self.view.fresh.marks.iter().take_while(|((key, _), _)| key.start < kept.retain_from);
         let marks: Vec<_> = marks.map(|(&(key, saved), &replaced)| Mark { key, saved, replaced }).collect();
         if !objects.is_empty() || !marks.is_empty() {
             self.swap(Swap { objects, marks, ..Swap::default() });
@@ -160,7 +161,7 @@ impl Account {
     }
 
     pub fn give_up(&mut self, id: u64, batches: u32) -> Done {
-        let Some(extent) = self.view.extents.get(&id) else { return Done::Plain };
+        let Some(extent) = self.view.fresh.extents.get(&id) else { return Done::Plain };
         let mut extent = Extent { closed: true, ..Extent::clone(extent) };
         let lost = extent.saved.split_off(extent.saved.len().min(batches as usize));
         while extent.saved.pop_if(|saved| *saved == 0).is_some() {}
@@ -210,7 +211,7 @@ impl Account {
         }
         marks.retain(|mark| {
             let place = (mark.key, mark.saved);
-            self.view.marks.starting_at(&place).next() == Some(&(place, mark.replaced))
+            self.view.fresh.marks.starting_at(&place).next() == Some(&(place, mark.replaced))
         });
         if !marks.is_empty() {
             self.swap(Swap { marks, ..Swap::default() });

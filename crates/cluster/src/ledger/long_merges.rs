@@ -45,7 +45,7 @@ impl View {
     pub fn columns_of(&self, inputs: &[(u128, Vec<bool>)]) -> Option<Columns> {
         let mut columns = Columns::default();
         for (id, keep) in inputs {
-            let listing = self.directories.get(id)?;
+            let listing = self.layout.directories.get(id)?;
             columns.inputs.push((listing.directory.clone(), keep.clone()));
             columns.segments.extend(listing.segments.iter().zip(keep).filter(|(_, keep)| **keep).map(|(id, _)| id));
         }

@@ -79,7 +79,7 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
 /// The same, if some segments may only be rewritten by themselves.
 pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) -> Vec<Inputs> {
     let mut busy = view.busy();
-    let mut free: Vec<&Sealed> = view.segments.values().map(|sealed| &**sealed).collect();
+    let mut free: Vec<&Sealed> = view.layout.segments.values().map(|sealed| &**sealed).collect();
     free.retain(|sealed| !sealed.damaged && !busy.contains(&sealed.id()));
     let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
     let may_join = |sealed: &&Sealed| !view.settings.keeps_apart(sealed.expiring()) && !apart.contains(&sealed.id());
@@ -87,8 +87,11 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
     let runs = runs(&together, view.settings.compact_through, caps);
     busy.extend(runs.iter().flatten());
     // A merge of segments reads their filters, and leaves them of no use.
-    let read =
-        view.directories.iter().filter(|(_, listing)| matches!(listing.segments[..], [only] if busy.contains(&only)));
+    let read = view
+        .layout
+        .directories
+        .iter()
+        .filter(|(_, listing)| matches!(listing.segments[..], [only] if busy.contains(&only)));
     busy.extend(Vec::from_iter(read.map(|(id, _)| id)));
     let (mut due, [urgent, further]) = (directory_merges(view, caps, &busy), long_merge_jobs(view, &busy));
     due.extend(urgent);
@@ -139,13 +142,14 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
 }
 
 fn writers(view: &View) -> BTreeSet<&Addr> {
-    view.extents.open().filter_map(|(_, extent)| extent.replicas.first()).collect()
+    view.fresh.extents.open().filter_map(|(_, extent)| extent.replicas.first()).collect()
 }
 
 /// Whether a merge of these segments will itself be merged, and not lie idle for long. A team with one writer and no
 /// full segment may never send that much.
 pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
-    let is_growing = writers(view).len() > 1 || view.segments.values().any(|sealed| caps.is_final(&sealed.segment));
+    let is_growing =
+        writers(view).len() > 1 || view.layout.segments.values().any(|sealed| caps.is_final(&sealed.segment));
     let is_compacted = segments.iter().all(|segment| segment.last_saved <= view.settings.compact_through);
     is_growing && !is_compacted && caps.fit(segments, TOP_LEAST_INPUTS)
 }
@@ -154,10 +158,11 @@ pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
 /// a search asks the team's writers anyway. Those go first that keep the least.
 pub fn keepers<'a>(view: &'a View, inputs: &Inputs) -> Vec<&'a Addr> {
     let Inputs::Segments(ids) = inputs else { return Vec::new() };
-    let text: u64 = ids.iter().filter_map(|id| view.segments.get(id)).map(|sealed| sealed.segment.text_bytes).sum();
+    let text: u64 =
+        ids.iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| sealed.segment.text_bytes).sum();
     let mut writers = Vec::from_iter(writers(view).into_iter().filter(|_| ids.len() > 1 && text <= KEPT_TEXT));
     writers.sort_by_cached_key(|&writer| {
-        let kept = view.directories.values().filter(|listing| listing.keeper.as_ref() == Some(writer));
+        let kept = view.layout.directories.values().filter(|listing| listing.keeper.as_ref() == Some(writer));
         let running =
             view.jobs.values().filter(|job| job.worker == *writer && matches!(job.inputs, Inputs::Segments(_)));
         (running.count(), kept.map(|listing| listing.directory.object.len).sum::<u64>())
@@ -170,20 +175,20 @@ pub fn memory(view: &View, inputs: &Inputs) -> usize {
     let ids = inputs.ids().into_iter();
     if let Inputs::Directories(_) = inputs {
         Directory::merge_memory(&Vec::from_iter(
-            ids.filter_map(|id| Some(live_columns(view, view.directories.get(&id)?))),
+            ids.filter_map(|id| Some(live_columns(view, view.layout.directories.get(&id)?))),
         ))
     } else if let Inputs::Part { merge, .. } | Inputs::Join(merge) = inputs {
         let columns = view.merges.get(merge).and_then(|merge| view.columns_of(&merge.inputs));
         Directory::merge_memory(&columns.unwrap_or_default().inputs)
     } else {
-        merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.segments.get(&id)?.segment.clone()))))
+        merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.layout.segments.get(&id)?.segment.clone()))))
     }
 }
 
 /// The stored length of a merge's inputs.
 pub fn stored(view: &View, inputs: &Inputs) -> u64 {
-    let of_segment = |id| view.segments.get(id).map(|sealed| sealed.segment.object.len);
-    let of_directory = |id| view.directories.get(id).map(|listing| listing.directory.stored());
+    let of_segment = |id| view.layout.segments.get(id).map(|sealed| sealed.segment.object.len);
+    let of_directory = |id| view.layout.directories.get(id).map(|listing| listing.directory.stored());
     if let Inputs::Part { merge, .. } = inputs
         && let Some(merge) = view.merges.get(merge)
     {

@@ -161,7 +161,7 @@ impl Account {
             }
         });
         // Notes that are damaged get no probation. Their object may have been put back during the stop, so it has to fail anew.
-        let doubted = self.view.segments.values().filter(|it| has_begun && it.damaged && it.segment.has_notes());
+        let doubted = self.view.layout.segments.values().filter(|it| has_begun && it.damaged && it.segment.has_notes());
         let new_segments = Vec::from_iter(doubted.map(|it| Arc::new(Sealed { damaged: false, ..Sealed::clone(it) })));
         if !new_segments.is_empty() {
             self.swap(Swap { new_segments, ..Swap::default() });

@@ -136,7 +136,7 @@ impl Account {
         let settings = &self.view.settings;
         let Some(now) = tick.now.filter(|_| settings.retention.is_some()) else { return };
         let now = now.latest.max(settings.earliest_date());
-        let lost = self.view.segments.values().filter(|it| it.damaged && it.segment.last_noted.is_none());
+        let lost = self.view.layout.segments.values().filter(|it| it.damaged && it.segment.last_noted.is_none());
         let dated = lost.filter_map(|sealed| {
             let (first, mut sealed) = (sealed.segment.first_noted?, Sealed::clone(sealed));
             sealed.segment.last_noted = Some(now.max(first));
@@ -157,7 +157,7 @@ impl Account {
     pub(super) fn move_cutoff(&mut self, to: u64) {
         let (before, sequence) = (self.view.settings.retain_from, self.view.sequence);
         if to < before {
-            self.view.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| _ = self.close(id));
+            self.view.fresh.extents.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| _ = self.close(id));
         }
         if to != before {
             self.change_settings(|settings| settings.move_cutoff(to, sequence));

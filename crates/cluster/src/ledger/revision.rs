@@ -49,7 +49,8 @@ impl Ledger {
             Subject::Keys(team) => self.living(team)?.revoked.len() as u64,
             Subject::Retention(team) => self.living(team)?.retentions,
             Subject::Extent(team, id) => {
-                let batches = self.living(team)?.view.extents.get(&id).into_iter().flat_map(|extent| &extent.saved);
+                let batches =
+                    self.living(team)?.view.fresh.extents.get(&id).into_iter().flat_map(|extent| &extent.saved);
                 batches.filter(|&&saved| saved != 0).count() as u64
             }
             Subject::Limits(team) => self.common.controls.limits.get(&team).map_or(0, |(revision, _)| *revision),

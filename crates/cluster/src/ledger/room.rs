@@ -45,7 +45,7 @@ fn near(bound: u64) -> u64 {
 
 impl Account {
     fn records(&self) -> Records {
-        let (keys, segments) = (self.view.settings.keys.len() + self.revoked.len(), self.view.segments.len());
+        let (keys, segments) = (self.view.settings.keys.len() + self.revoked.len(), self.view.layout.segments.len());
         Records {
             catalog: TEAM_BYTES
                 + KEY_BYTES * keys as u64
@@ -53,7 +53,8 @@ impl Account {
                 + LEAF_BYTES * self.view.leaves.len() as u64
                 + DEAD_COPIES * self.dead_bytes(),
             deleted: DELETED_BYTES * self.deleted.len() as u64,
-            extents: EXTENT_BYTES * self.view.extents.len() as u64 + BATCH_BYTES * self.view.extents.batches(),
+            extents: EXTENT_BYTES * self.view.fresh.extents.len() as u64
+                + BATCH_BYTES * self.view.fresh.extents.batches(),
         }
     }
 }
@@ -98,7 +99,7 @@ impl Ledger {
     pub fn margins(&self) -> impl Iterator<Item = (TeamId, [f64; 2])> {
         let room = self.room_for_extents().map_or(f64::MAX, |room| room as f64);
         let (share, free) = (room / self.names.len().max(1) as f64, room - self.records(|all| all.extents) as f64);
-        self.accounts.iter().filter(|(_, account)| account.view.extents.len() > 0).map(move |(&team, account)| {
+        self.accounts.iter().filter(|(_, account)| account.view.fresh.extents.len() > 0).map(move |(&team, account)| {
             let identities = self.allowance as f64 - account.held() as f64;
             (team, [identities, free.max(share - account.records().extents as f64)])
         })

@@ -68,7 +68,7 @@ fn the_records_of_400_tb_fit_in_one_group() {
         result
     }
     let largest = ledger.views().next().unwrap().0.clone();
-    let segments: usize = ledger.views().map(|(view, _)| view.segments.len()).sum();
+    let segments: usize = ledger.views().map(|(view, _)| view.layout.segments.len()).sum();
     let checkpoint = timed("checkpoint", || bucket::encode(&ledger.checkpoint())).len();
     timed("tick", || {
         ledger.apply(Command::Tick(Tick { from: 0, elapsed: 1_000, now: None, budget: 1, writer_rate: 1, trims: true }))

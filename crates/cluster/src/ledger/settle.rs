@@ -67,7 +67,7 @@ impl Account {
     ) -> Option<Settled> {
         let (settings, saved) = (&self.view.settings, self.view.sequence + 1);
         // These may have been lost with their holders. A holder that has just taken a part has all of that extent.
-        let mut is_doubtful = self.view.extents.having(|id| parts.iter().all(|part| part.extent != id));
+        let mut is_doubtful = self.view.fresh.extents.having(|id| parts.iter().all(|part| part.extent != id));
         // And these may be given up with their segments.
         let mut is_safe = |start: u64, saved: u64| {
             !is_doubtful(saved) && !self.damaged_bounds().iter().any(|it| it.covers(start, saved))
@@ -144,7 +144,7 @@ impl Account {
         if !self.view.settings.lost.is_empty() {
             return Err(Refusal::Repairing);
         }
-        let mut is_elsewhere = self.view.extents.having(|id| id != part.extent);
+        let mut is_elsewhere = self.view.fresh.extents.having(|id| id != part.extent);
         let ends = part.spans.iter().zip(self.recent.standing(part)).map(|((key, _), copy)| {
             copy.filter(|copy| is_elsewhere(copy.saved) && !self.deleted.contains(&key.trace)).map(|it| it.version.end)
         });

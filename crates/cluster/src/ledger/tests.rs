@@ -62,7 +62,7 @@ impl Team {
     }
 
     fn marks(&self) -> Vec<(u64, u64)> {
-        self.view().marks.iter().map(|(&(_, saved), &replaced)| (saved, replaced)).collect()
+        self.view().fresh.marks.iter().map(|(&(_, saved), &replaced)| (saved, replaced)).collect()
     }
 
     fn open(&mut self) -> u64 {
@@ -132,7 +132,7 @@ fn the_later_end_stands_and_then_the_later_copy() {
         }
         // The second replaces the first. A late retry and an exact resend never stand. The last replaces the second.
         assert_eq!(team.marks(), [(1, 2), (2, 5)]);
-        assert_eq!(team.view().extents[&extent].visible(), [1, 2, 0, 0, 5]);
+        assert_eq!(team.view().fresh.extents[&extent].visible(), [1, 2, 0, 0, 5]);
     }
 }
 
@@ -156,7 +156,7 @@ fn a_replayed_exact_resend_loses_wherever_its_copy_is() {
     for extent in [first, second] {
         team.save(extent, 1, version(5, 1)).unwrap();
     }
-    assert_eq!((team.marks(), team.view().extents[&second].sequences().count()), (vec![], 0));
+    assert_eq!((team.marks(), team.view().fresh.extents[&second].sequences().count()), (vec![], 0));
 }
 
 #[test]
@@ -257,7 +257,7 @@ async fn keeps_undated_notes(is_lost: bool, seconds: u64) -> bool {
         team.run(TeamCommand::Damaged { objects }).unwrap();
     }
     (1..=seconds).for_each(|second| team.wait(1, (1_090 + second) * SECOND, 1_000));
-    !team.view().segments.is_empty()
+    !team.view().layout.segments.is_empty()
 }
 
 #[tokio::test]
@@ -368,7 +368,8 @@ fn large_parts_are_settled_like_small_ones() {
         team.save(extent, 500, version(6, 0)).unwrap();
         let view = team.view();
         let of = |span| {
-            view.marks
+            view.fresh
+                .marks
                 .iter()
                 .filter(|(mark, _)| mark.0 == key(span))
                 .map(|(mark, &at)| (mark.1, at))
@@ -540,7 +541,7 @@ fn a_deleted_trace_and_a_revoked_key_stay_gone() {
     team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
     team.run(TeamCommand::Purged { through: 1, except: Vec::new() }).unwrap();
     team.save(extent, 1, version(5, 1)).unwrap();
-    assert_eq!(team.view().extents[&extent].visible(), [0]);
+    assert_eq!(team.view().fresh.extents[&extent].visible(), [0]);
     team.run(TeamCommand::Keys { add: None, revoke: Some(KEY), first: false }).unwrap();
     team.run(TeamCommand::Keys { add: Some((KEY, Scope::Full)), revoke: None, first: false }).unwrap();
     assert_eq!(team.save(extent, 2, version(5, 1)), Err(Refusal::NoKey));
@@ -804,7 +805,8 @@ fn no_number_of_a_lost_end_is_given_out_again() {
         team.run(TeamCommand::Delete { key: KEY, trace: key(1).trace }).unwrap();
         team.seal(extent);
         let View { version, layout, sequence, deletions, .. } = team.view();
-        for number in [other, extent, version, layout, sequence, deletions, team.ledger.durable].into_iter().enumerate()
+        for number in
+            [other, extent, version, layout.version, sequence, deletions, team.ledger.durable].into_iter().enumerate()
         {
             assert!(used.insert(number), "epoch {epoch} repeats {number:?}");
         }

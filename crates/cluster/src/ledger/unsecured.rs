@@ -110,8 +110,10 @@ impl Ledger {
     pub fn seals_through(&self, durable: u64) -> Vec<((TeamId, u64), Vec<u128>)> {
         let segments_of = |seal: &Unsecured| {
             let (first, last) = seal.extent.bounds().saved;
-            let later =
-                self.accounts.get(&seal.team).map(|it| it.view.segments.range(object_id(seal.team, seal.id, 0)..));
+            let later = self
+                .accounts
+                .get(&seal.team)
+                .map(|it| it.view.layout.segments.range(object_id(seal.team, seal.id, 0)..));
             let later = later.into_iter().flatten();
             later
                 .filter(|(_, it)| it.segment.first_saved <= last && first <= it.segment.last_saved)
@@ -146,13 +148,16 @@ impl Ledger {
 impl View {
     /// Only the spans that are unsealed here, or were until these seals.
     pub fn unsealing(&self, seals: &[Arc<Unsecured>]) -> Self {
-        let mut view =
-            Self { segments: Arc::default(), directories: Arc::default(), found: Arc::default(), ..self.clone() };
+        let mut view = Self {
+            layout: super::Layout { version: self.layout.version, ..Default::default() },
+            found: Arc::default(),
+            ..self.clone()
+        };
         for seal in seals {
-            if !view.extents.contains_key(&seal.id) {
-                view.extents.insert(seal.id, seal.extent.clone());
+            if !view.fresh.extents.contains_key(&seal.id) {
+                view.fresh.extents.insert(seal.id, seal.extent.clone());
             }
-            seal.marks.iter().for_each(|mark| view.marks.insert((mark.key, mark.saved), mark.replaced));
+            seal.marks.iter().for_each(|mark| view.fresh.marks.insert((mark.key, mark.saved), mark.replaced));
             Arc::make_mut(&mut view.purging).extend(seal.purging.iter());
         }
         // Only segments have dead rows.

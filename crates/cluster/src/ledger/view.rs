@@ -3,6 +3,9 @@
 //! The ledger changes a view only through [`Change`]s and new settings, and other nodes keep theirs current by [the same](super::history).
 
 mod extents;
+mod fresh;
+mod layout;
+mod stored;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,9 +16,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Mark, Object, Segment, directory::Directory};
 use tidewrack_mesh::Addr;
-use tidewrack_spans::{SpanKey, TraceId};
+use tidewrack_spans::TraceId;
 
-pub use self::extents::Extents;
+use self::stored::Stored;
+pub use self::{extents::Extents, fresh::Fresh, layout::Layout};
 use super::{
     LongMerge, TeamId,
     archive::Leaf,
@@ -236,12 +240,11 @@ pub struct Settings {
 
 /// One team at one position of the ledger. Cloning it is cheap.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
 pub struct View {
     pub team: TeamId,
     /// Counts changes.
     pub version: u64,
-    /// The version of the last change to the set of segments or directories.
-    pub layout: u64,
     /// The sequence number of the last commit, which is the newest snapshot.
     pub sequence: u64,
     /// Extents and jobs are numbered from this one counter.
@@ -251,23 +254,17 @@ pub struct View {
     /// The protobuf of all committed requests.
     pub ingested_bytes: u64,
     pub settings: Arc<Settings>,
-    pub extents: Extents,
+    pub fresh: Fresh,
+    pub layout: Layout,
     pub jobs: Arc<BTreeMap<u64, Job>>,
-    pub segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
-    pub directories: Arc<BTreeMap<u128, Arc<Listing>>>,
-    /// Replacements that the segment or extent holding the copy does not carry yet, as (key, saved) to replaced.
-    pub marks: Paged<(SpanKey, u64), u64>,
     /// Deleted traces that may still be stored, with the number of their deletion.
     pub purging: Arc<BTreeMap<TraceId, u64>>,
     /// Requests that are being staged, whose batches are worth waiting for.
     pub staging: BTreeSet<u64>,
     /// The ids of deleted traces that were archived, in order.
-    #[serde(with = "tidewrack_index::stored::since_4")]
     pub leaves: Arc<Vec<Leaf>>,
     /// The lost and found, by object.
-    #[serde(with = "tidewrack_index::stored::since_5")]
     pub found: Arc<BTreeMap<u128, Arc<FoundObject>>>,
-    #[serde(with = "tidewrack_index::stored::since_5")]
     pub merges: Arc<BTreeMap<u64, Arc<LongMerge>>>,
 }
 
@@ -328,7 +325,7 @@ impl View {
             }
             Change::Extent(id, extent) => {
                 self.next_id = self.next_id.max(id + 1);
-                self.extents.insert(*id, extent.clone());
+                self.fresh.extents.insert(*id, extent.clone());
             }
             Change::Commit(batches, marks) => self.commit(batches, marks),
             Change::Staging(request, true) => drop(self.staging.insert(*request)),
@@ -351,9 +348,9 @@ impl View {
     fn purged(&mut self, through: u64, except: &[TraceId]) {
         let is_done = |trace: &TraceId, number: u64| number <= through && except.binary_search(trace).is_err();
         let gone = |trace| self.purging.get(&trace).is_some_and(|&number| is_done(&trace, number));
-        for (mark, replaced) in self.marks.clone().iter() {
+        for (mark, replaced) in self.fresh.marks.clone().iter() {
             if mark.1 != *replaced && gone(mark.0.trace) {
-                self.marks.remove(mark);
+                self.fresh.marks.remove(mark);
             }
         }
         Arc::make_mut(&mut self.purging).retain(|trace, number| !is_done(trace, *number));
@@ -361,25 +358,13 @@ impl View {
 
     fn commit(&mut self, batches: &[(u64, u32, Content)], marks: &[Mark]) {
         self.sequence += 1;
-        for &(extent, batch, content) in batches {
-            self.ingested_bytes += content.bytes;
-            self.extents.commit(extent, batch as usize, self.sequence, content);
-        }
-        marks.iter().for_each(|mark| self.marks.insert((mark.key, mark.saved), mark.replaced));
+        self.ingested_bytes += batches.iter().map(|(_, _, content)| content.bytes).sum::<u64>();
+        self.fresh.commit(self.sequence, batches, marks);
     }
 
     fn swap(&mut self, swap: &Swap) {
-        self.layout = self.version;
-        if let Some(extent) = swap.extent {
-            self.extents.remove(&extent);
-        }
-        let (segments, directories) = (Arc::make_mut(&mut self.segments), Arc::make_mut(&mut self.directories));
-        for id in &swap.objects {
-            segments.remove(id);
-            directories.remove(id);
-        }
-        segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
-        directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
+        self.layout.swap(self.version, swap);
+        self.fresh.swap(swap);
         self.swap_leaves(&swap.objects, &swap.new_leaves);
         self.swap_merges(swap);
         if !self.found.is_empty() || !swap.new_found.is_empty() {
@@ -387,7 +372,6 @@ impl View {
             swap.objects.iter().for_each(|id| drop(found.remove(id)));
             found.extend(swap.new_found.iter().map(|new| (new.object.id, new.clone())));
         }
-        swap.marks.iter().for_each(|mark| self.marks.remove(&(mark.key, mark.saved)));
     }
 
     /// The last epoch that the team was carried into.
@@ -397,33 +381,24 @@ impl View {
 
     /// Every batch up to this sequence number is in a segment.
     pub fn sealed_through(&self) -> u64 {
-        self.extents.first_saved().map_or(self.sequence, |first| first - 1)
+        self.fresh.extents.first_saved().map_or(self.sequence, |first| first - 1)
     }
 
     /// The last sequence number and the latest start time of what formats before 4 have saved.
     pub fn inherited(&self) -> (u64, u64) {
         self.settings.inherited.unwrap_or_else(|| {
-            let sealed = self.segments.values().map(|sealed| sealed.segment.last_start);
-            let unsealed = self.extents.values().map(|extent| extent.content.last_start);
+            let sealed = self.layout.segments.values().map(|sealed| sealed.segment.last_start);
+            let unsealed = self.fresh.extents.values().map(|extent| extent.content.last_start);
             (self.sequence, sealed.chain(unsealed).max().unwrap_or(0))
         })
     }
 
     /// The bytes of the segments and extents that an earlier release wrote.
     pub fn outdated_bytes(&self) -> u64 {
-        let segments = self.segments.values().map(|sealed| &sealed.segment).filter(|segment| segment.is_outdated());
-        let extents = self.extents.values().filter(|extent| extent.outdated).map(|extent| extent.content.bytes);
+        let segments =
+            self.layout.segments.values().map(|sealed| &sealed.segment).filter(|segment| segment.is_outdated());
+        let extents = self.fresh.extents.values().filter(|extent| extent.outdated).map(|extent| extent.content.bytes);
         segments.map(|segment| segment.object.len).chain(extents).sum()
-    }
-
-    /// The marks that may name a copy within these bounds, in order.
-    pub fn marks_within(&self, bounds: Bounds) -> impl Iterator<Item = Mark> + '_ {
-        let first = SpanKey { start: bounds.starts.0, ..SpanKey::default() };
-        self.marks
-            .starting_at(&(first, 0))
-            .take_while(move |((key, _), _)| key.start <= bounds.starts.1)
-            .filter(move |((_, saved), _)| (bounds.saved.0..=bounds.saved.1).contains(saved))
-            .map(|&((key, saved), replaced)| Mark { key, saved, replaced })
     }
 
     /// The deleted traces that a source written after `purged_through` deletions may hold, in order.
@@ -445,35 +420,29 @@ impl View {
     /// The objects that can't be made again: segments, leaves and the lost and found. Each comes with whether it is known to be
     /// missing or corrupt.
     pub fn irreplaceable(&self) -> impl Iterator<Item = (Object, bool)> + '_ {
-        let segments = self.segments.values().map(|sealed| (sealed.segment.object, sealed.damaged));
+        let segments = self.layout.segments.values().map(|sealed| (sealed.segment.object, sealed.damaged));
         let leaves = self.leaves.iter().map(|leaf| (leaf.object, leaf.damaged));
         segments.chain(leaves).chain(self.found.values().map(|found| (found.object, found.damaged)))
     }
 
     /// Whether this is a segment in which all has expired. It is kept only for cursors, or in case the date is wrong.
     pub fn hides(&self, id: u128) -> bool {
-        let sealed = self.segments.get(&id);
+        let sealed = self.layout.segments.get(&id);
         sealed.is_some_and(|it| it.segment.last_time() < self.settings.cutoff_for(it.segment.last_saved))
     }
 
     /// Those, and the directories.
     pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
-        let directories = self.directories.values().flat_map(|listing| listing.directory.objects());
+        let directories = self.layout.directories.values().flat_map(|listing| listing.directory.objects());
         self.irreplaceable().map(|(object, _)| object).chain(directories)
-    }
-
-    /// The directory that this object is a part of.
-    pub fn directory_with(&self, id: u128) -> Option<&Directory> {
-        let long = || self.directories.values().find(|it| it.directory.further.iter().any(|part| part.id == id));
-        self.directories.get(&id).or_else(long).map(|listing| &listing.directory)
     }
 
     /// Its object with this id.
     pub fn object(&self, id: u128) -> Option<Object> {
-        let directory = || self.directory_with(id)?.objects().find(|object| object.id == id);
+        let directory = || self.layout.directory_with(id)?.objects().find(|object| object.id == id);
         let leaf = || self.leaves.iter().map(|leaf| leaf.object).find(|object| object.id == id);
         let found = || self.found.get(&id).map(|found| found.object);
-        let segment = self.segments.get(&id).map(|sealed| sealed.segment.object);
+        let segment = self.layout.segments.get(&id).map(|sealed| sealed.segment.object);
         segment.or_else(directory).or_else(leaf).or_else(found).or_else(|| self.written_part(id))
     }
 

@@ -31,7 +31,7 @@ impl LedgerClient {
 
     /// Charges for a view's marks, which a node may keep after the ledger has let go of them.
     pub fn charge_for(&self, view: &View) -> Charge {
-        self.cx.engine.charge(Share::Ledger, view.marks.len() * HELD_BYTES as usize)
+        self.cx.engine.charge(Share::Ledger, view.fresh.marks.len() * HELD_BYTES as usize)
     }
 
     /// How many identities and marks the node has memory for.

@@ -453,7 +453,7 @@ impl Parts {
         };
         let view = self.views.latest(team).await.map_err(no_such_team)?.view;
         // Checkpoints before format 4 have no revocations.
-        if view.settings.keys.iter().next().is_some() || view.ingested_bytes > 0 || !view.segments.is_empty() {
+        if view.settings.keys.iter().next().is_some() || view.ingested_bytes > 0 || !view.layout.segments.is_empty() {
             return Ok(false);
         }
         let claim = hash(&format!("claimed by {}", key.api_key));

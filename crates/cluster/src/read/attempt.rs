@@ -219,7 +219,7 @@ impl Attempt {
         }
         self.reading.cx.metrics.replans.inc();
         let newer = Self::take(&self.reading, &self.caller, &self.work, Some(self.sequence)).await?;
-        if newer.current.view.layout == self.current.view.layout {
+        if newer.current.view.layout.version == self.current.view.layout.version {
             if self.work.arrived().elapsed() > PATIENCE {
                 return Err(self.lasting(fault).await);
             }
@@ -234,7 +234,7 @@ impl Attempt {
     async fn lasting(&self, fault: Fault) -> Fault {
         let (Fault::Moved(cause) | Fault::Corrupt(cause)) = &fault else { return fault };
         let Ok(Current { view, .. }) = self.reading.views.latest(self.caller.team).await else { return fault };
-        match fault.objects().into_iter().any(|id| view.segments.contains_key(&id)) {
+        match fault.objects().into_iter().any(|id| view.layout.segments.contains_key(&id)) {
             true => Error::Damaged(format!("{cause}; an operator must put it back into the bucket")).into(),
             false => fault,
         }

@@ -56,7 +56,7 @@ impl Snapshot {
             is_confirmed: true,
             numbers_batches: false,
             later_cutoff: 0,
-            extents: view.extents.bounded().map(|(&id, extent, bounds)| (id, extent.clone(), bounds)).collect(),
+            extents: view.fresh.extents.bounded().map(|(&id, extent, bounds)| (id, extent.clone(), bounds)).collect(),
             left_out: Arc::default(),
             saved_after: 0,
             others_through: None,
@@ -73,13 +73,15 @@ impl Snapshot {
     /// Only the spans of its view's `current` unsealed part.
     pub fn unsealed(self, current: Current) -> Self {
         let view = &self.current.view;
-        let extents = Vec::from_iter(current.view.extents.iter().map(|(&id, it)| (id, it.clone(), it.bounds())));
-        let first = extents.iter().filter(|(id, ..)| !view.extents.contains_key(id)).map(|(.., it)| it.saved.0).min();
-        let earlier = view.segments.values().filter(|it| first.is_none_or(|first| it.segment.last_saved < first));
+        let extents = Vec::from_iter(current.view.fresh.extents.iter().map(|(&id, it)| (id, it.clone(), it.bounds())));
+        let first =
+            extents.iter().filter(|(id, ..)| !view.fresh.extents.contains_key(id)).map(|(.., it)| it.saved.0).min();
+        let earlier =
+            view.layout.segments.values().filter(|it| first.is_none_or(|first| it.segment.last_saved < first));
         let left_out = Arc::new(earlier.map(|sealed| sealed.id()).collect());
         let saved_after = extents.iter().map(|(.., it)| it.saved.0 - 1).fold(self.sequence, u64::min);
         let others_through =
-            view.segments.values().map(|it| it.segment.last_saved).max().filter(|&last| last > saved_after);
+            view.layout.segments.values().map(|it| it.segment.last_saved).max().filter(|&last| last > saved_after);
         Self { left_out, saved_after, others_through, extents, current, ..self }
     }
 
@@ -115,7 +117,8 @@ impl Snapshot {
 
     /// Whether it was to be of [unsealed](Self::unsealed) spans, and now has segments that may hold others.
     pub fn may_have_others(&self) -> bool {
-        let mut read = self.current.view.segments.values().filter(|sealed| !self.left_out.contains(&sealed.id()));
+        let mut read =
+            self.current.view.layout.segments.values().filter(|sealed| !self.left_out.contains(&sealed.id()));
         self.others_through.is_some_and(|last| read.any(|sealed| sealed.segment.first_saved <= last))
     }
 
@@ -223,8 +226,8 @@ impl Snapshot {
     /// makes more than one, or leaves enough marks to be counted.
     pub fn by_marks<'a>(&self, sources: &'a [u32]) -> Vec<(&'a [u32], usize)> {
         let (view, mut groups, mut first, mut marks) = (&self.current.view, Vec::new(), 0, 0);
-        for (at, &source) in sources.iter().enumerate().filter(|_| view.marks.len() > FEW_MARKS) {
-            let more = view.marks_within(self.bounds(source)).count();
+        for (at, &source) in sources.iter().enumerate().filter(|_| view.fresh.marks.len() > FEW_MARKS) {
+            let more = view.fresh.marks_within(self.bounds(source)).count();
             if marks > 0 && marks + more > MARKS {
                 groups.push((&sources[first..at], marks));
                 (first, marks) = (at, 0);
@@ -236,7 +239,8 @@ impl Snapshot {
     }
 
     pub fn target(&self, source: u32) -> Arc<Target> {
-        let marks = self.current.view.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
+        let marks =
+            self.current.view.fresh.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
         self.target_with(source, marks.collect(), &[])
     }
 
@@ -265,14 +269,14 @@ impl Snapshot {
 
     /// Whether some copy of a span has a mark that its source must be told of.
     pub fn is_marked(&self, key: &SpanKey) -> bool {
-        self.current.view.marks.starting_at(&(*key, 0)).next().is_some_and(|((marked, _), _)| marked == key)
+        self.current.view.fresh.marks.starting_at(&(*key, 0)).next().is_some_and(|((marked, _), _)| marked == key)
     }
 }
 
 /// Whether the spans that have expired since an earlier view go by one cutoff, and had no marks to lose.
 fn can_judge_expired(view: &View, earlier: &View) -> bool {
     [view, earlier].iter().all(|view| view.settings.former_cutoffs.is_empty())
-        && earlier.marks.iter().next().is_none_or(|((key, _), _)| key.start >= view.settings.retain_from)
+        && earlier.fresh.marks.iter().next().is_none_or(|((key, _), _)| key.start >= view.settings.retain_from)
 }
 
 /// Whether they are also still stored as they were.
@@ -280,15 +284,27 @@ fn stores_expired(view: &View, earlier: &View) -> bool {
     let (old, new) = (earlier.settings.retain_from, view.settings.retain_from);
     let has_none = |Bounds { starts, .. }| starts.1 < old || starts.0 >= new;
     can_judge_expired(view, earlier)
-        && earlier.extents.iter().all(|(id, extent)| has_none(extent.bounds()) || view.extents.contains_key(id))
-        && earlier.segments.iter().all(|(id, sealed)| has_none(sealed.bounds()) || view.segments.contains_key(id))
+        && earlier
+            .fresh
+            .extents
+            .iter()
+            .all(|(id, extent)| has_none(extent.bounds()) || view.fresh.extents.contains_key(id))
+        && earlier
+            .layout
+            .segments
+            .iter()
+            .all(|(id, sealed)| has_none(sealed.bounds()) || view.layout.segments.contains_key(id))
 }
 
 /// The same for notes. The ledger does not know when an extent's were saved.
 fn stores_expired_notes(view: &View, earlier: &View) -> bool {
     let has_none = |first: Option<u64>| first.is_none_or(|first| first >= view.settings.retain_from);
-    earlier.extents.iter().all(|(id, extent)| extent.content.notes == 0 || view.extents.contains_key(id))
-        && earlier.segments.iter().all(|(id, it)| has_none(it.segment.first_noted) || view.segments.contains_key(id))
+    earlier.fresh.extents.iter().all(|(id, extent)| extent.content.notes == 0 || view.fresh.extents.contains_key(id))
+        && earlier
+            .layout
+            .segments
+            .iter()
+            .all(|(id, it)| has_none(it.segment.first_noted) || view.layout.segments.contains_key(id))
 }
 
 #[cfg(test)]
@@ -306,13 +322,17 @@ mod tests {
                 (first_start, Arc::new(extent))
             };
             let settings = Arc::new(Settings { retain_from, ..Settings::default() });
-            View { settings, extents: extents.iter().map(extent).collect(), ..View::default() }
+            View {
+                settings,
+                fresh: crate::ledger::Fresh { extents: extents.iter().map(extent).collect(), ..Default::default() },
+                ..View::default()
+            }
         };
         let mut earlier = view(12, &[0, 10, 20]);
         assert!(stores_expired(&view(15, &[10]), &earlier));
         assert!(!stores_expired(&view(15, &[0, 20]), &earlier));
         assert!(!stores_expired(&view(21, &[10]), &earlier));
-        earlier.marks.insert((SpanKey { start: 13, ..SpanKey::default() }, 1), 2);
+        earlier.fresh.marks.insert((SpanKey { start: 13, ..SpanKey::default() }, 1), 2);
         assert!(!stores_expired(&view(15, &[10]), &earlier));
     }
 }

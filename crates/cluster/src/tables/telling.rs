@@ -157,11 +157,11 @@ impl Teller {
             listener.down_since = (!member.up).then(|| listener.down_since.unwrap_or_else(Instant::now));
         }
         let mut former = std::mem::take(&mut self.teams);
-        for view in views.iter().filter(|view| !view.segments.is_empty()) {
+        for view in views.iter().filter(|view| !view.layout.segments.is_empty()) {
             let is_gone = |node: &Addr| self.nodes[node].down_since.is_some_and(|since| since.elapsed() > patience);
             let holders = Holders::of(placement, view.team, is_gone);
             let team = match former.remove(&view.team) {
-                Some(team) if team.layout == view.layout && team.holders == holders => team,
+                Some(team) if team.layout == view.layout.version && team.holders == holders => team,
                 earlier => {
                     if earlier.as_ref().is_none_or(|team| team.holders != holders) {
                         self.nodes.values_mut().for_each(|listener| _ = listener.shortfalls.remove(&view.team));
@@ -170,7 +170,7 @@ impl Teller {
                     let lists = holders.lists(placement, &catalog).into_iter().map(|(node, it)| (node, Arc::new(it)));
                     let lists = BTreeMap::from_iter(lists);
                     self.note_changes(view.team, &earlier.map(|team| team.lists).unwrap_or_default(), &lists);
-                    Team { layout: view.layout, holders, catalog, lists }
+                    Team { layout: view.layout.version, holders, catalog, lists }
                 }
             };
             self.teams.insert(view.team, team);

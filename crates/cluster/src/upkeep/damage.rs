@@ -96,7 +96,7 @@ async fn fails(upkeep: &Upkeep, Suspect { id, range }: &Suspect) -> Outcome<bool
 
 /// Whether it is part of a long directory, and sound for the most part.
 async fn is_bearable(store: &Store, view: &View, id: u128) -> bool {
-    let is_long = view.directory_with(id).is_some_and(Directory::outlives_damage);
+    let is_long = view.layout.directory_with(id).is_some_and(Directory::outlives_damage);
     let Some(object) = view.object(id).filter(|_| is_long) else { return false };
     let places = (0..SAMPLES).map(|sample| (object.len - 1) * sample / (SAMPLES - 1));
     let looks = join_all(places.map(|at| is_unreadable(store, object, at..at + 1))).await;
@@ -130,7 +130,13 @@ mod tests {
         let mut is_kept = async |further: u64| {
             directory.further = vec![Object { id: 2, len: further }];
             let listing = Arc::new(Listing::new(directory.clone(), Vec::new(), None));
-            let view = View { directories: Arc::new([(part.id, listing)].into()), ..View::default() };
+            let view = View {
+                layout: crate::ledger::Layout {
+                    directories: Arc::new([(part.id, listing)].into()),
+                    ..Default::default()
+                },
+                ..View::default()
+            };
             is_bearable(engine.store(), &view, part.id).await
         };
         for (pages, expected) in [(0..1, true), (30..31, true), (40..64, false)] {

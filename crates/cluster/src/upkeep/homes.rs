@@ -87,7 +87,7 @@ async fn seal_deserted(upkeep: &Upkeep, group: u32) {
             if placement.roster.assignment.lists(view.team) {
                 let writers =
                     Vec::from_iter(placement.writers(view.team).filter(|it| placement.is_fit(it)).take(width));
-                for (id, extent) in view.extents.open() {
+                for (id, extent) in view.fresh.extents.open() {
                     let former =
                         extent.replicas.first().filter(|node| !writers.contains(node) && placement.is_fit(node));
                     strays.extend(former.map(|node| (view.team, id, extent.saved.len(), node.clone())));
@@ -102,8 +102,8 @@ async fn seal_deserted(upkeep: &Upkeep, group: u32) {
 }
 
 fn bulk(view: &View) -> f64 {
-    let stored: u64 = view.segments.values().map(|sealed| sealed.segment.object.len).sum();
-    view.segments.len() as f64 / PER_SEARCHER.0 + stored as f64 / PER_SEARCHER.1
+    let stored: u64 = view.layout.segments.values().map(|sealed| sealed.segment.object.len).sum();
+    view.layout.segments.len() as f64 / PER_SEARCHER.0 + stored as f64 / PER_SEARCHER.1
 }
 
 #[test]

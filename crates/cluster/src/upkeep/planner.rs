@@ -127,9 +127,9 @@ impl Upkeep {
         for (view, held) in ledger.views() {
             let (team, busy) = (view.team, view.busy());
             // Behind a backlog an early seal frees nothing.
-            let is_behind = view.extents.closed().next().is_some_and(|(_, extent)| extent.opened < oldest);
+            let is_behind = view.fresh.extents.closed().next().is_some_and(|(_, extent)| extent.opened < oldest);
             let crowded = held > ledger.allowance / 2 && !is_behind;
-            for (id, extent) in view.extents.open() {
+            for (id, extent) in view.fresh.extents.open() {
                 // Identities stay until all that was saved before them is sealed, however little that is.
                 let holds_floor = extent.opened + OVERDUE.as_millis() as u64 <= ledger.clock;
                 let frees_memory = crowded && (extent.content.spans > held / 16 || holds_floor);
@@ -138,7 +138,7 @@ impl Upkeep {
                     open.push((team, id, extent.clone()));
                 }
             }
-            let waiting = view.extents.closed().filter(|(id, _)| !busy.contains(&u128::from(*id)));
+            let waiting = view.fresh.extents.closed().filter(|(id, _)| !busy.contains(&u128::from(*id)));
             let (empty, waiting): (Vec<_>, Vec<_>) = waiting.partition(|(_, extent)| is_empty(extent));
             open.extend(empty.into_iter().map(|(id, extent)| (team, id, extent.clone())));
             let ranked = (0..SEALS_AT_ONCE).zip(waiting.into_iter().filter(|(_, it)| is_due || it.opened >= oldest));
@@ -238,7 +238,7 @@ impl Upkeep {
         let state = |view: &View| {
             let (settings, jobs) = (&view.settings, view.jobs.len() as u64);
             [
-                view.layout,
+                view.layout.version,
                 view.next_id,
                 jobs,
                 caps.memory as u64,

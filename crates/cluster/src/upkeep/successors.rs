@@ -75,8 +75,12 @@ impl Successors {
         for (view, _) in ledger.views() {
             let known = before.get(&view.team);
             let since = |id| known.and_then(|(_, listed)| listed.get(&id).copied()).unwrap_or(ledger.clock);
-            let anew = || (view.layout, Arc::new(view.irreplaceable().map(|(it, _)| (it.id, since(it.id))).collect()));
-            now.insert(view.team, known.filter(|(layout, _)| *layout == view.layout).cloned().unwrap_or_else(anew));
+            let anew =
+                || (view.layout.version, Arc::new(view.irreplaceable().map(|(it, _)| (it.id, since(it.id))).collect()));
+            now.insert(
+                view.team,
+                known.filter(|(layout, _)| *layout == view.layout.version).cloned().unwrap_or_else(anew),
+            );
         }
         let heirs = ledger.heirs();
         *self.listed.lock() = now;

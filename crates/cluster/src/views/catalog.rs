@@ -68,7 +68,7 @@ impl Catalog {
     /// A view's, with the help of an earlier view's.
     pub fn after(earlier: Option<&Self>, view: &View) -> Self {
         let segments = earlier.map_or(&Outlines::default(), |earlier| &earlier.segments).updated(view);
-        let listings: Vec<_> = view.directories.values().cloned().collect();
+        let listings: Vec<_> = view.layout.directories.values().cloned().collect();
         let (mut by_keeper, mut kept) = (BTreeMap::<_, Vec<_>>::new(), vec![None; listings.len()]);
         for (at, listing) in listings.iter().enumerate() {
             if let Some(keeper) = &listing.keeper {

@@ -111,9 +111,9 @@ impl Expiry {
         if overdue.is_empty() {
             return Ok(None);
         }
-        let segments = view.segments.values().map(|sealed| sealed.expiring());
+        let segments = view.layout.segments.values().map(|sealed| sealed.expiring());
         let extents =
-            view.extents.bounded().map(|(_, it, bounds)| bounds.noted_from((it.content.notes > 0).then_some(0)));
+            view.fresh.extents.bounded().map(|(_, it, bounds)| bounds.noted_from((it.content.notes > 0).then_some(0)));
         let sources = segments.chain(extents);
         let showing = sources.filter(|it| it.starts.0 < overdue.end && it.starts.1 >= overdue.start);
         Ok(showing.map(|it| it.starts.0.max(overdue.start)).min())

@@ -81,9 +81,9 @@ impl Slot {
         }
         let Answer::View(update) = answer else { return Err(Fault::garbled()) };
         let mut current = self.last.lock().take().unwrap_or_default();
-        let layout = current.view.layout;
+        let layout = current.view.layout.version;
         update.apply_to(&mut current.view);
-        if current.view.layout != layout {
+        if current.view.layout.version != layout {
             current.catalog = Arc::new(current.catalog.next());
         }
         *self.charge.lock() = Some(ledger.charge_for(&current.view));
@@ -112,7 +112,8 @@ impl Views {
 
     pub fn forget_idle(&self) {
         let is_heavy = |slot: &Arc<Slot>| {
-            Arc::strong_count(slot) == 1 && slot.last.lock().iter().any(|current| current.view.marks.len() > HEAVY.1)
+            Arc::strong_count(slot) == 1
+                && slot.last.lock().iter().any(|current| current.view.fresh.marks.len() > HEAVY.1)
         };
         self.slots.lock().retain(|_, (slot, used)| used.elapsed() < if is_heavy(slot) { HEAVY.0 } else { IDLE });
     }

@@ -271,10 +271,10 @@ impl RunningJob {
     /// A replacement that is itself unsealed is not applied, so that a restore from the bucket can bring the old copy back.
     fn keep(&self, view: &View, bounds: &[Bounds], own_extent: Option<u64>) -> (Keep, u64) {
         let (is_other, lost) = (|id| Some(id) != own_extent, &view.settings.lost | &view.settings.undecided);
-        let mut is_unsealed = view.extents.having(is_other);
+        let mut is_unsealed = view.fresh.extents.having(is_other);
         let mut applies =
             |Mark { saved, replaced, .. }| replaced == saved || !(lost.contains(&replaced) || is_unsealed(replaced));
-        let marks = bounds.iter().flat_map(|&bounds| view.marks_within(bounds));
+        let marks = bounds.iter().flat_map(|&bounds| view.fresh.marks_within(bounds));
         let mut marks: Vec<_> = marks.filter(|&mark| applies(mark)).collect();
         marks.sort_by_key(|mark| (mark.key, mark.saved));
         marks.dedup();
@@ -290,13 +290,13 @@ impl RunningJob {
             memory: self.worker.caps.memory,
             ..Keep::default()
         };
-        let others = view.extents.bounded().filter(|(id, ..)| is_other(**id)).map(|(.., bounds)| bounds.saved);
+        let others = view.fresh.extents.bounded().filter(|(id, ..)| is_other(**id)).map(|(.., bounds)| bounds.saved);
         let first = others.filter(|(first, last)| first <= last).map(|(first, _)| first).chain(lost).min();
         (keep, first.map_or(view.sequence, |first| first - 1))
     }
 
     async fn seal(&self, job: u64, view: &View, id: u64) -> Outcome<Outputs> {
-        let extent = view.extents.get(&id).ok_or(Refusal::Gone)?.clone();
+        let extent = view.fresh.extents.get(&id).ok_or(Refusal::Gone)?.clone();
         let (keep, marked_through) = self.keep(view, &[extent.bounds()], Some(id));
         if extent.sequences().next().is_none() {
             return Ok(outputs(Written { segments: Vec::new(), applied: Vec::new() }, marked_through, view));
@@ -369,12 +369,12 @@ impl RunningJob {
     /// what was deleted.
     async fn merge_segments(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
         let inputs: Vec<_> =
-            ids.iter().map(|id| view.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
+            ids.iter().map(|id| view.layout.segments.get(id).ok_or(Refusal::Gone)).collect::<Result<_, _>>()?;
         // It was planned before the cutoff moved back.
         if inputs.len() > 1 && inputs.iter().any(|sealed| view.settings.keeps_apart(sealed.expiring())) {
             return Err(Refusal::Gone.into());
         }
-        let is_listed = |id| view.directories.values().any(|listing| listing.segments.contains(id));
+        let is_listed = |id| view.layout.directories.values().any(|listing| listing.segments.contains(id));
         let (mut outcome, further) = match inputs[..] {
             [old] if old.segment.is_outdated() || old.segment.hides_spans() => {
                 return self.write_again(job, view, &inputs, Way::Anew).await;
@@ -401,7 +401,7 @@ impl RunningJob {
         let segments: Arc<[_]> = inputs.iter().map(|sealed| sealed.segment.clone()).collect();
         let stored = segments.iter().map(|segment| segment.object.len).sum();
         // The marks are gathered, sorted and reported, which makes three copies.
-        let marks: usize = bounds.iter().map(|&bounds| view.marks_within(bounds).count()).sum();
+        let marks: usize = bounds.iter().map(|&bounds| view.fresh.marks_within(bounds).count()).sum();
         let allowance = match way {
             // What it has to spare goes to its filter.
             Way::LeanMerge => self.worker.cx.engine.shares().largest / 3 * 2,
@@ -502,7 +502,7 @@ fn own_filters(view: &View, segments: &[u128]) -> Vec<(u128, Directory)> {
         [only] if segments.contains(&only) && !busy.contains(id) => Some((only, listing.directory.clone())),
         _ => None,
     };
-    view.directories.iter().filter_map(own).collect()
+    view.layout.directories.iter().filter_map(own).collect()
 }
 
 fn outputs(written: Written, marked_through: u64, view: &View) -> Outputs {

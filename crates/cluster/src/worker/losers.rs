@@ -35,15 +35,15 @@ const ASKED_AT_ONCE: usize = 4_096;
 
 /// The team's other extents in which some span stood.
 fn others(view: &View, own: u64) -> impl Iterator<Item = (&u64, &Arc<Extent>)> {
-    view.extents.iter().filter(move |(id, extent)| **id != own && extent.sequences().next().is_some())
+    view.fresh.extents.iter().filter(move |(id, extent)| **id != own && extent.sequences().next().is_some())
 }
 
 impl Worker {
     /// For the seal of an extent, before its swap.
     pub(super) async fn keep_losers(&self, view: &View, seal: u64, id: u64) -> Outcome<()> {
-        let (Some(extent), Some(seal)) = (view.extents.get(&id), view.jobs.get(&seal)) else { return Ok(()) };
-        let has_losers =
-            extent.saved.contains(&VOID) || view.marks_within(extent.bounds()).any(|mark| mark.saved == mark.replaced);
+        let (Some(extent), Some(seal)) = (view.fresh.extents.get(&id), view.jobs.get(&seal)) else { return Ok(()) };
+        let has_losers = extent.saved.contains(&VOID)
+            || view.fresh.marks_within(extent.bounds()).any(|mark| mark.saved == mark.replaced);
         if !has_losers || others(view, id).next().is_none() {
             return Ok(());
         }
@@ -108,10 +108,10 @@ impl Worker {
         if tidewrack_format::current() < 6 {
             return Ok(None);
         }
-        let (extent, mut beaten) = (&view.extents[&id], BTreeSet::new());
-        let marked = view.marks_within(extent.bounds()).filter(|mark| mark.saved == mark.replaced);
+        let (extent, mut beaten) = (&view.fresh.extents[&id], BTreeSet::new());
+        let marked = view.fresh.marks_within(extent.bounds()).filter(|mark| mark.saved == mark.replaced);
         let marked = BTreeSet::from_iter(marked.map(|mark| mark.saved));
-        let has_lost = |key: SpanKey, saved| saved == VOID || view.marks.get(&(key, saved)) == Some(saved);
+        let has_lost = |key: SpanKey, saved| saved == VOID || view.fresh.marks.get(&(key, saved)) == Some(saved);
         let (batches, mut losers) = (Vec::from_iter((0..).zip(extent.saved.iter().copied())), Vec::new());
         let mut due = Vec::from_iter(batches.iter().filter(|it| it.1 == VOID || marked.contains(&it.1)));
         while let Some(&(batch, saved)) = due.pop() {

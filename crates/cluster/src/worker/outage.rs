@@ -48,7 +48,7 @@ impl Worker {
     /// The team's view for a job, once the bucket is ready for what that writes.
     pub(super) async fn view_for_job(&self, team: TeamId, inputs: &Inputs) -> Outcome<Current> {
         let current = self.views.latest(team).await?;
-        let extent = if let Inputs::Extent(id) = inputs { current.view.extents.get(id) } else { None };
+        let extent = if let Inputs::Extent(id) = inputs { current.view.fresh.extents.get(id) } else { None };
         if extent.is_some_and(|extent| extent.sequences().next().is_none()) {
             return Ok(current);
         }

@@ -191,7 +191,7 @@ impl Writing {
         }
         let began = Instant::now();
         while let Ok(current) = self.views.latest(own.team).await {
-            let Some(extent) = current.view.extents.get(&own.id).filter(|extent| !extent.closed) else { return };
+            let Some(extent) = current.view.fresh.extents.get(&own.id).filter(|extent| !extent.closed) else { return };
             let patience = {
                 let state = own.state.lock();
                 if state.written.iter().all(|&batch| extent.saved.get(batch as usize).is_some_and(|&saved| saved != 0))
@@ -219,7 +219,8 @@ impl Writing {
         let own: Vec<_> =
             self.own.lock().range(stream(team, 0)..=stream(team, u64::MAX)).map(|(_, own)| own.clone()).collect();
         let current = self.views.latest(team).await?;
-        let closed = own.iter().filter(|own| current.view.extents.get(&own.id).is_none_or(|extent| extent.closed));
+        let closed =
+            own.iter().filter(|own| current.view.fresh.extents.get(&own.id).is_none_or(|extent| extent.closed));
         closed.for_each(|own| self.retire(own));
         self.checkers.publish(&current.view);
         Ok(())

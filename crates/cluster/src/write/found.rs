@@ -45,7 +45,7 @@ pub async fn replay(writing: Arc<Writing>) {
         let mut has_work = |view: &View| {
             let is_new = |key| !checked.contains_key(&key) && checked.insert(key, Instant::now()).is_none();
             let waits = writing.in_order(view).iter().any(|found| found.is_awaited());
-            writing.next_due(view).is_some() || waits.then_some((view.team, view.layout)).is_some_and(is_new)
+            writing.next_due(view).is_some() || waits.then_some((view.team, view.layout.version)).is_some_and(is_new)
         };
         let mut teams = Vec::new();
         for ledger in (0..writing.ledger.group_count).filter_map(|group| writing.ledger.groups.leading(group)) {
@@ -189,7 +189,7 @@ impl Writing {
                 _ => self.write_found(team, Note::Replay { loss: found.loss, claim }, these).await,
             };
             let is_listed =
-                |id: &u128| view.segments.contains_key(id) || view.leaves.iter().any(|it| it.object.id == *id);
+                |id: &u128| view.layout.segments.contains_key(id) || view.leaves.iter().any(|it| it.object.id == *id);
             let blamed = match made {
                 Ok(part) => {
                     spans.sort_unstable_by_key(|(_, span)| span.key);
@@ -205,7 +205,7 @@ impl Writing {
                     Some(fault.objects().into_iter().find(is_listed).filter(|&id| damaged.insert(id)).ok_or(fault)?)
                 }
             };
-            let needs = |SpanKey { start, trace, .. }, id| match view.segments.get(&id) {
+            let needs = |SpanKey { start, trace, .. }, id| match view.layout.segments.get(&id) {
                 Some(sealed) => sealed.segment.may_start_within(&(start..=start)),
                 None => leaf_of(&view.leaves, &trace).is_some_and(|leaf| leaf.object.id == id),
             };

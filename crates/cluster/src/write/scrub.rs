@@ -54,7 +54,7 @@ impl Writing {
     async fn mend(&self, stream: u128, batch: u32) -> Outcome<()> {
         let (team, id) = (team_of(stream), stream as u64);
         let view = self.views.latest(team).await?.view;
-        let Some(extent) = view.extents.get(&id) else { return Ok(()) };
+        let Some(extent) = view.fresh.extents.get(&id) else { return Ok(()) };
         let record = self.replica.read_anywhere(&self.cx, stream, batch, &extent.replicas).await?.into_iter().next();
         let record = record.ok_or_else(|| Fault::elsewhere("no holder can read it; see `tidewrack accept-loss`"))?;
         self.replica.journal.mend(stream, batch, record).await?;

@@ -62,6 +62,7 @@ impl From<&Segment> for crate::Segment {
         let Layout { hot_len, footer_len, fields_len, names_len, positions, pieces, largest_block, resident_len } =
             old.layout;
         Self {
+            parts: crate::Parts::default(),
             format: 1,
             object: old.object,
             spans: old.spans,

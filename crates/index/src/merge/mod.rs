@@ -41,7 +41,7 @@ use self::terms::Grams;
 use crate::budget::Claim;
 use crate::directory::{Detail, Inheritance, Keys};
 use crate::keep::Keeper;
-use crate::segment::{Fingerprint, HolderWriter, RowWriter, SegmentReader, SegmentWriter, Tables};
+use crate::segment::{Fingerprint, HolderWriter, Part, RowWriter, SegmentReader, SegmentWriter, Tables};
 use crate::term::{CONTEXT, MAX_POSITIONS};
 use crate::threshold::Threshold;
 use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
@@ -204,7 +204,8 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if census.fingerprints.is_empty() {
         return Ok(written);
     }
-    let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys));
+    let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys), keep);
+    writer.tables.parts.extend(keep.secret.filter(|_| keep.has_parts).map(|secret| (Part::Secret, secret.to_vec())));
     let copied = CopiedGrams::new(&readers, keep);
     let is_copy = copied.is_some();
     let budget = if is_copy { 0 } else { keep.gram_bytes.unwrap_or(shares.gram_bytes) };

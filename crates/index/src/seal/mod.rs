@@ -181,7 +181,7 @@ impl<'a> Sealer<'a> {
     /// `spans` are in order of key.
     async fn segment(&mut self, spans: &[u32], keep: &Keep, out: &mut impl Output) -> Result<(Segment, Directory)> {
         let tokens = keys_at_most(self.tail, spans.len());
-        let mut writer = SegmentWriter::new(out, Keys::within(tokens, keys_memory(tokens)));
+        let mut writer = SegmentWriter::new(out, Keys::within(tokens, keys_memory(tokens)), keep);
         let by_trace = self.rows_by_trace(spans).await;
         spans.iter().for_each(|&span| _ = self.origins.number(self.tail.row(span, self.saved).origin));
         let origins: Vec<Owner> = self.origins.old.iter().map(|&origin| Owner::Origin(origin)).collect();

@@ -3,6 +3,7 @@
 //! Searches take times only from the record and from [grids](super::grid), so only those columns' bases change. Spans' bodies
 //! and fingerprints keep the old times.
 
+use super::footer::WITH_PARTS;
 use super::grid::Grid;
 use super::{Segment, SegmentReader, Table};
 use crate::codec::{Cursor, corrupt, put_varint};
@@ -35,7 +36,8 @@ impl Segment {
         let footer = reader.resident(&footer).unwrap_or_default();
         let mut rest = Cursor(&footer);
         let _version_and_origins = (rest.byte()?, rest.u32()?);
-        for table in Table::ALL {
+        let tables = if self.format >= WITH_PARTS { rest.u32()? as usize } else { Table::Durations as usize + 1 };
+        for table in Table::ALL.into_iter().take(tables) {
             let _offset = rest.u64()?;
             let columns = match table {
                 Table::Rows => 2..3,

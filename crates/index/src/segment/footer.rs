@@ -1,7 +1,7 @@
 //! The footer: an index of every table's blocks, searched in place.
 //!
 //! ```text
-//! footer = version:u8  origins:varint  (offset:varint  grid)*tables  term keys:bytes  replaced:bytes  [grams]
+//! footer = version:u8  origins:varint  tables:varint  (offset:varint  grid)*tables  term keys:bytes  replaced:bytes  parts  [grams]
 //! ```
 //!
 //! A table's grid has a row for each block: its key, where it ends, and two more numbers.
@@ -23,18 +23,24 @@
 //! | calls | first row | how many of its calls are not kept | the version of the rules that gave them |
 //! | tokens, durations | first row | | |
 //!
-//! Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
+//! Before format 7 it has no [parts](super::parts), and the version says how many tables there are. Format 5, which clusters of format 6 write too,
+//! ends with the durations. Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::grams::Grams;
 use super::grid::{Grid, partition_point, write_grid};
+use super::parts::{Part, read_parts, write_parts};
 use crate::Result;
 use crate::codec::{Cursor, MAX_RAW_BYTES, check_version, corrupt, put_bytes, put_varint};
 
-const VERSION: u8 = crate::FORMAT;
+/// The version of a footer with parts.
+pub(super) const WITH_PARTS: u8 = 7;
+/// How many tables one without has.
+const PLAIN_TABLES: usize = Table::Durations as usize + 1;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Table {
@@ -93,19 +99,29 @@ pub(super) struct IndexRows {
 }
 
 pub(super) fn write_footer(
-    origins: u32,
+    (version, origins): (u8, u32),
     tables: &[IndexRows; TABLES],
-    (term_keys, replaced): (&[u8], &[u8]),
+    (term_keys, replaced, parts): (&[u8], &[u8], &BTreeMap<Part, Vec<u8>>),
     out: &mut Vec<u8>,
 ) {
-    out.push(VERSION);
+    let has_parts = version >= WITH_PARTS;
+    let (tables, others) = tables.split_at(if has_parts { TABLES } else { PLAIN_TABLES });
+    assert!(others.iter().all(|table| table.blocks.is_empty()), "only format 7 has those tables");
+    assert!(has_parts || parts.is_empty(), "only format 7 has parts");
+    out.push(version);
     put_varint(out, origins);
+    if has_parts {
+        put_varint(out, tables.len() as u64);
+    }
     for table in tables {
         put_varint(out, table.offset);
         write_grid(&table.blocks, out);
     }
     put_bytes(out, term_keys);
     put_bytes(out, replaced);
+    if has_parts {
+        write_parts(parts, out);
+    }
 }
 
 #[derive(Debug)]
@@ -117,6 +133,7 @@ pub(crate) struct Footer {
     term_keys: Range<usize>,
     /// As [`super::replaced`] stores them, from format 3 on.
     pub(super) replaced: Option<Bytes>,
+    parts: Vec<(u8, Bytes)>,
     pub(super) grams: Option<Grams>,
     /// Whether the row map is held in place of the holders. Distinct short values can make it the longer of the two.
     pub(super) is_led_by_map: bool,
@@ -127,14 +144,15 @@ impl Footer {
     pub(super) fn read(bytes: Bytes, object_len: u64) -> Result<Footer> {
         let mut rest = Cursor(&bytes);
         let version = rest.byte()?;
-        check_version("a segment", version, VERSION)?;
+        check_version("a segment", version, WITH_PARTS)?;
         let origins = rest.u32()?;
         let mut tables = Vec::with_capacity(TABLES);
         let stored = match version {
             1 => Table::Sets as usize,
             2 => Table::Starts as usize,
             3 | 4 => Table::Calls as usize,
-            _ => TABLES,
+            ..WITH_PARTS => PLAIN_TABLES,
+            _ => rest.u32()? as usize,
         };
         for _ in 0..stored {
             tables.push((rest.u64()?, Grid::read(&bytes, &mut rest)?));
@@ -143,13 +161,24 @@ impl Footer {
         let keys_len = rest.bytes()?.len();
         let keys_end = bytes.len() - rest.0.len();
         let replaced = if version > 2 { Some(bytes.slice_ref(rest.bytes()?)) } else { None };
+        let parts = if version >= WITH_PARTS { read_parts(&bytes, &mut rest)? } else { Vec::new() };
         let grams = (!rest.is_empty()).then(|| Grams::read(&bytes, &mut rest)).transpose()?;
         if !rest.is_empty() {
             return Err(corrupt("a footer is too long"));
         }
         let term_keys = keys_end - keys_len..keys_end;
-        let footer =
-            Footer { bytes, version, origins, tables, term_keys, replaced, grams, is_led_by_map: false, object_len };
+        let footer = Footer {
+            bytes,
+            version,
+            origins,
+            tables,
+            term_keys,
+            replaced,
+            parts,
+            grams,
+            is_led_by_map: false,
+            object_len,
+        };
         let [map, holders] = [Table::RowMap, Table::Holders].map(|table| footer.index(table).extent());
         Ok(Footer { is_led_by_map: !map.is_empty() && map.end - map.start <= holders.end - holders.start, ..footer })
     }
@@ -158,6 +187,11 @@ impl Footer {
     pub fn index(&self, table: Table) -> Index<'_> {
         let (offset, grid) = &self.tables[table as usize];
         Index { bytes: &self.bytes, grid, offset: *offset, object_len: self.object_len }
+    }
+
+    /// The content of a part, if the segment has it.
+    pub fn part(&self, part: Part) -> Option<&Bytes> {
+        self.parts.iter().find(|(number, _)| *number == part as u8).map(|(_, content)| content)
     }
 
     /// A term that is above all in earlier blocks of terms, and not above this block's first.

@@ -38,6 +38,7 @@ mod holders;
 mod identity;
 mod open;
 mod owners;
+mod parts;
 mod pieces;
 mod reader;
 mod recipes;
@@ -67,6 +68,7 @@ pub(crate) use self::holders::{Entry, HolderWriter};
 pub use self::identity::Fingerprint;
 use self::open::SMALL_TABLES;
 pub(crate) use self::open::SegmentReader;
+pub use self::parts::{Part, Parts};
 pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
 pub(crate) use self::services::FarServices;
@@ -79,7 +81,7 @@ use crate::{Io, Mark, Object, Result};
 /// What the ledger knows of a segment.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
-    /// The [format](crate::FORMAT) that it was written in.
+    /// The format that it was written in: 7, [`FORMAT`](crate::FORMAT) or an earlier one.
     pub format: u8,
     /// Where it is stored.
     pub object: Object,
@@ -115,6 +117,9 @@ pub struct Segment {
     /// And the latest, unless it was written in format 5. It is `u64::MAX` if the segment [hides spans](Self::hides_spans).
     #[serde(with = "crate::stored::since_6")]
     pub last_noted: Option<u64>,
+    /// Those that its footer lists.
+    #[serde(with = "crate::stored::since_7")]
+    pub parts: Parts,
 }
 
 /// Where to start reading a segment, and the sizes that bound the memory of merging it.
@@ -188,6 +193,11 @@ impl Segment {
         Ok(sizes)
     }
 
+    /// Its [secret](Part::Secret), if it has one.
+    pub async fn secret(&self, io: &impl Io) -> Result<Option<bytes::Bytes>> {
+        Ok(SegmentReader::open(io, self).await?.footer.part(Part::Secret).cloned())
+    }
+
     /// A record that describes no object, for tests of what keeps such records. Set its public fields as needed.
     pub fn placeholder(object: Object) -> Segment {
         Segment {
@@ -208,6 +218,7 @@ impl Segment {
             dead: Dead::default(),
             first_noted: None,
             last_noted: None,
+            parts: Parts::default(),
         }
     }
 }

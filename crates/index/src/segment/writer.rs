@@ -1,14 +1,16 @@
 //! Collects a segment's blocks, one table after another, and streams them out.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 
-use super::footer::{IndexRows, TABLES, Table, write_footer};
+use super::footer::{IndexRows, TABLES, Table, WITH_PARTS, write_footer};
 use super::grams::Grams;
-use super::{FieldWriter, Layout, Segment};
+use super::{FieldWriter, Layout, Part, Segment};
 use crate::budget::Pace;
 use crate::codec::compress;
 use crate::directory::{Directory, Inheritance, Keys};
-use crate::{Io, Object, Output, Result};
+use crate::{Io, Keep, Object, Output, Result};
 
 /// Bytes are handed to the output in parts of about this size.
 const PART: usize = 1 << 20;
@@ -25,6 +27,8 @@ pub(crate) struct Tables {
     pub(super) term_keys: Vec<u8>,
     pub(super) replaced: Vec<u8>,
     pub grams: Option<Grams>,
+    /// The content of each part for the footer. Only a segment of format 7 may have any.
+    pub parts: BTreeMap<Part, Vec<u8>>,
     /// The record so far.
     pub(super) segment: Segment,
     hot_at: Option<u64>,
@@ -94,7 +98,8 @@ pub(crate) struct SegmentWriter<'a, O> {
 }
 
 impl<'a, O: Output> SegmentWriter<'a, O> {
-    pub fn new(out: &'a mut O, keys: Keys) -> Self {
+    pub fn new(out: &'a mut O, keys: Keys, keep: &Keep) -> Self {
+        let format = if keep.has_parts { WITH_PARTS } else { crate::FORMAT };
         let tables = Tables {
             pending: Vec::new(),
             sent: 0,
@@ -102,7 +107,8 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             term_keys: Vec::new(),
             replaced: Vec::new(),
             grams: None,
-            segment: Segment::placeholder(Object { id: 0, len: 0 }),
+            parts: BTreeMap::new(),
+            segment: Segment { format, ..Segment::placeholder(Object { id: 0, len: 0 }) },
             hot_at: None,
             is_holding: false,
             nanos: 0,
@@ -162,7 +168,9 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
         fields.flush(&mut self);
         let tables = &mut self.tables;
         let footer_at = tables.len();
-        write_footer(origins, &tables.indexes, (&tables.term_keys, &tables.replaced), &mut tables.pending);
+        let rest = (&tables.term_keys[..], &tables.replaced[..], &tables.parts);
+        write_footer((tables.segment.format, origins), &tables.indexes, rest, &mut tables.pending);
+        tables.segment.parts = tables.parts.keys().copied().collect();
         tables.grams.iter().for_each(|grams| grams.write(&mut tables.pending));
         tables.segment.layout = Layout {
             hot_len: tables.len() - tables.hot_at.unwrap_or(footer_at),

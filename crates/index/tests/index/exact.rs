@@ -192,6 +192,8 @@ impl Case {
 
     fn keep(&mut self) -> Keep {
         Keep {
+            has_parts: self.rng().u8(..4) > 0,
+            secret: Some([self.rng().u8(..); 16]),
             ahead_after: u64::MAX,
             marks: self.marks.iter().copied().filter(|_| self.author.rng.bool()).collect(),
             deleted: (0..3).filter_map(|_| self.sometimes(|case| case.any_copy().span.key.trace)).collect(),

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use tidewrack_index::directory::{Directory, Lookup};
-use tidewrack_index::{Error, FORMAT, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, stored, v1};
+use tidewrack_index::{Error, Fingerprint, Keep, Mark, Search, Segment, Source, Tail, merge, stored, v1};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
@@ -148,12 +148,12 @@ fn a_later_version_is_refused_and_not_taken_for_damage() {
     let (shelf, segment) = (Shelf::default(), record(SEGMENT_RECORD));
     shelf.put(segment.object.id, Bytes::from_static(SEGMENT));
     let footer_len = shelf.run(segment.table_sizes(&shelf)).unwrap().pop().unwrap().1 as usize;
-    let later = |sample: &[u8], at: usize| Bytes::from([&sample[..at], &[FORMAT + 1], &sample[at + 1..]].concat());
+    let later = |sample: &[u8], at: usize| Bytes::from([&sample[..at], &[8], &sample[at + 1..]].concat());
     shelf.put(segment.object.id, later(SEGMENT, SEGMENT.len() - footer_len));
     shelf.cache_only(None);
     let read = shelf.run(Source::Segment(&segment).rewrite(&shelf, &Keep::default(), usize::MAX, &mut shelf.output()));
     for error in [read.err(), shelf.run(Tail::new().replay(&later(RECORDS[0], 0))).err()] {
-        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 6")), "{error:?}");
+        assert!(matches!(&error, Some(Error::UnknownFormat(cause)) if cause.contains("format 8")), "{error:?}");
     }
 }
 

@@ -30,12 +30,13 @@ impl Expired {
         let earlier = BTreeMap::from_iter(views(&earlier).map(|view| (view.team, view)));
         for view in views(checkpoints) {
             let Some(before) = earlier.get(&view.team) else { continue };
-            let replaced = || before.segments.values().filter(|old| !view.segments.contains_key(&old.id()));
+            let replaced =
+                || before.layout.segments.values().filter(|old| !view.layout.segments.contains_key(&old.id()));
             let is_kept = |lost: &Sealed| {
                 let (first, last) = lost.bounds().saved;
                 replaced().any(|old| old.segment.first_saved <= last && first <= old.segment.last_saved)
             };
-            self.0.retain(|id| view.segments.get(id).is_none_or(|lost| !is_kept(lost)));
+            self.0.retain(|id| view.layout.segments.get(id).is_none_or(|lost| !is_kept(lost)));
         }
         Ok(self)
     }

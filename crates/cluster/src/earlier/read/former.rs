@@ -108,9 +108,9 @@ impl Reading {
     ) -> Outcome<(Attempt, Vec<RangeInclusive<u64>>)> {
         let attempt = Attempt::take(self, caller, work, None).await?;
         let view = &attempt.current.view;
-        let segments = view.segments.values().map(|sealed| &sealed.segment);
+        let segments = view.layout.segments.values().map(|sealed| &sealed.segment);
         let sealed = segments.flat_map(|segment| segment.starts().map(|starts| (segment.first_saved, starts)));
-        let unsealed = view.extents.bounded().map(|(.., bounds)| bounds);
+        let unsealed = view.fresh.extents.bounded().map(|(.., bounds)| bounds);
         let all = sealed.chain(unsealed.map(|bounds| (bounds.saved.0, bounds.starts.0..=bounds.starts.1)));
         let mut all = Vec::from_iter(all.filter(|(_, starts)| !starts.is_empty()));
         let (sequence, last) = view.inherited();

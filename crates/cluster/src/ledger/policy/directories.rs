@@ -29,8 +29,8 @@ pub fn is_keepable(directory: &Directory) -> bool {
 /// Readies a copy of a view for planning. Searches read the directories of a keeper that is gone, so those count as any other.
 pub fn forget_keepers(view: &mut View, is_gone: impl Fn(&Addr) -> bool) {
     let is_orphan = |listing: &Listing| listing.keeper.as_ref().is_some_and(&is_gone);
-    if view.directories.values().any(|listing| is_orphan(listing)) {
-        let orphans = Arc::make_mut(&mut view.directories).values_mut().filter(|listing| is_orphan(listing));
+    if view.layout.directories.values().any(|listing| is_orphan(listing)) {
+        let orphans = Arc::make_mut(&mut view.layout.directories).values_mut().filter(|listing| is_orphan(listing));
         orphans.for_each(|listing| Arc::make_mut(listing).keeper = None);
     }
 }
@@ -62,8 +62,9 @@ impl Pool {
 /// Directories of final segments are merged within levels that grow fourfold. The higher its level, the older one is.
 pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) -> Vec<Inputs> {
     let (mut due, mut pools) = (Vec::new(), BTreeMap::<Pool, Vec<_>>::new());
-    for (&id, listing) in view.directories.iter().filter(|(id, _)| !busy.contains(id)) {
-        let live: Vec<_> = listing.segments.iter().filter_map(|id| Some(&view.segments.get(id)?.segment)).collect();
+    for (&id, listing) in view.layout.directories.iter().filter(|(id, _)| !busy.contains(id)) {
+        let live: Vec<_> =
+            listing.segments.iter().filter_map(|id| Some(&view.layout.segments.get(id)?.segment)).collect();
         let len = listing.directory.stored();
         let level = LEVELS.partition_point(|&end| end <= len);
         if 2 * live.len() <= listing.segments.len() {
@@ -124,5 +125,5 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
 
 /// A directory, and which of its columns still have a segment.
 pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
-    (listing.directory.clone(), listing.segments.iter().map(|id| view.segments.contains_key(id)).collect())
+    (listing.directory.clone(), listing.segments.iter().map(|id| view.layout.segments.contains_key(id)).collect())
 }

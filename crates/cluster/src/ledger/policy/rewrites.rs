@@ -17,7 +17,7 @@ const UPGRADES_AT_ONCE: usize = 2;
 pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
     let settings = &view.settings;
     let listed: BTreeSet<u128> =
-        view.directories.values().flat_map(|listing| listing.segments.iter().copied()).collect();
+        view.layout.directories.values().flat_map(|listing| listing.segments.iter().copied()).collect();
     // Expired spans are hidden at once. They leave a segment that is only partly expired this much later.
     let slack = settings.retention.map_or(0, |retention| slack(retention).as_nanos() as u64);
     let kept = settings.kept();
@@ -53,7 +53,7 @@ fn upgrades<'a>(view: &View, free: impl Iterator<Item = &'a Sealed>) -> Vec<u128
             || (is_raised && segment.has_notes() && (segment.last_noted.is_none() || segment.hides_spans()))
     };
     let running =
-        view.busy().iter().filter_map(|id| view.segments.get(id)).map(|sealed| &**sealed).filter(gains).count();
+        view.busy().iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| &**sealed).filter(gains).count();
     let mut due = Vec::from_iter(free.filter(gains));
     due.sort_by_key(|sealed| Reverse(sealed.segment.last_saved));
     due.iter().take(UPGRADES_AT_ONCE.saturating_sub(running)).map(|sealed| sealed.id()).collect()
@@ -75,10 +75,13 @@ mod tests {
             let mut segment = Segment::placeholder(Object { id, len: 1 });
             (segment.format, segment.spans, segment.last_saved) = (format, spans, id as u64);
             let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
-            Arc::make_mut(&mut view.segments).insert(id, Arc::new(sealed));
+            Arc::make_mut(&mut view.layout.segments).insert(id, Arc::new(sealed));
         }
         let due = |view: &View| {
-            upgrades(view, view.segments.values().map(|sealed| &**sealed).filter(|it| !view.busy().contains(&it.id())))
+            upgrades(
+                view,
+                view.layout.segments.values().map(|sealed| &**sealed).filter(|it| !view.busy().contains(&it.id())),
+            )
         };
         assert_eq!(due(&view), [3, 2]);
         Arc::make_mut(&mut view.jobs)

@@ -41,10 +41,10 @@ impl Team {
     }
 
     fn list(&mut self, segments: Vec<u128>) -> u64 {
-        let spans: u64 = segments.iter().map(|id| u64::from(self.view.segments[id].segment.spans)).sum();
+        let spans: u64 = segments.iter().map(|id| u64::from(self.view.layout.segments[id].segment.spans)).sum();
         let mut directory = self.blank.clone();
         directory.object = self.object(spans * FILTER_PER_SPAN);
-        Arc::make_mut(&mut self.view.directories)
+        Arc::make_mut(&mut self.view.layout.directories)
             .insert(directory.object.id, Arc::new(Listing::new(directory, segments, None)));
         spans * FILTER_PER_SPAN
     }
@@ -55,7 +55,7 @@ impl Team {
         (segment.first_start, segment.last_start, segment.last_saved) = (times.start, times.end, 1);
         let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
         let id = sealed.id();
-        Arc::make_mut(&mut self.view.segments).insert(id, Arc::new(sealed));
+        Arc::make_mut(&mut self.view.layout.segments).insert(id, Arc::new(sealed));
         self.list(vec![id]);
     }
 
@@ -69,7 +69,8 @@ impl Team {
     fn finish(&mut self, inputs: Inputs) {
         match inputs {
             Inputs::Segments(ids) => {
-                let gone = Vec::from_iter(ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.segments).remove(id)));
+                let gone =
+                    Vec::from_iter(ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.layout.segments).remove(id)));
                 let each = || gone.iter().map(|sealed| &sealed.segment);
                 let spans: u32 = each().map(|segment| segment.spans).sum();
                 self.rewritten.0 += u64::from(spans);
@@ -77,9 +78,9 @@ impl Team {
                 self.add(spans, first.unwrap()..last.unwrap());
             }
             Inputs::Directories(ids) => {
-                let gone = ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.directories).remove(id));
+                let gone = ids.iter().flat_map(|id| Arc::make_mut(&mut self.view.layout.directories).remove(id));
                 let mut segments: Vec<_> = gone.flat_map(|listing| listing.segments.clone()).collect();
-                segments.retain(|id| self.view.segments.contains_key(id));
+                segments.retain(|id| self.view.layout.segments.contains_key(id));
                 self.rewritten.1 += if segments.is_empty() { 0 } else { self.list(segments) };
             }
             _ => unreachable!("the policy only merges, and no merge here is planned in parts"),
@@ -95,7 +96,7 @@ impl Team {
             |(_, inputs): &(_, Inputs)| crate::ledger::Job { inputs: inputs.clone(), worker: "a".into(), ticket: 0 };
         self.view.jobs = Arc::new((0..).zip(self.running.iter().map(job)).collect());
         for inputs in merges(&self.view, &CAPS) {
-            let listings = inputs.ids().into_iter().filter_map(|id| self.view.directories.get(&id));
+            let listings = inputs.ids().into_iter().filter_map(|id| self.view.layout.directories.get(&id));
             let bytes: u64 = listings.map(|listing| listing.directory.object.len).sum();
             self.running.push((self.sealed + bytes / FILTER_PER_SPAN / 8 / (bytes >> 30).clamp(1, 8), inputs));
         }
@@ -104,9 +105,10 @@ impl Team {
     /// How many directories a search of these times reads.
     fn directories(&self, times: Range<u64>) -> usize {
         let within = |sealed: &Arc<Sealed>| sealed.segment.may_start_within(&(times.start..=times.end));
-        let needed =
-            |listing: &&Arc<Listing>| listing.segments.iter().flat_map(|id| self.view.segments.get(id)).any(within);
-        self.view.directories.values().filter(needed).count()
+        let needed = |listing: &&Arc<Listing>| {
+            listing.segments.iter().flat_map(|id| self.view.layout.segments.get(id)).any(within)
+        };
+        self.view.layout.directories.values().filter(needed).count()
     }
 }
 
@@ -120,10 +122,11 @@ fn segments_end_up_nearly_full_after_few_merges() {
         while team.sealed < 12 * u64::from(FULL) {
             team.seal(((megabytes << 20) / TEXT_PER_SPAN) as u32);
             team.tend();
-            most_waiting = most_waiting.max(team.view.segments.values().filter(|sealed| !is_final(sealed)).count());
+            most_waiting =
+                most_waiting.max(team.view.layout.segments.values().filter(|sealed| !is_final(sealed)).count());
         }
         let fills: Vec<_> =
-            team.view.segments.values().filter(is_final).map(|it| 100 * it.segment.spans / FULL).collect();
+            team.view.layout.segments.values().filter(is_final).map(|it| 100 * it.segment.spans / FULL).collect();
         let (least, mean) = (*fills.iter().min().unwrap(), fills.iter().sum::<u32>() / fills.len() as u32);
         let merges = team.rewritten.0 as f64 / team.sealed as f64;
         println!(
@@ -137,22 +140,23 @@ fn segments_end_up_nearly_full_after_few_merges() {
 fn the_directories_of_54_tb_are_few_and_follow_time() {
     let (mut team, mut counts) = (Team::new(), Vec::new());
     for (segments, most_directories, most_merges) in [(91, 8, 5.5), (910, 12, 7.5), (4_900, 14, 9.0)] {
-        while team.view.segments.len() < segments {
+        while team.view.layout.segments.len() < segments {
             team.seal(FULL + FULL / 7);
             // Deletions have an old segment rewritten now and then.
-            if team.view.segments.len().is_multiple_of(100) {
-                let any = *team.view.segments.keys().nth(team.view.segments.len() / 2).unwrap();
+            if team.view.layout.segments.len().is_multiple_of(100) {
+                let any = *team.view.layout.segments.keys().nth(team.view.layout.segments.len() / 2).unwrap();
                 team.finish(Inputs::Segments(vec![any]));
             }
             team.tend();
-            counts.push(team.view.directories.len());
+            counts.push(team.view.layout.directories.len());
         }
         let last = &counts[segments - segments / 5..];
         let (mean, most) = (last.iter().sum::<usize>() as f64 / last.len() as f64, *last.iter().max().unwrap());
         let hundredth = |at| team.directories(team.sealed / 100 * at..team.sealed / 100 * (at + 1));
         let bounded = (0..100).map(hundredth).sum::<usize>() as f64 / 100.0;
         let merges = team.rewritten.1 as f64 / (team.sealed * FILTER_PER_SPAN) as f64;
-        let largest = team.view.directories.values().map(|listing| listing.directory.object.len).max().unwrap() >> 30;
+        let largest =
+            team.view.layout.directories.values().map(|listing| listing.directory.object.len).max().unwrap() >> 30;
         println!(
             "{segments} segments: {mean:.1} directories, {most} at most, {bounded:.1} for a hundredth of the time"
         );
@@ -167,7 +171,7 @@ fn a_backlog_of_filters_is_merged_with_its_neighbours_in_time() {
     (0..1_000).for_each(|_| team.seal(FULL));
     merges(&team.view, &CAPS).into_iter().for_each(|inputs| team.finish(inputs));
     let read = team.directories(team.sealed / 2..team.sealed / 2 + team.sealed / 100);
-    assert!(team.view.directories.len() <= 20 && read <= 4, "{read}");
+    assert!(team.view.layout.directories.len() <= 20 && read <= 4, "{read}");
 }
 
 /// A team that has sealed so many full extents, and is writing at these nodes.
@@ -178,7 +182,7 @@ fn sending(seals: usize, writers: &[&str]) -> Team {
         let (replicas, saved, content) = (vec![writer.into()], Vec::new(), Content::NONE);
         let extent =
             Extent { replicas, roster: 0, opened: 0, deletions: 0, closed: false, saved, content, outdated: false };
-        team.view.extents.insert(id, Arc::new(extent));
+        team.view.fresh.extents.insert(id, Arc::new(extent));
     }
     team
 }
@@ -193,10 +197,10 @@ fn a_backlog_of_seals_is_merged_by_sevens_and_their_filters_are_left_alone_meanw
 #[test]
 fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_is_busy() {
     let mut team = sending(8, &["a", "b"]);
-    for listing in Arc::make_mut(&mut team.view.directories).values_mut() {
+    for listing in Arc::make_mut(&mut team.view.layout.directories).values_mut() {
         Arc::make_mut(listing).keeper = Some("a".into());
     }
-    let segments = Vec::from_iter(team.view.segments.values().map(|sealed| sealed.segment.clone()));
+    let segments = Vec::from_iter(team.view.layout.segments.values().map(|sealed| sealed.segment.clone()));
     let first = |count| Inputs::Segments(segments[..count].iter().map(|segment| segment.object.id).collect());
     assert_eq!(keepers(&team.view, &first(7)), [&Addr::from("b"), &Addr::from("a")]);
     assert!(keepers(&team.view, &first(8)).is_empty(), "its filter is too large to be kept");
@@ -211,7 +215,7 @@ fn the_directories_of_a_keeper_that_is_gone_are_merged_like_those_without_one() 
     let due = |view: &View| directory_merges(view, &CAPS, &BTreeSet::new());
     let unkept = due(&team.view);
     assert!(!unkept.is_empty());
-    for listing in Arc::make_mut(&mut team.view.directories).values_mut() {
+    for listing in Arc::make_mut(&mut team.view.layout.directories).values_mut() {
         Arc::make_mut(listing).keeper = Some("a".into());
     }
     forget_keepers(&mut team.view, |node| node.as_str() == "b");
@@ -224,7 +228,7 @@ fn the_directories_of_a_keeper_that_is_gone_are_merged_like_those_without_one() 
 fn a_directory_is_kept_by_its_maker_whoever_writes() {
     let keepers = |writers: &[&str], maker: &str| {
         let mut view = sending(30, writers).view;
-        for listing in Arc::make_mut(&mut view.directories).values_mut() {
+        for listing in Arc::make_mut(&mut view.layout.directories).values_mut() {
             Arc::make_mut(listing).keeper = Some(maker.into());
         }
         String::from_iter(crate::views::Catalog::after(None, &view).keepers.iter().map(|(node, _)| node.as_str()))

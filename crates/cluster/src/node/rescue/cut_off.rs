@@ -44,9 +44,9 @@ impl CutOff {
     fn proven(&self, view: &View, epoch: Epoch) -> Vec<FoundObject> {
         // The repair removes the marks of the copies that the leap took back. It does that in a swap, once all else is sealed.
         let leap = epoch::start(epoch);
-        let has_marks = view.sequence == leap && (view.layout == leap || view.sealed_through() < leap);
+        let has_marks = view.sequence == leap && (view.layout.version == leap || view.sealed_through() < leap);
         let is_replaced =
-            view.marks.iter().any(|((_, saved), &at)| at > self.stood_at && view.settings.lost.contains(saved));
+            view.fresh.marks.iter().any(|((_, saved), &at)| at > self.stood_at && view.settings.lost.contains(saved));
         // A copy that has expired is replaced without a mark.
         let stood = |it: &&Arc<FoundObject>| has_marks && !is_replaced && it.starts.0 >= view.settings.cutoff_for(0);
         let objects = self.objects.iter().filter_map(|id| view.found.get(id)).filter(stood);

@@ -262,7 +262,7 @@ impl Group {
             loss: view.epoch() + 1,
             sequence: view.sequence,
             view: view.clone(),
-            settled: view.segments.values().map(|sealed| sealed.segment.last_saved).fold(committed, u64::max),
+            settled: view.layout.segments.values().map(|sealed| sealed.segment.last_saved).fold(committed, u64::max),
             has_most_logs: self.source == Source::Log && self.remains.has_most_logs,
             revoked: self
                 .revoked

@@ -140,7 +140,7 @@ impl<'a> Directories<'a> {
     /// The directories whose reads began on the last view. Reads of any that have been replaced since are dropped.
     pub fn read_early(&self) -> Vec<u32> {
         let mut reads = self.started.reads.lock();
-        reads.retain(|id, _| self.attempt.current.view.directories.contains_key(id));
+        reads.retain(|id, _| self.attempt.current.view.layout.directories.contains_key(id));
         (0..self.answers.len() as u32).filter(|&at| reads.contains_key(&self.directory(at).object.id)).collect()
     }
 

@@ -127,7 +127,7 @@ impl Attempt {
         let is_past = |sequence: &u64| (1..=self.sequence).contains(sequence);
         let start = search.filter.start.max(view.settings.cutoff_for(self.bounds(tail).saved.1));
         let stands = |(batch, Hit { key, .. }): &&(u32, Hit)| {
-            let is_replaced = |saved| view.marks.get(&(*key, saved)).is_some_and(|at| is_past(&at));
+            let is_replaced = |saved| view.fresh.marks.get(&(*key, saved)).is_some_and(|at| is_past(&at));
             saved.get(*batch as usize).is_some_and(|saved| is_past(saved) && !is_replaced(*saved))
                 && key.start >= start
                 && !self.is_deleted(&key.trace)

@@ -194,7 +194,7 @@ impl Attempt {
     /// `None` in an earlier snapshot, where a span may stand whose row is dead already.
     fn witness(&self, source: u32, key: SpanKey) -> Option<Witness> {
         let place = match source.checked_sub(self.segments()) {
-            Some(extent) => Place::Extent(*self.current.view.extents.keys().nth(extent as usize)?),
+            Some(extent) => Place::Extent(*self.current.view.fresh.extents.keys().nth(extent as usize)?),
             None => Place::Segment(Arc::downgrade(&self.current.catalog().segments[source as usize])),
         };
         (self.sequence == self.current.view.sequence).then_some(Witness { key, sequence: self.sequence, place })
@@ -204,10 +204,12 @@ impl Attempt {
     fn has(&self, Witness { key, sequence, place }: &Witness) -> bool {
         let view = &self.current.view;
         let bounds = match place {
-            Place::Extent(id) => view.extents.get(id).map(|extent| extent.bounds()),
+            Place::Extent(id) => view.fresh.extents.get(id).map(|extent| extent.bounds()),
             Place::Segment(record) => record
                 .upgrade()
-                .filter(|record| view.segments.get(&record.id()).is_some_and(|listed| Arc::ptr_eq(listed, record)))
+                .filter(|record| {
+                    view.layout.segments.get(&record.id()).is_some_and(|listed| Arc::ptr_eq(listed, record))
+                })
                 .map(|record| record.bounds()),
         };
         bounds.is_some_and(|bounds| key.start >= view.settings.cutoff_for(bounds.saved.1))

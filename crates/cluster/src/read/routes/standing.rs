@@ -39,7 +39,7 @@ impl Attempt {
             let bounds = self.bounds(source);
             if view.settings.hides_some(bounds)
                 || last_deletion.is_some_and(|last| last > purged_through)
-                || view.marks_within(bounds).next().is_some()
+                || view.fresh.marks_within(bounds).next().is_some()
                 // Planning again keeps the sequence number, and a source may have grown since.
                 || self.sequence < view.sequence
             {

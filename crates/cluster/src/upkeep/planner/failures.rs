@@ -48,7 +48,7 @@ impl Failures {
         }
         for rests in [&mut self.together, &mut self.alone] {
             rests.retain(|id, rest| {
-                view.segments.contains_key(id)
+                view.layout.segments.contains_key(id)
                     && (rest.until.elapsed() < REST.1 || self.begun.iter().any(|ids| ids.contains(id)))
             });
         }

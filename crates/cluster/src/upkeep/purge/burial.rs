@@ -67,7 +67,7 @@ fn orphans(view: &View, asked: &BTreeMap<u128, u64>) -> Vec<Mark> {
         Some(&through) if sealed.segment.dead.rows() <= MOST_DEAD => through,
         _ => sealed.marked_through,
     };
-    let segments = view.segments.values().filter(|sealed| sealed.segment.last_start >= all.starts.0);
+    let segments = view.layout.segments.values().filter(|sealed| sealed.segment.last_start >= all.starts.0);
     let behind = Vec::from_iter(segments.map(|it| (it.bounds(), asked_through(it))).filter(|it| it.1 < through));
     let is_orphan = |mark: &Mark| {
         mark.replaced <= through
@@ -76,7 +76,7 @@ fn orphans(view: &View, asked: &BTreeMap<u128, u64>) -> Vec<Mark> {
                 .iter()
                 .all(|&(bounds, asked)| mark.replaced <= asked || !bounds.covers(mark.key.start, mark.saved))
     };
-    view.marks_within(all).filter(is_orphan).take(ORPHANS.0 * ORPHANS.1).collect()
+    view.fresh.marks_within(all).filter(is_orphan).take(ORPHANS.0 * ORPHANS.1).collect()
 }
 
 impl Upkeep {
@@ -90,7 +90,7 @@ impl Upkeep {
     ) -> Outcome<()> {
         progress.keep_to(view);
         let (through, busy, asked) = (buriable_through(view), view.busy(), &mut progress.marked_through);
-        asked.retain(|id, _| view.segments.contains_key(id));
+        asked.retain(|id, _| view.layout.segments.contains_key(id));
         for marks in orphans(view, asked).chunks(ORPHANS.0).map(<[_]>::to_vec) {
             let remove = TeamCommand::Resolve { epoch: view.epoch(), marks, decided: Default::default() };
             self.ledger.propose(view.team, remove).await?;
@@ -101,10 +101,10 @@ impl Upkeep {
         };
         let marks = |sealed: &Sealed| {
             let since = asked.get(&sealed.id()).copied().unwrap_or(sealed.marked_through);
-            let due = view.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced);
+            let due = view.fresh.marks_within(sealed.bounds()).filter(move |mark| since < mark.replaced);
             due.filter(|mark| mark.replaced <= through && !view.settings.undecided.contains(&mark.replaced))
         };
-        let due = view.segments.values().filter(is_free).filter(|sealed| reads.may_ask(sealed.id()));
+        let due = view.layout.segments.values().filter(is_free).filter(|sealed| reads.may_ask(sealed.id()));
         let due = due.filter(|sealed| marks(sealed).next().is_some() || can_forget(view, sealed));
         let ask = async |sealed: Arc<Sealed>| {
             let mut outcome = Ok(());
@@ -143,15 +143,15 @@ impl Upkeep {
     ) -> Outcome<()> {
         progress.keep_to(view);
         let (Progress { goal, suspects, .. }, before) = (progress, view.settings.buried_through);
-        let reachable = view.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
+        let reachable = view.fresh.extents.values().map(|extent| extent.deletions).min().unwrap_or(view.deletions);
         // A segment that is stuck may hold up the goal for good, and the others must not wait for it.
-        if view.segments.keys().any(|&id| stuck.has(id))
+        if view.layout.segments.keys().any(|&id| stuck.has(id))
             || view.purging.values().all(|number| *number <= before || number > goal)
         {
             *goal = reachable;
         }
         let through = reachable.min(*goal);
-        suspects.update(view.segments.values().map(|sealed| (sealed.id(), sealed.purged_through.max(before))));
+        suspects.update(view.layout.segments.values().map(|sealed| (sealed.id(), sealed.purged_through.max(before))));
         if deleted(view, before, through).is_empty() {
             return Ok(());
         }
@@ -178,8 +178,15 @@ impl Upkeep {
         let ask = async |(id, since): (u128, u64)| {
             (
                 id,
-                self.bury(view, &mut view.segments[&id].clone(), (Arc::default(), traces.clone()), since, reads, work)
-                    .await,
+                self.bury(
+                    view,
+                    &mut view.layout.segments[&id].clone(),
+                    (Arc::default(), traces.clone()),
+                    since,
+                    reads,
+                    work,
+                )
+                .await,
             )
         };
         let mut answers = stream::iter(due).map(ask).buffered(ASKED.1).boxed();
@@ -230,7 +237,7 @@ impl Upkeep {
 /// for now, as [`Suspects::due`] does.
 async fn filter(view: &View, suspects: &mut Suspects, through: u64, reads: &Reads, work: &Work) -> Vec<(u128, u64)> {
     let (mut due, mut unfiltered) = (suspects.due(Step::Filter, through), Vec::new());
-    for listing in view.directories.values() {
+    for listing in view.layout.directories.values() {
         let of_listed: Vec<u64> = listing.segments.iter().filter_map(|id| due.get(id).copied()).collect();
         let Some(traces) = of_listed.iter().min().map(|&since| deleted(view, since, through)) else { continue };
         if traces.len() > LOOK_UPS_PER_SEGMENT * of_listed.len() {

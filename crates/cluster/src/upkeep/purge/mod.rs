@@ -101,14 +101,15 @@ impl Team {
 impl Upkeep {
     /// `led` only says whether there is anything to do, since this node may have lost the lead unawares.
     async fn take_turn(&self, led: &View, team: &mut Team, cleared: &Cleared) -> Outcome<()> {
-        let may_decide = !led.settings.undecided.is_empty() && !led.segments.values().any(|sealed| sealed.damaged);
+        let may_decide =
+            !led.settings.undecided.is_empty() && !led.layout.segments.values().any(|sealed| sealed.damaged);
         if !led.settings.lost.is_empty() || may_decide {
             return self.repair(led.team).await;
         }
         self.look_after_found(led, &mut team.found_due).await;
         team.stuck.update(led);
         // An operator may have put an object back. If so its segment can be rewritten, and the new one is not damaged.
-        for sealed in led.segments.values().filter(|sealed| sealed.damaged) {
+        for sealed in led.layout.segments.values().filter(|sealed| sealed.damaged) {
             if !team.stuck.is_resting(sealed.id()) {
                 self.rewrite(led, sealed, team).await.ok();
             }
@@ -123,7 +124,7 @@ impl Upkeep {
             self.remove_deleted(&view, team).await;
             self.clear(&view, team, cleared, &work).await;
         }
-        if led.marks.len() > 0 || led.segments.values().any(|sealed| can_forget(led, sealed)) {
+        if led.fresh.marks.len() > 0 || led.layout.segments.values().any(|sealed| can_forget(led, sealed)) {
             self.bury_marks(&latest().await?.view, &mut team.burial, &team.stuck.reads, &work).await?;
         }
         outcome
@@ -132,7 +133,7 @@ impl Upkeep {
     /// Rewrites the segments that hold deleted traces, those of the oldest deletions first. A rewrite drops all that were deleted
     /// before it, so the longer a segment waits the fewer it needs. Those that have failed come last, and only a first try is charged.
     async fn remove_deleted(&self, view: &View, team: &mut Team) {
-        let segments = || view.segments.values();
+        let segments = || view.layout.segments.values();
         let (busy, unread) = (view.busy(), team.burial.suspects.due(Step::Rewrite, view.deletions));
         let may_hold = |sealed: &&Arc<Sealed>| sealed.segment.dead.has_deleted() || unread.contains_key(&sealed.id());
         let mut holders = Vec::from_iter(segments().filter(may_hold));
@@ -158,9 +159,11 @@ impl Upkeep {
             true => sealed.purged_through,
             false => sealed.purged_through.max(buried).max(suspects.clean_through(sealed.id())),
         };
-        let (stuck, others): (Vec<_>, Vec<_>) = view.segments.values().partition(|sealed| team.stuck.has(sealed.id()));
+        let (stuck, others): (Vec<_>, Vec<_>) =
+            view.layout.segments.values().partition(|sealed| team.stuck.has(sealed.id()));
         let found = view.found.values().map(|found| found.purged_through);
         let sealed = view
+            .fresh
             .extents
             .values()
             .map(|extent| extent.deletions)

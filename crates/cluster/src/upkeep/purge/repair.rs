@@ -69,7 +69,7 @@ impl Upkeep {
 
 /// The marks that must go since these sequence numbers were given up, and those of the numbers that leave some in doubt.
 async fn judge(view: &View, gone: &BTreeSet<u64>, work: &Work) -> Outcome<(Vec<Mark>, BTreeSet<u64>)> {
-    let marks = view.marks.iter().map(|(&(key, saved), &replaced)| Mark { key, saved, replaced });
+    let marks = view.fresh.marks.iter().map(|(&(key, saved), &replaced)| Mark { key, saved, replaced });
     let doubtful = marks.filter(|mark| gone.contains(&mark.saved) || gone.contains(&mark.replaced));
     // A copy that never stood has not been sealed.
     let (mut void, doubtful): (Vec<_>, Vec<_>) = doubtful.partition(|mark| mark.saved == mark.replaced);
@@ -102,7 +102,7 @@ async fn look_for(
         Side::Replacement if gone.contains(&mark.replaced) => Evidence::Lost,
         _ => Evidence::Kept,
     }));
-    for sealed in view.segments.values() {
+    for sealed in view.layout.segments.values() {
         let (starts, (first, last)) = (sealed.segment.first_start..=sealed.segment.last_start, sealed.bounds().saved);
         let may_have = |mark: &Mark| match side {
             Side::Marked => (first..=last).contains(&mark.saved),

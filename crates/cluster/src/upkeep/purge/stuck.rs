@@ -43,7 +43,7 @@ impl Stuck {
     pub fn new(view: &View) -> Self {
         let due = |sealed: &Arc<Sealed>| (sealed.id(), Tried { count: 0, next: Instant::now(), has_failed: true });
         Self {
-            tried: view.segments.values().filter(|it| it.damaged).map(due).collect(),
+            tried: view.layout.segments.values().filter(|it| it.damaged).map(due).collect(),
             held: BTreeMap::new(),
             reads: Reads::default(),
         }
@@ -52,9 +52,9 @@ impl Stuck {
     /// A segment that was tried, and is there without a job, has failed.
     pub fn update(&mut self, view: &View) {
         self.reads.update(view);
-        self.tried.retain(|id, _| view.segments.contains_key(id));
-        self.held.retain(|id, _| view.segments.contains_key(id));
-        for sealed in view.segments.values().filter(|sealed| sealed.damaged) {
+        self.tried.retain(|id, _| view.layout.segments.contains_key(id));
+        self.held.retain(|id, _| view.layout.segments.contains_key(id));
+        for sealed in view.layout.segments.values().filter(|sealed| sealed.damaged) {
             self.tried.entry(sealed.id()).or_insert(Tried {
                 count: 0,
                 next: Instant::now() + RETRY.1,
@@ -92,7 +92,7 @@ impl Stuck {
         let unasked = deleted(view, since.max(held.through), through);
         let column =
             |listing: &Arc<Listing>| Some((listing.clone(), listing.segments.iter().position(|it| *it == id)?));
-        if let Some((listing, column)) = view.directories.values().find_map(column)
+        if let Some((listing, column)) = view.layout.directories.values().find_map(column)
             && let Some(traces) = look_up(listing, column, unasked, &self.reads, work).await
         {
             held.traces.extend(traces);

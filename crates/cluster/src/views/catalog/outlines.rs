@@ -57,15 +57,15 @@ pub struct Outlines {
 impl Outlines {
     /// Those of any other view. It is the quicker, the more records the two share.
     pub fn updated(&self, view: &View) -> Self {
-        let (gone, new) = difference(&self.records, &view.segments);
-        let now = Vec::from_iter(view.directories.iter());
+        let (gone, new) = difference(&self.records, &view.layout.segments);
+        let now = Vec::from_iter(view.layout.directories.iter());
         let renumbered = Vec::from_iter(self.listings.iter().map(|(id, listing)| {
             let at = now.binary_search_by_key(&id, |&(id, _)| id).ok()?;
             Arc::ptr_eq(now[at].1, listing).then_some(at as u32)
         }));
         let mut new = Vec::from_iter(new.into_iter().map(Outline::of));
         new.sort_unstable_by_key(Outline::rank);
-        let (mut new, mut outlines) = (new.into_iter().peekable(), Vec::with_capacity(view.segments.len()));
+        let (mut new, mut outlines) = (new.into_iter().peekable(), Vec::with_capacity(view.layout.segments.len()));
         for old in self.outlines.iter().filter(|old| gone.binary_search(&old.object.id).is_err()) {
             outlines.extend(std::iter::from_fn(|| new.next_if(|new| new.rank() < old.rank())));
             let column = old.column.and_then(|(directory, column)| Some((renumbered[directory as usize]?, column)));
@@ -82,7 +82,7 @@ impl Outlines {
                 unlisted.remove(id).into_iter().for_each(|outline| outline.column = Some((directory as u32, column)));
             }
         }
-        Self { outlines, records: view.segments.clone(), listings: view.directories.clone() }
+        Self { outlines, records: view.layout.segments.clone(), listings: view.layout.directories.clone() }
     }
 
     pub fn len(&self) -> usize {
@@ -165,8 +165,8 @@ mod tests {
                 Arc::new(Listing::new(directory, segments, None))
             };
             let (new, mut swap) = (u128::from(mix(step, 4)), Swap::default());
-            let old = view.segments.keys().copied().nth(draw(5, view.segments.len()) as usize);
-            let merged = view.directories.iter().skip(draw(6, view.directories.len()) as usize).take(2);
+            let old = view.layout.segments.keys().copied().nth(draw(5, view.layout.segments.len()) as usize);
+            let merged = view.layout.directories.iter().skip(draw(6, view.layout.directories.len()) as usize).take(2);
             match draw(7, 8) {
                 0..3 => (swap.new_segments, swap.new_directories) = (vec![sealed(new)], vec![listing(vec![new])]),
                 3 => swap.objects.extend(old),
@@ -182,8 +182,8 @@ mod tests {
                 continue;
             }
             outlines = outlines.updated(&view);
-            let mut expected = Vec::from_iter(view.segments.values().map(|sealed| {
-                let mut listings = view.directories.values().zip(0..);
+            let mut expected = Vec::from_iter(view.layout.segments.values().map(|sealed| {
+                let mut listings = view.layout.directories.values().zip(0..);
                 let column = listings.find_map(|(listing, directory)| {
                     Some((directory, listing.segments.iter().position(|&id| id == sealed.id())? as u32))
                 });

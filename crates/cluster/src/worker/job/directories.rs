@@ -18,7 +18,7 @@ use crate::{
 
 impl RunningJob {
     pub(super) async fn merge_directories(&self, job: u64, view: &View, ids: &[u128]) -> Outcome<Outputs> {
-        let live = |&id| Some((id, live_columns(view, view.directories.get(&id)?).1));
+        let live = |&id| Some((id, live_columns(view, view.layout.directories.get(&id)?).1));
         let inputs: Vec<_> = ids.iter().map(live).collect::<Option<_>>().ok_or(Refusal::Gone)?;
         let (columns, part) = (view.columns_of(&inputs).ok_or(Refusal::Gone)?, self.worker.cx.config.directory_part);
         if columns.segments.is_empty() {

@@ -9,7 +9,7 @@ use super::{records as old, root as old_root};
 use crate::{
     Roles,
     ledger::{
-        Checkpoint, Content, Extent, Ledger, Part, Sealed, Settings, View,
+        Checkpoint, Content, Extent, Fresh, Layout, Ledger, Part, Sealed, Settings, View,
         account::Account,
         root::{Member, Profile, Roster, Standing},
     },
@@ -73,17 +73,21 @@ fn view(old: &old::View) -> View {
     View {
         team: old.team,
         version: old.version,
-        layout: old.layout,
         sequence: old.sequence,
         next_id: old.next_id,
         deletions: old.deletions,
         ingested_bytes: 0,
         settings: Arc::new(settings(&old.settings)),
-        extents: old.extents.iter().map(|(&id, old)| (id, Arc::new(extent(old)))).collect(),
+        fresh: Fresh {
+            extents: old.extents.iter().map(|(&id, old)| (id, Arc::new(extent(old)))).collect(),
+            marks: old.marks.clone(),
+        },
         jobs: Arc::default(),
-        segments: Arc::new(old.segments.iter().map(|(&id, old)| (id, Arc::new(sealed(old)))).collect()),
-        directories: Arc::default(),
-        marks: old.marks.clone(),
+        layout: Layout {
+            version: old.layout,
+            segments: Arc::new(old.segments.iter().map(|(&id, old)| (id, Arc::new(sealed(old)))).collect()),
+            directories: Arc::default(),
+        },
         purging: Arc::new(old.purging.clone()),
         staging: Default::default(),
         leaves: Arc::default(),

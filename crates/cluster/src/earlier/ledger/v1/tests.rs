@@ -43,8 +43,8 @@ fn the_first_release_opens() {
     // Its checkpoints have no revoked keys.
     assert_eq!(ledger::Checkpoint { revoked: Default::default(), ..replayed.convert().checkpoint() }, checkpoint);
     let view = &checkpoint.teams[0].0;
-    assert_eq!((view.settings.name.as_str(), view.extents.len(), view.marks.len()), ("acme", 1, 1));
-    assert_eq!(Vec::from_iter(view.segments.values().map(|sealed| sealed.segment.format)), [1]);
+    assert_eq!((view.settings.name.as_str(), view.fresh.extents.len(), view.fresh.marks.len()), ("acme", 1, 1));
+    assert_eq!(Vec::from_iter(view.layout.segments.values().map(|sealed| sealed.segment.format)), [1]);
     assert!(
         replayed.convert().is_garbage(*open::<Checkpoint>("checkpoint").teams[0].0.directories.keys().next().unwrap())
     );
@@ -187,7 +187,7 @@ fn commands_do_what_they_did_in_the_first_release() {
 fn batches_beyond_a_checkpoint_of_the_first_release_may_have_been_committed() {
     let checkpoint: ledger::Checkpoint = bucket::decode("checkpoint", &sample("checkpoint")).unwrap();
     let view = &checkpoint.teams[0].0;
-    let (&id, extent) = view.extents.iter().next().unwrap();
+    let (&id, extent) = view.fresh.extents.iter().next().unwrap();
     let listed = extent.saved.len() as u32;
     assert_eq!(crate::found::doubtful(view, view, id, listed + 1)[&listed], crate::found::State::Unlisted);
 }

@@ -62,7 +62,7 @@ impl Account {
     pub(in crate::ledger) fn list_strays(&mut self, holdings: &Holdings) {
         let (view, mut strays, mut originals) = (&self.view, BTreeMap::new(), BTreeMap::new());
         let (team, Originals { all: earlier, copied_through, .. }) = (view.team, &view.settings.originals);
-        let has_lost_copies = view.extents.iter().any(|(&id, extent)| {
+        let has_lost_copies = view.fresh.extents.iter().any(|(&id, extent)| {
             let left = holdings.extents.get(&(team, id)).map_or(0, |&(batches, _)| batches as usize);
             extent.saved.iter().skip(left).any(|saved| (1..=*copied_through).contains(saved))
         });
@@ -160,7 +160,7 @@ impl Account {
         extract: Option<(u64, Strays)>,
     ) -> Result<Done, Refusal> {
         let waiting = self.view.settings.waiting_originals().and_then(|all| all.get(&extent));
-        let is_held = extract.as_ref().is_none_or(|(id, _)| self.view.extents.contains_key(id));
+        let is_held = extract.as_ref().is_none_or(|(id, _)| self.view.fresh.extents.contains_key(id));
         if epoch != self.view.epoch() || waiting != Some(seen) || !is_held {
             return Err(Refusal::Gone);
         }
