@@ -8,7 +8,7 @@ use tidewrack_spans::query::{Header, Inspection, Pacer, SpanField, Test, Tester}
 
 use super::inspect::Slices;
 use super::plan::{Leaf, Plan};
-use super::{Bits, Findings, Gate, Reader, Sifted, Slot};
+use super::{Bits, Findings, Gate, Reader, Sifted, Subject};
 use crate::budget::Claim;
 use crate::recipe::Owner;
 use crate::row::Row;
@@ -61,22 +61,22 @@ pub(super) async fn settle<R: Reader>(
     reader: &R,
     plan: &Plan,
     findings: &mut Findings<'_, R::Io>,
-    unsure: &[(Slot, Owner)],
+    unsure: &[(Subject, Owner)],
 ) -> Result<()> {
     let _claim = Claim::new(reader.io(), (size_of::<Header>() + 8) * unsure.len())?;
-    let is_open = |slot| plan.of_rows().any(|(leaf, _)| findings.leaves[leaf].is_unsure(slot));
-    let rows = unsure.iter().filter_map(|&(slot, _)| if let Slot::Row(row) = slot { Some(row) } else { None });
-    let rows = Vec::from_iter(rows.filter(|&row| is_open(Slot::Row(row))));
+    let is_open = |subject| plan.of_rows().any(|(leaf, _)| findings.leaves[leaf].is_unsure(subject));
+    let rows = unsure.iter().filter_map(|&(subject, _)| if let Subject::Row(row) = subject { Some(row) } else { None });
+    let rows = Vec::from_iter(rows.filter(|&row| is_open(Subject::Row(row))));
     let (mut headers, mut slices) = (Vec::with_capacity(rows.len()), Slices::new(reader.io()));
     reader.visit_rows(&rows, |_, row: &Row| headers.push(row.header())).await?;
     for (leaf, RowPlan { field, test, .. }) in plan.of_rows() {
         let mut tester = Tester::new(test);
-        for (slot, &header) in rows.iter().copied().map(Slot::Row).zip(&headers) {
-            if findings.leaves[leaf].is_unsure(slot) {
+        for (subject, &header) in rows.iter().copied().map(Subject::Row).zip(&headers) {
+            if findings.leaves[leaf].is_unsure(subject) {
                 if tester.accepts(field.of(header).value(), &mut slices).await? {
-                    findings.prove(leaf, slot, 0, Some(0));
+                    findings.prove(leaf, subject, 0, Some(0));
                 }
-                findings.leaves[leaf].maybe.remove(slot);
+                findings.leaves[leaf].maybe.remove(subject);
             }
             slices.spent(50, 0).await?;
         }

@@ -2,7 +2,7 @@
 
 use super::findings::Possible;
 use super::plan::Plan;
-use super::{Bits, Findings, Gate, Reader, Slot, verify};
+use super::{Bits, Findings, Gate, Reader, Subject, verify};
 use crate::budget::Claim;
 use crate::recipe::Owner;
 use crate::threshold::Threshold;
@@ -53,7 +53,7 @@ pub(super) async fn unread<R: Reader>(
         let rows = unsure.take(BATCH.get(), Order::Oldest);
         let _claim = Claim::new(reader.io(), 64 * rows.len())?;
         let recipes = reader.recipes_of(&rows).await?.into_iter().map(Owner::Span);
-        let owners = Vec::from_iter(rows.iter().copied().map(Slot::Row).zip(recipes));
+        let owners = Vec::from_iter(rows.iter().copied().map(Subject::Row).zip(recipes));
         Box::pin(verify::settle(reader, plan, findings, &owners)).await?;
         findings.matching(plan, &rows).await?.into_iter().for_each(|row| _ = sure.insert(row));
     }

@@ -9,8 +9,8 @@ use super::narrowing::Clues;
 use super::plan::{Leaf, Node, PhrasePlan, Plan, Truth};
 use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
-use super::slots::{BySlot, RowSet, Slot, Slots, stretch_of};
 use super::snippets::surroundings;
+use super::subjects::{BySubject, RowSet, Subject, Subjects, stretch_of};
 use super::{Bits, Blocks, Effort, Gate, Reader, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
@@ -34,22 +34,22 @@ pub(crate) enum Evidence {
 /// One leaf's owners.
 #[derive(Debug, Default)]
 pub(super) struct Owners {
-    pub sure: Slots,
-    pub maybe: Slots,
+    pub sure: Subjects,
+    pub maybe: Subjects,
     /// Those two get room only when there is something to note.
     has_room: bool,
     /// Kept for checking the maybes.
     pub candidates: Candidates,
     shown: Option<u32>,
-    /// If snippets are wanted, slots with their likely anchors, whose text can be read before their recipes are known.
-    anchors: Vec<(Slot, u32)>,
+    /// If snippets are wanted, subjects with their likely anchors, whose text can be read before their recipes are known.
+    anchors: Vec<(Subject, u32)>,
     pub clues: Clues,
 }
 
 #[derive(Debug, Clone, Copy)]
 struct Link {
     witness: Witness,
-    /// One more than the index of the slot's link before it, or 0.
+    /// One more than the index of the subject's link before it, or 0.
     before: u32,
     depth: u8,
 }
@@ -66,8 +66,8 @@ pub(crate) struct Findings<'a, I: Io> {
     pub is_rough: bool,
     origins: u32,
     pub(super) leaves: Vec<Owners>,
-    /// One more than the index of each slot's last link, or 0.
-    heads: BySlot,
+    /// One more than the index of each subject's last link, or 0.
+    heads: BySubject,
     links: Vec<Link>,
     /// Set once there was no memory for a link.
     outgrown: Option<Error>,
@@ -77,38 +77,38 @@ pub(crate) struct Findings<'a, I: Io> {
 }
 
 impl<'a, I: Io> Findings<'a, I> {
-    /// An empty set with room for all its slots.
-    pub(super) fn no_slots(&self) -> Slots {
-        Slots::empty(&self.rows, self.origins)
+    /// An empty set with room for all its subjects.
+    pub(super) fn no_subjects(&self) -> Subjects {
+        Subjects::empty(&self.rows, self.origins)
     }
 
-    pub fn slots(&self) -> usize {
+    pub fn subjects(&self) -> usize {
         self.rows.len() + self.origins as usize
     }
 
-    /// Notes what a run says for the slots of its owners. It ignores slots that it has no room for.
+    /// Notes what a run says for the subjects of its owners. It ignores subjects that it has no room for.
     #[inline]
-    pub fn note(&mut self, leaf: usize, slots: impl IntoIterator<Item = Slot>, evidence: Evidence) {
-        let (slots, owners) = (slots.into_iter(), &mut self.leaves[leaf]);
+    pub fn note(&mut self, leaf: usize, subjects: impl IntoIterator<Item = Subject>, evidence: Evidence) {
+        let (subjects, owners) = (subjects.into_iter(), &mut self.leaves[leaf]);
         match evidence {
             Evidence::Sure { last } if owners.shown.is_some() => {
-                slots.for_each(|slot| self.prove(leaf, slot, last, None))
+                subjects.for_each(|subject| self.prove(leaf, subject, last, None))
             }
-            Evidence::Sure { .. } => slots.for_each(|slot| _ = owners.sure.insert(slot)),
-            Evidence::Maybe { anchor } => slots.for_each(|slot| {
-                if self.leaves[leaf].maybe.insert(slot) {
-                    self.expect_text(leaf, slot, anchor);
+            Evidence::Sure { .. } => subjects.for_each(|subject| _ = owners.sure.insert(subject)),
+            Evidence::Maybe { anchor } => subjects.for_each(|subject| {
+                if self.leaves[leaf].maybe.insert(subject) {
+                    self.expect_text(leaf, subject, anchor);
                 }
             }),
         }
     }
 
-    /// Notes where a leaf would be anchored in a slot's owner, if there is memory to spare for that.
+    /// Notes where a leaf would be anchored in a subject's owner, if there is memory to spare for that.
     #[inline]
-    pub(super) fn expect_text(&mut self, leaf: usize, slot: Slot, anchor: u32) {
+    pub(super) fn expect_text(&mut self, leaf: usize, subject: Subject, anchor: u32) {
         let owners = &mut self.leaves[leaf];
         if owners.shown.is_some() && self.claim.reserve(&mut owners.anchors, 1).is_ok() {
-            owners.anchors.push((slot, anchor));
+            owners.anchors.push((subject, anchor));
         }
     }
 
@@ -123,20 +123,20 @@ impl<'a, I: Io> Findings<'a, I> {
         if self.is_exhaustive && text.len() <= CONFIRMED.get() { text.collect() } else { Vec::new() }
     }
 
-    /// Notes that a slot's owner matches a leaf, and where.
+    /// Notes that a subject's owner matches a leaf, and where.
     #[inline]
-    pub(super) fn prove(&mut self, leaf: usize, slot: Slot, last: u32, run: Option<u32>) {
+    pub(super) fn prove(&mut self, leaf: usize, subject: Subject, last: u32, run: Option<u32>) {
         let owners = &mut self.leaves[leaf];
-        if owners.sure.insert(slot)
+        if owners.sure.insert(subject)
             && let Some(phrase) = owners.shown
-            && let Some(head) = self.heads.get_mut(slot)
+            && let Some(head) = self.heads.get_mut(subject)
         {
             let depth = head.checked_sub(1).map_or(0, |link| self.links[link as usize].depth);
             if usize::from(depth) < Witness::MOST && self.outgrown.is_none() {
                 if let Err(outgrown) = self.claim.reserve(&mut self.links, 1) {
                     return self.outgrown = Some(outgrown);
                 }
-                let witness = Witness { phrase, in_origin: matches!(slot, Slot::Origin(_)), last, run };
+                let witness = Witness { phrase, in_origin: matches!(subject, Subject::Origin(_)), last, run };
                 self.links.push(Link { witness, before: *head, depth: depth + 1 });
                 *head = self.links.len() as u32;
             }
@@ -160,9 +160,9 @@ impl<'a, I: Io> Findings<'a, I> {
     /// Where the phrases matched in a row, or else in its origin.
     pub(super) fn witnesses(&self, row: u32, origin: Option<u32>) -> Vec<Witness> {
         let mut witnesses: Vec<Witness> = Vec::new();
-        for slot in std::iter::once(Slot::Row(row)).chain(origin.map(Slot::Origin)) {
+        for subject in std::iter::once(Subject::Row(row)).chain(origin.map(Subject::Origin)) {
             let link = |head: u32| head.checked_sub(1).map(|link| &self.links[link as usize]);
-            let last = self.heads.get(slot).and_then(link);
+            let last = self.heads.get(subject).and_then(link);
             for link in std::iter::successors(last, |later| link(later.before)) {
                 if witnesses.len() < Witness::MOST && witnesses.iter().all(|known| known.phrase != link.witness.phrase)
                 {
@@ -179,21 +179,23 @@ impl<'a, I: Io> Findings<'a, I> {
         let witnesses: Vec<_> = rows.iter().take(hits).flat_map(|&row| self.witnesses(row, None)).collect();
         let mut ranges = Vec::new();
         let [batch, first] = [rows.len(), hits.saturating_mul(2)].map(|count| {
-            let mut slots = self.no_slots();
-            rows.iter().take(count).for_each(|&row| _ = slots.insert(Slot::Row(row)));
-            slots
+            let mut subjects = self.no_subjects();
+            rows.iter().take(count).for_each(|&row| _ = subjects.insert(Subject::Row(row)));
+            subjects
         });
         for (leaf, phrase) in plan.phrases() {
             let (owners, around) = (&self.leaves[leaf], |last| surroundings(last, phrase.terms.len()));
             let shown = witnesses.iter().filter(|witness| Some(witness.phrase) == phrase.shown);
             ranges.extend(shown.map(|witness| around(witness.last)));
             let Candidates { whole, .. } = &owners.candidates;
-            if whole.len() <= FEW_CANDIDATES.get() as usize && rows.iter().any(|&row| owners.is_unsure(Slot::Row(row)))
+            if whole.len() <= FEW_CANDIDATES.get() as usize
+                && rows.iter().any(|&row| owners.is_unsure(Subject::Row(row)))
             {
                 ranges.extend(whole.iter().map(|anchor| around(anchor.saturating_add(phrase.after))));
             }
             let with_text = if owners.candidates.need_no_text() { &first } else { &batch };
-            let own = owners.anchors.iter().filter(|(slot, _)| with_text.has(*slot) && owners.is_unsure(*slot));
+            let own =
+                owners.anchors.iter().filter(|(subject, _)| with_text.has(*subject) && owners.is_unsure(*subject));
             ranges.extend(own.map(|(_, anchor)| around(anchor.saturating_add(phrase.after))));
         }
         coalesce(&mut ranges, 0);
@@ -235,9 +237,9 @@ impl<'a, I: Io> Findings<'a, I> {
         Possible { all, sure }
     }
 
-    /// Whether any leaf is unsure of a slot.
-    pub(super) fn is_unsure(&self, slot: Slot) -> bool {
-        self.leaves.iter().any(|owners| owners.is_unsure(slot))
+    /// Whether any leaf is unsure of a subject.
+    pub(super) fn is_unsure(&self, subject: Subject) -> bool {
+        self.leaves.iter().any(|owners| owners.is_unsure(subject))
     }
 
     /// For a `page`, it may cut the scope down to first rows that are enough to fill it.
@@ -280,7 +282,7 @@ impl<'a, I: Io> Findings<'a, I> {
             is_rough: false,
             origins,
             leaves: Vec::with_capacity(plan.leaves.len()),
-            heads: BySlot::default(),
+            heads: BySubject::default(),
             links: Vec::new(),
             outgrown: None,
             postings: Blocks::new(reader.io()),
@@ -288,7 +290,7 @@ impl<'a, I: Io> Findings<'a, I> {
         };
         let mut pace = Pace::default();
         for (index, leaf) in plan.leaves.iter().enumerate() {
-            pace.spent(findings.slots() / 32).await;
+            pace.spent(findings.subjects() / 32).await;
             findings.leaves.push(Owners::default());
             match leaf {
                 Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
@@ -373,13 +375,13 @@ impl<'a, I: Io> Findings<'a, I> {
 
     fn make_room(&mut self, leaf: usize) -> Result<()> {
         if !self.leaves[leaf].has_room {
-            self.claim.grow(self.slots() / 4)?;
-            let (none, owners) = (self.no_slots(), &mut self.leaves[leaf]);
+            self.claim.grow(self.subjects() / 4)?;
+            let (none, owners) = (self.no_subjects(), &mut self.leaves[leaf]);
             (owners.sure, owners.maybe, owners.has_room) = (none.clone(), none, true);
         }
         if self.leaves[leaf].shown.is_some() && !self.heads.has_room() {
-            self.claim.grow(4 * self.slots())?;
-            self.heads = BySlot::new(&self.rows, self.origins);
+            self.claim.grow(4 * self.subjects())?;
+            self.heads = BySubject::new(&self.rows, self.origins);
         }
         Ok(())
     }
@@ -454,7 +456,7 @@ impl<'a, I: Io> Findings<'a, I> {
         let mut unsure = Bits::with_size(self.origins);
         self.leaves.iter().for_each(|owners| unsure.unite(&owners.maybe.origins));
         let _claim = Claim::new(reader.io(), 80 * unsure.count())?;
-        let unsure = Vec::from_iter(unsure.from(0).map(|origin| (Slot::Origin(origin), Owner::Origin(origin))));
+        let unsure = Vec::from_iter(unsure.from(0).map(|origin| (Subject::Origin(origin), Owner::Origin(origin))));
         if !unsure.is_empty() {
             Box::pin(verify::settle(reader, plan, self, &unsure)).await?;
         }
@@ -503,8 +505,8 @@ impl Owners {
     }
 
     #[inline]
-    pub fn is_unsure(&self, slot: Slot) -> bool {
-        self.maybe.has(slot) && !self.sure.has(slot)
+    pub fn is_unsure(&self, subject: Subject) -> bool {
+        self.maybe.has(subject) && !self.sure.has(subject)
     }
 
     /// How many of some rows it is unsure of.

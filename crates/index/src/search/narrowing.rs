@@ -10,8 +10,8 @@ use super::candidates::{Candidates, Partial, Proof};
 use super::plan::{PhrasePlan, Plan};
 use super::probes::{PASSAGE_WINDOW, rarest_window};
 use super::schedule::FEW_CANDIDATES;
-use super::slots::RowSet;
-use super::{Check, Effort, Findings, Gate, Reader, Slot, union};
+use super::subjects::RowSet;
+use super::{Check, Effort, Findings, Gate, Reader, Subject, union};
 use crate::budget::{Claim, Pace};
 use crate::threshold::Threshold;
 use crate::{Io, Result};
@@ -113,8 +113,8 @@ impl<'a, I: Io> Findings<'a, I> {
         for row in left.iter() {
             for witness in found.witnesses(row, None) {
                 let (leaf, to_anchor) = guarded[witness.phrase as usize];
-                if self.leaves[leaf].is_unsure(Slot::Row(row)) {
-                    self.expect_text(leaf, Slot::Row(row), witness.last.saturating_add_signed(to_anchor));
+                if self.leaves[leaf].is_unsure(Subject::Row(row)) {
+                    self.expect_text(leaf, Subject::Row(row), witness.last.saturating_add_signed(to_anchor));
                 }
             }
             pace.spent(50).await;
@@ -192,7 +192,7 @@ impl<'a, I: Io> Findings<'a, I> {
         }
         candidates.partial.sort_by_key(|partial| partial.anchor);
         // What was settled or ruled out stays so.
-        let fresh = self.no_slots();
+        let fresh = self.no_subjects();
         let open = std::mem::replace(&mut self.leaves[leaf].maybe, fresh);
         self.add(reader, vec![((leaf, phrase), candidates)]).await?;
         self.leaves[leaf].maybe.keep(&open);

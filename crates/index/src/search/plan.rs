@@ -13,7 +13,7 @@ use super::inspect::InspectPlan;
 use super::lookups::Lookups;
 use super::probes::{self, Probe, SHORT_PHRASE, Window, rarest_window};
 use super::selection::{Selection, Selections};
-use super::slots::RowSet;
+use super::subjects::RowSet;
 use super::unlisted::NumberPlan;
 use super::{Bits, Effort, List, Reader, schedule};
 use crate::Search;

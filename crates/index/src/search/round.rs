@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::equality::{Suspects, TextPlan};
 use super::plan::PhrasePlan;
-use super::slots::Slot;
+use super::subjects::Subject;
 use super::whole::Whole;
 use super::{Check, Judge};
 use crate::budget::{Claim, Pace};
@@ -35,14 +35,14 @@ pub(super) struct Place {
 /// An owner that is being tried.
 #[derive(Clone, Copy)]
 pub(super) struct Tried<'a> {
-    pub slot: Slot,
+    pub subject: Subject,
     pub owner: Owner,
     pub runs: &'a [Run],
 }
 
 /// A match, if all its checks hold.
 pub(super) struct Attempt {
-    pub slot: Slot,
+    pub subject: Subject,
     /// Where the numbers of its checks are among the round's links.
     links: Range<u32>,
     pub last: u32,
@@ -91,14 +91,14 @@ pub(super) struct Round {
     attempts: Vec<Attempt>,
     links: Vec<u32>,
     /// Owners that have no candidates beyond these attempts.
-    pub exhausted: Vec<Slot>,
+    pub exhausted: Vec<Subject>,
 }
 
 impl Round {
     /// Makes attempts of the owner's candidates from a place on. Returns the place of the first that is left for later.
     pub async fn try_phrase(
         &mut self,
-        Tried { slot, runs, .. }: Tried<'_>,
+        Tried { subject, runs, .. }: Tried<'_>,
         (phrase, judge): (&PhrasePlan, Judge<'_>),
         (mut place, mut tries): (Place, usize),
         spending: &mut Spending<'_, impl Io>,
@@ -117,7 +117,7 @@ impl Round {
                     if parts.len() > longest {
                         parts.retain(|positions| !positions.is_empty());
                     }
-                    let bytes = self.attempt_path(slot, &parts, last_run as u32);
+                    let bytes = self.attempt_path(subject, &parts, last_run as u32);
                     spending.add(bytes, 50 + 40 * parts.len()).await?;
                 }
             }
@@ -128,7 +128,7 @@ impl Round {
     }
 
     /// Returns the memory that it took.
-    fn attempt_path(&mut self, slot: Slot, parts: &[Range<u32>], run: u32) -> usize {
+    fn attempt_path(&mut self, subject: Subject, parts: &[Range<u32>], run: u32) -> usize {
         let (first, known, mut offset) = (self.links.len() as u32, self.checks.len(), 0);
         for positions in parts {
             let check = Check { offset, positions: positions.clone() };
@@ -139,21 +139,21 @@ impl Round {
             }));
         }
         let last = parts.last().map_or(0, |positions| positions.end.saturating_sub(1));
-        self.attempts.push(Attempt { slot, links: first..self.links.len() as u32, last, run });
+        self.attempts.push(Attempt { subject, links: first..self.links.len() as u32, last, run });
         ATTEMPT + LINK * parts.len() + CHECK * (self.checks.len() - known)
     }
 
     /// The same as [`Round::try_phrase`], with values for candidates.
     pub async fn try_text(
         &mut self,
-        Tried { slot, owner, runs }: Tried<'_>,
+        Tried { subject, owner, runs }: Tried<'_>,
         text: &TextPlan,
         (mut place, mut tries): (Place, usize),
         spending: &mut Spending<'_, impl Io>,
     ) -> Result<Option<Place>> {
         let may_be_default = text.is_default && place.run == 0 && matches!(owner, Owner::Span(_));
         if may_be_default && !runs.iter().any(|run| text.allows(run)) {
-            spending.add(self.attempt(slot, None), 2 * runs.len()).await?;
+            spending.add(self.attempt(subject, None), 2 * runs.len()).await?;
         }
         for value in values_of(&runs[place.run..]) {
             if text.may_be(value) {
@@ -162,7 +162,7 @@ impl Round {
                 }
                 let memory = self.values.memory();
                 let number = self.values.add(value);
-                let bytes = self.attempt(slot, Some(number)) + self.values.memory() - memory;
+                let bytes = self.attempt(subject, Some(number)) + self.values.memory() - memory;
                 spending.add(bytes, 100 + 20 * value.len()).await?;
                 tries -= 1;
             }
@@ -174,7 +174,7 @@ impl Round {
 
     pub async fn try_whole(&mut self, tried: Tried<'_>, spending: &mut Spending<'_, impl Io>) -> Result<()> {
         let number = self.whole.add(tried.owner, true, tried.runs);
-        spending.add(self.attempt(tried.slot, Some(number)) + ATTEMPT, 2 * tried.runs.len()).await
+        spending.add(self.attempt(tried.subject, Some(number)) + ATTEMPT, 2 * tried.runs.len()).await
     }
 
     pub async fn try_field(
@@ -184,20 +184,20 @@ impl Round {
         spending: &mut Spending<'_, impl Io>,
     ) -> Result<()> {
         let has_field = tried.runs.iter().any(|run| run.field == field);
-        spending.add(if has_field { self.attempt(tried.slot, None) } else { 0 }, tried.runs.len()).await
+        spending.add(if has_field { self.attempt(tried.subject, None) } else { 0 }, tried.runs.len()).await
     }
 
     /// Notes that an owner has no further candidates.
-    pub async fn exhaust(&mut self, slot: Slot, spending: &mut Spending<'_, impl Io>) -> Result<()> {
-        self.exhausted.push(slot);
-        spending.add(3 * size_of::<Slot>(), 50).await
+    pub async fn exhaust(&mut self, subject: Subject, spending: &mut Spending<'_, impl Io>) -> Result<()> {
+        self.exhausted.push(subject);
+        spending.add(3 * size_of::<Subject>(), 50).await
     }
 
     /// Adds an attempt with one check or none, and returns its memory.
-    fn attempt(&mut self, slot: Slot, check: Option<usize>) -> usize {
+    fn attempt(&mut self, subject: Subject, check: Option<usize>) -> usize {
         let first = self.links.len() as u32;
         self.links.extend(check.map(|check| check as u32));
-        self.attempts.push(Attempt { slot, links: first..self.links.len() as u32, last: 0, run: 0 });
+        self.attempts.push(Attempt { subject, links: first..self.links.len() as u32, last: 0, run: 0 });
         ATTEMPT + LINK
     }
 

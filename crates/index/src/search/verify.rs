@@ -7,7 +7,7 @@ use super::candidates::Proof;
 use super::plan::{Leaf, Plan};
 use super::recipes::Recipes;
 use super::round::{Place, Round, Spending, Tried};
-use super::slots::Slot;
+use super::subjects::Subject;
 use super::{Blocks, Check, Findings, List, Reader, by_row, union};
 use crate::budget::{Claim, Pace, sort, together};
 use crate::recipe::Owner;
@@ -42,23 +42,23 @@ struct Settling<'a, 'f, R: Reader> {
     at_once: usize,
 }
 
-/// Leaves no leaf unsure of these slots.
+/// Leaves no leaf unsure of these subjects.
 pub(super) async fn settle<R: Reader>(
     reader: &R,
     plan: &Plan,
     findings: &mut Findings<'_, R::Io>,
-    unsure: &[(Slot, Owner)],
+    unsure: &[(Subject, Owner)],
 ) -> Result<()> {
-    let (mut slots, mut owners, mut spending) = (Vec::new(), Vec::new(), Spending::new(reader.io()));
+    let (mut subjects, mut owners, mut spending) = (Vec::new(), Vec::new(), Spending::new(reader.io()));
     let has_row_leaves = plan.of_rows().next().is_some();
     if has_row_leaves {
         Box::pin(by_row::settle(reader, plan, findings, unsure)).await?;
     }
     // What its row has ruled out needs no recipe.
-    let is_ruled_out = |slot| matches!(slot, Slot::Row(row) if has_row_leaves && !plan.evaluate(&|leaf| findings.leaves[leaf].truth(row as usize / 64)).of(row).possible);
-    for &(slot, owner) in unsure {
-        if findings.is_unsure(slot) && !is_ruled_out(slot) {
-            slots.push(slot);
+    let is_ruled_out = |subject| matches!(subject, Subject::Row(row) if has_row_leaves && !plan.evaluate(&|leaf| findings.leaves[leaf].truth(row as usize / 64)).of(row).possible);
+    for &(subject, owner) in unsure {
+        if findings.is_unsure(subject) && !is_ruled_out(subject) {
+            subjects.push(subject);
             owners.push(owner);
         }
         spending.pace.spent(5 * plan.leaves.len()).await;
@@ -67,7 +67,7 @@ pub(super) async fn settle<R: Reader>(
     let mut settling = Settling { reader, plan, findings, rounds, spending, at_once: usize::MAX };
     let mut recipes = Recipes::new(&owners);
     while let Some(group) = recipes.next(reader).await? {
-        let tried = group.recipes.iter().map(|(at, runs)| Tried { slot: slots[*at], owner: owners[*at], runs });
+        let tried = group.recipes.iter().map(|(at, runs)| Tried { subject: subjects[*at], owner: owners[*at], runs });
         settling.group(&Vec::from_iter(tried)).await?;
     }
     settling.findings.is_whole()
@@ -78,7 +78,7 @@ impl<R: Reader> Settling<'_, '_, R> {
         let (mut open, mut claim, mut tries) = (Vec::new(), Claim::empty(self.reader.io()), FIRST_TRIES.get());
         for (owner, &tried) in owners.iter().enumerate() {
             for leaf in 0..self.plan.leaves.len() {
-                if self.findings.leaves[leaf].is_unsure(tried.slot)
+                if self.findings.leaves[leaf].is_unsure(tried.subject)
                     && let Some(place) = self.try_some(tried, leaf, (Place::default(), tries)).await?
                 {
                     claim.reserve(&mut open, 1)?;
@@ -89,7 +89,7 @@ impl<R: Reader> Settling<'_, '_, R> {
         }
         loop {
             self.end_round().await?;
-            open.retain(|task| self.findings.leaves[task.leaf].is_unsure(owners[task.owner].slot));
+            open.retain(|task| self.findings.leaves[task.leaf].is_unsure(owners[task.owner].subject));
             if open.is_empty() {
                 return Ok(());
             }
@@ -125,15 +125,15 @@ impl<R: Reader> Settling<'_, '_, R> {
             Leaf::Field(field) => round.try_field(tried, *field, spending).await?,
             Leaf::Set(_) | Leaf::Rows(_) | Leaf::Column(_) | Leaf::Row(_) => {}
             Leaf::Number(number) => {
-                if leaves[number.marker].sure.has(tried.slot) || leaves[number.marker].maybe.has(tried.slot) {
+                if leaves[number.marker].sure.has(tried.subject) || leaves[number.marker].maybe.has(tried.subject) {
                     round.try_whole(tried, spending).await?;
                 }
             }
             Leaf::Inspect(_, guard) => {
-                let is_possible = match tried.slot {
-                    Slot::Row(row) => guard.evaluate(&|leaf| leaves[leaf].truth(row as usize / 64)).of(row).possible,
+                let is_possible = match tried.subject {
+                    Subject::Row(row) => guard.evaluate(&|leaf| leaves[leaf].truth(row as usize / 64)).of(row).possible,
                     // A set of rows says nothing of an origin.
-                    Slot::Origin(_) => true,
+                    Subject::Origin(_) => true,
                 };
                 if is_possible {
                     round.try_whole(tried, spending).await?;
@@ -141,7 +141,7 @@ impl<R: Reader> Settling<'_, '_, R> {
             }
         }
         if next.is_none() {
-            round.exhaust(tried.slot, spending).await?;
+            round.exhaust(tried.subject, spending).await?;
         }
         Ok(next)
     }
@@ -167,11 +167,11 @@ impl<R: Reader> Settling<'_, '_, R> {
         for (leaf, holds) in busy.into_iter().zip(answers) {
             let round = std::mem::take(&mut rounds[leaf]);
             for attempt in round.matches(&holds) {
-                findings.prove(leaf, attempt.slot, attempt.last, Some(attempt.run));
+                findings.prove(leaf, attempt.subject, attempt.last, Some(attempt.run));
             }
             let failed = round.checks.iter().zip(&holds).filter(|(_, holds)| !**holds);
             failed.for_each(|(check, _)| findings.leaves[leaf].clues.note_failure(check));
-            round.exhausted.iter().for_each(|&slot| findings.leaves[leaf].maybe.remove(slot));
+            round.exhausted.iter().for_each(|&subject| findings.leaves[leaf].maybe.remove(subject));
             spending.pace.spent(200 + 20 * (holds.len() + round.exhausted.len())).await;
         }
         spending.start_again();

@@ -8,8 +8,8 @@ use tidewrack_spans::TraceId;
 use super::findings::Possible;
 use super::measure::measure;
 use super::plan::Plan;
-use super::slots::RowSet;
-use super::{Bits, Findings, Gate, Reader, Slot, count, verify};
+use super::subjects::RowSet;
+use super::{Bits, Findings, Gate, Reader, Subject, count, verify};
 use crate::budget::{Claim, Pace};
 use crate::recipe::Owner;
 use crate::row::Row;
@@ -129,7 +129,7 @@ impl<'a, R: Reader> Walk<'a, R> {
                 Box::pin(self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &rows, missing))).await?;
             }
             // A hit that is sure through a NOT still needs the phrases that it may hold, for its snippets.
-            let is_open = |&row: &u32| !sure.has(row) || (missing > 0 && findings.is_unsure(Slot::Row(row)));
+            let is_open = |&row: &u32| !sure.has(row) || (missing > 0 && findings.is_unsure(Subject::Row(row)));
             if rows.iter().any(is_open) {
                 rows = Box::pin(self.settle(&rows, sure, &mut findings)).await?;
             }
@@ -176,7 +176,7 @@ impl<'a, R: Reader> Walk<'a, R> {
             if self.gate.admits(row) {
                 admitted.push(number);
                 if !sure.has(number) || (shows && findings.witnesses(number, Some(row.origin)).is_empty()) {
-                    unsure.push((Slot::Row(number), Owner::Span(row.recipe)));
+                    unsure.push((Subject::Row(number), Owner::Span(row.recipe)));
                 }
             }
         };

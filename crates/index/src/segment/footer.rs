@@ -21,7 +21,8 @@
 //! | labels | first row | | |
 //! | row map | first position | | |
 //! | calls | first row | how many of its calls are not kept | the version of the rules that gave them |
-//! | tokens, durations | first row | | |
+//! | tokens, durations, slots | first row | | |
+//! | slot rows | first slot | | |
 //!
 //! Before format 7 it has no [parts](super::parts), and the version says how many tables there are. Format 5, which clusters of format 6 write too,
 //! ends with the durations. Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
@@ -61,9 +62,11 @@ pub(crate) enum Table {
     Calls,
     Tokens,
     Durations,
+    Slots,
+    SlotRows,
 }
 
-pub(super) const TABLES: usize = Table::Durations as usize + 1;
+pub(super) const TABLES: usize = Table::SlotRows as usize + 1;
 
 impl Table {
     pub const ALL: [Table; TABLES] = [
@@ -84,6 +87,8 @@ impl Table {
         Table::Calls,
         Table::Tokens,
         Table::Durations,
+        Table::Slots,
+        Table::SlotRows,
     ];
 
     pub fn is_hot(self) -> bool {

@@ -11,7 +11,7 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Evidence, Findings, Judge, Opened, Slot, Text, stretch_of};
+use crate::search::{Bits, Evidence, Findings, Judge, Opened, Subject, Text, stretch_of};
 use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};
@@ -25,10 +25,10 @@ const FEW: Threshold = Threshold::new(8, 0);
 /// A page settles so many candidates, of so many rows, by their recipes, in place of a round for the holders.
 const MOST_DOUBTS: (Threshold, Threshold) = (Threshold::new(4096, 1), Threshold::new(128, 4));
 
-/// The slot of an owner as the holders number them, in a segment of so many rows.
+/// The subject of an owner as the holders number them, in a segment of so many rows.
 #[inline]
-fn slot(owner: u32, rows: u32) -> Slot {
-    owner.checked_sub(rows).map_or(Slot::Row(owner), Slot::Origin)
+fn subject(owner: u32, rows: u32) -> Subject {
+    owner.checked_sub(rows).map_or(Subject::Row(owner), Subject::Origin)
 }
 
 /// Notes the owners of a block's runs that hold one of a judge's candidates. Returns about how many nanoseconds that took.
@@ -49,7 +49,7 @@ fn note_holders<I: Io>(
         if anchor < entry.end() {
             nanos += judge.nanos_of(&entry.run());
             if let Some(evidence) = judge.evidence(&entry.run()) {
-                findings.note(judge.leaf, entry.owners().map(|owner| slot(owner, rows)), evidence);
+                findings.note(judge.leaf, entry.owners().map(|owner| subject(owner, rows)), evidence);
             }
         }
     }
@@ -136,7 +136,7 @@ impl<I: Io> SegmentReader<'_, I> {
                 let anchor = held.first();
                 let evidence =
                     if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } };
-                findings.note(judge.leaf, share.owners().map(|owner| slot(owner, rows)), evidence);
+                findings.note(judge.leaf, share.owners().map(|owner| subject(owner, rows)), evidence);
             })
             .await?;
         }

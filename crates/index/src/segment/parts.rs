@@ -19,6 +19,8 @@ use crate::codec::{Cursor, put_bytes, put_varint};
 pub enum Part {
     /// Random bytes that are nowhere else. What is encrypted with them is erased with the segment's object.
     Secret = 0,
+    /// Its map and its sets number the rows so that a trace's are neighbours, and the map knows fields.
+    Slots = 1,
 }
 
 /// Which parts a segment has.

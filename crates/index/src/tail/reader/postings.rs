@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::TailReader;
 use crate::budget::{Claim, Pace};
 use crate::recipe::{Owner, Run};
-use crate::search::{Blocks, Evidence, Findings, Judge, List, Opened, Postings, Slot, Union};
+use crate::search::{Blocks, Evidence, Findings, Judge, List, Opened, Postings, Subject, Union};
 use crate::tail::dictionary::is_spilled;
 use crate::tail::grains::Grains;
 use crate::tail::holders::{Holders, Holding};
@@ -105,13 +105,13 @@ impl<I: Io> Postings for TailReader<'_, I> {
                 });
                 pace.spent(20 + 2 * len).await;
             }
-            pace.spent(5 * judge.anchors().count() + 2 * findings.slots()).await;
+            pace.spent(5 * judge.anchors().count() + 2 * findings.subjects()).await;
             let first_anchor = { *judge }.skip_to(0).unwrap_or(u32::MAX);
             let spans = rows.iter().cloned().flatten().map(|row| (row, self.order[row as usize]));
             let spans =
-                spans.filter_map(|(row, span)| holding.has(span).then_some((Slot::Row(row), Owner::Span(span))));
-            let origins = holding.origins.from(0).map(|origin| (Slot::Origin(origin), Owner::Origin(origin)));
-            for (slot, owner) in spans.chain(origins) {
+                spans.filter_map(|(row, span)| holding.has(span).then_some((Subject::Row(row), Owner::Span(span))));
+            let origins = holding.origins.from(0).map(|origin| (Subject::Origin(origin), Owner::Origin(origin)));
+            for (subject, owner) in spans.chain(origins) {
                 // An owner's skeleton was the last of the stream when it came, so it holds nothing after that.
                 let is_earlier = |runs: &[Run]| runs.last().is_some_and(|skeleton| skeleton.start < first_anchor);
                 let mut left =
@@ -124,7 +124,7 @@ impl<I: Io> Postings for TailReader<'_, I> {
                             left -= 1;
                             let may_touch = grains.may_touch(run);
                             if may_touch && let Some(evidence) = judge.evidence(run) {
-                                findings.note(judge.leaf, [slot], evidence);
+                                findings.note(judge.leaf, [subject], evidence);
                                 left = if matches!(evidence, Evidence::Sure { .. }) { 0 } else { left };
                             }
                             let is_due = pace.is_due(if may_touch { judge.nanos_of(run) } else { 2 });

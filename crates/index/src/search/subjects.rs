@@ -10,7 +10,7 @@ use crate::Order;
 
 /// Whom a finding is about.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Slot {
+pub(crate) enum Subject {
     Row(u32),
     Origin(u32),
 }
@@ -154,38 +154,38 @@ pub(crate) fn stretch_of(ranges: &[Range<u32>]) -> Range<u32> {
 
 /// A set of rows and origins. The default has no room, and costs nothing.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Slots {
+pub(crate) struct Subjects {
     pub(super) rows: RowSet,
     pub(super) origins: Bits,
 }
 
-impl Slots {
-    pub(super) fn empty(stretch: &Range<u32>, origins: u32) -> Slots {
-        Slots { rows: RowSet::empty(stretch), origins: Bits::with_size(origins) }
+impl Subjects {
+    pub(super) fn empty(stretch: &Range<u32>, origins: u32) -> Subjects {
+        Subjects { rows: RowSet::empty(stretch), origins: Bits::with_size(origins) }
     }
 
     #[inline]
-    pub fn has(&self, slot: Slot) -> bool {
-        match slot {
-            Slot::Row(row) => self.rows.has(row),
-            Slot::Origin(origin) => self.origins.has(origin),
+    pub fn has(&self, subject: Subject) -> bool {
+        match subject {
+            Subject::Row(row) => self.rows.has(row),
+            Subject::Origin(origin) => self.origins.has(origin),
         }
     }
 
-    /// Returns whether the slot is new. One that it has no room for is ignored.
+    /// Returns whether the subject is new. One that it has no room for is ignored.
     #[inline]
-    pub fn insert(&mut self, slot: Slot) -> bool {
-        match slot {
-            Slot::Row(row) => self.rows.insert(row),
-            Slot::Origin(origin) => self.origins.insert(origin),
+    pub fn insert(&mut self, subject: Subject) -> bool {
+        match subject {
+            Subject::Row(row) => self.rows.insert(row),
+            Subject::Origin(origin) => self.origins.insert(origin),
         }
     }
 
     #[inline]
-    pub fn remove(&mut self, slot: Slot) {
-        match slot {
-            Slot::Row(row) => self.rows.remove(row),
-            Slot::Origin(origin) => self.origins.remove(origin),
+    pub fn remove(&mut self, subject: Subject) {
+        match subject {
+            Subject::Row(row) => self.rows.remove(row),
+            Subject::Origin(origin) => self.origins.remove(origin),
         }
     }
 
@@ -199,28 +199,28 @@ impl Slots {
         self.rows.is_empty() && self.origins.is_empty()
     }
 
-    pub fn keep(&mut self, other: &Slots) {
+    pub fn keep(&mut self, other: &Subjects) {
         self.rows.keep(|word| other.rows.word(word));
         self.origins.keep(&other.origins);
     }
 
     /// How many of them another set lacks.
-    pub fn count_outside(&self, other: &Slots) -> usize {
+    pub fn count_outside(&self, other: &Subjects) -> usize {
         let origins = self.origins.0.iter().enumerate().map(|(word, own)| own & !other.origins.word(word));
         self.rows.count_among(|word| !other.rows.word(word)) + origins.map(u64::count_ones).sum::<u32>() as usize
     }
 }
 
-/// A number for each slot of a wave, which is 0 at first. The default has no room.
+/// A number for each subject of a wave, which is 0 at first. The default has no room.
 #[derive(Debug, Default)]
-pub(super) struct BySlot {
+pub(super) struct BySubject {
     stretch: Range<u32>,
     numbers: Vec<u32>,
 }
 
-impl BySlot {
-    pub fn new(stretch: &Range<u32>, origins: u32) -> BySlot {
-        BySlot { stretch: stretch.clone(), numbers: vec![0; stretch.len() + origins as usize] }
+impl BySubject {
+    pub fn new(stretch: &Range<u32>, origins: u32) -> BySubject {
+        BySubject { stretch: stretch.clone(), numbers: vec![0; stretch.len() + origins as usize] }
     }
 
     pub fn has_room(&self) -> bool {
@@ -228,21 +228,21 @@ impl BySlot {
     }
 
     #[inline]
-    fn index(&self, slot: Slot) -> Option<usize> {
-        match slot {
-            Slot::Row(row) => self.stretch.contains(&row).then(|| (row - self.stretch.start) as usize),
-            Slot::Origin(origin) => Some(self.stretch.len() + origin as usize),
+    fn index(&self, subject: Subject) -> Option<usize> {
+        match subject {
+            Subject::Row(row) => self.stretch.contains(&row).then(|| (row - self.stretch.start) as usize),
+            Subject::Origin(origin) => Some(self.stretch.len() + origin as usize),
         }
     }
 
     #[inline]
-    pub fn get(&self, slot: Slot) -> Option<u32> {
-        self.numbers.get(self.index(slot)?).copied()
+    pub fn get(&self, subject: Subject) -> Option<u32> {
+        self.numbers.get(self.index(subject)?).copied()
     }
 
     #[inline]
-    pub fn get_mut(&mut self, slot: Slot) -> Option<&mut u32> {
-        self.index(slot).and_then(|index| self.numbers.get_mut(index))
+    pub fn get_mut(&mut self, subject: Subject) -> Option<&mut u32> {
+        self.index(subject).and_then(|index| self.numbers.get_mut(index))
     }
 }
 
