@@ -23,6 +23,7 @@
 //! | calls | first row | how many of its calls are not kept | the version of the rules that gave them |
 //! | tokens, durations, slots | first row | | |
 //! | slot rows | first slot | | |
+//! | sheet, trace numbers | first row | uncompressed length, or 0 if it is stored as it is | |
 //!
 //! Before format 7 it has no [parts](super::parts), and the version says how many tables there are. Format 5, which clusters of format 6 write too,
 //! ends with the durations. Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
@@ -64,9 +65,11 @@ pub(crate) enum Table {
     Durations,
     Slots,
     SlotRows,
+    Sheet,
+    TraceNumbers,
 }
 
-pub(super) const TABLES: usize = Table::SlotRows as usize + 1;
+pub(super) const TABLES: usize = Table::TraceNumbers as usize + 1;
 
 impl Table {
     pub const ALL: [Table; TABLES] = [
@@ -89,6 +92,8 @@ impl Table {
         Table::Durations,
         Table::Slots,
         Table::SlotRows,
+        Table::Sheet,
+        Table::TraceNumbers,
     ];
 
     pub fn is_hot(self) -> bool {

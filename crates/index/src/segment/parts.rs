@@ -21,6 +21,8 @@ pub enum Part {
     Secret = 0,
     /// Its map and its sets number the rows so that a trace's are neighbours, and the map knows fields.
     Slots = 1,
+    /// A column for each of its commonest fields, with their short values.
+    Sheet = 2,
 }
 
 /// Which parts a segment has.
