@@ -11,7 +11,7 @@ from rig import Rig, Site, background, expect, now, side_by_side, sleep_until, t
 from rig.client import Reply
 from rig.otlp import batch, random_ids, span
 
-NEXT_RELEASE = ["env", "TIDEWRACK_TEST_LATEST_FORMAT=7"]
+NEXT_RELEASE = ["env", "TIDEWRACK_TEST_LATEST_FORMAT=8"]
 
 
 def key_across(site: Site, *teams: str) -> str:
@@ -126,7 +126,7 @@ def test_an_upgrade_shuts_the_earlier_release_out_and_its_backup_restores(rig: R
     for node in (0, 1):
         site.stop(node)
         site.serve(node, under=NEXT_RELEASE)
-    if max(node["latest_format"] for node in site.admin("GET", "/status")["nodes"]) < 7:
+    if max(node["latest_format"] for node in site.admin("GET", "/status")["nodes"]) < 8:
         pytest.skip("only a debug build can play the next release")
     site.stop(2)
     refused = site.cli("upgrade", "--yes", node=0)
@@ -146,9 +146,9 @@ def test_an_upgrade_shuts_the_earlier_release_out_and_its_backup_restores(rig: R
 
     expect(is_refused(2), "its peers refuse the earlier release")
     site.serve(2, under=NEXT_RELEASE)
-    expect(site.at(2).count(key) == 20 and site.at(2).admin("GET", "/status")["format"] == 7, "the node catches up")
+    expect(site.at(2).count(key) == 20 and site.at(2).admin("GET", "/status")["format"] == 8, "the node catches up")
     site.flush()
-    assert wait(lambda: "format=7" in site.log(0), 60)
+    assert wait(lambda: "format=8" in site.log(0), 60)
     site.kill(0, 1, 2)
     site.outage(True)
     expect(is_refused(0), "its data folder refuses it while the bucket is down")

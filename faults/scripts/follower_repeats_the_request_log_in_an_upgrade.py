@@ -1,7 +1,7 @@
 """Promise: following a query "misses no span, and repeats only one that was sent again" (docs/api.md), and nodes of
 both releases work together (docs/upgrades.md).
 
-A cluster of 0.3.0 (FORMAT_5) has a request log, and one node is upgraded. A key for "*" follows all spans, and asks
+A cluster of 0.4.0 (LAST_RELEASE) has a request log, and one node is upgraded. A key for "*" follows all spans, and asks
 an old node and the new one in turn, as behind a balancer.
 
 The new node's snapshot lacks the log's team, so the old node lists that team's whole history each time.
@@ -16,7 +16,7 @@ from rigs.base import CONTROL, untested, verdict, wait
 from rigs.notes import Noted
 
 c = Noted(latency="1-3", fail=0)
-new, c.bin = c.bin, os.environ["FORMAT_5"]
+new, c.bin = c.bin, os.environ["LAST_RELEASE"]
 with c:
     ops = c.team("ops")
     key = c.admin("POST", "/keys", {"name": "k", "teams": "*"})[1]["api_key"]

@@ -9,7 +9,7 @@ CONTROL=1 gives the first a key too.
 from rigs.base import CONTROL, Cluster, E, call, untested, verdict, wait
 
 c = Cluster(latency="1-5")
-new, c.bin = c.bin, E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
+new, c.bin = c.bin, E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.4.0")
 with c:
     c.bin = new
     for i in range(3):

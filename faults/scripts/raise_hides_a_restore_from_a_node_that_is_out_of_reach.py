@@ -1,7 +1,7 @@
 """Promised (docs/recovery.md): a node that comes back after a restore "looks at the bucket before it acknowledges or
 answers anything".
 
-A node of release 0.3.0 (FORMAT_5) is paused, and nothing answers at its peer address, as with a suspended machine.
+A node of release 0.4.0 (LAST_RELEASE) is paused, and nothing answers at its peer address, as with a suspended machine.
 Its bucket is restored, and the new cluster is raised. Then it wakes.
 
 Goes wrong: it takes the bucket for down, and acknowledges spans.
@@ -16,7 +16,7 @@ from rigs.backups import Lab, Nodes, Store, plain
 from rigs.base import CONTROL, E, request, untested, verdict
 
 with Lab() as lab:
-    bucket, binary = Store(lab).url + "/live", E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
+    bucket, binary = Store(lab).url + "/live", E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.4.0")
     old = Nodes(lab, bucket, 1, start=False)
     port, peer_port, unused = old.ports[0], old.ports[0] + 1, "127.0.0.2"
     place = ["--data-dir", f"{old.dir}/n0", "--store-url", bucket, "--port", port, "--peer-port", peer_port]

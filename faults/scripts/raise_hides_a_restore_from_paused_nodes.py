@@ -1,7 +1,7 @@
 """Promised (docs/recovery.md): a node that comes back after a restore "looks at the bucket before it acknowledges or
-answers anything". Release 0.3.0 can't read a bucket of a later format, and takes it for an outage.
+answers anything". An earlier release can't read a bucket of a later format, and may take it for an outage.
 
-A cluster of format 5 is paused. Its bucket is restored, and the new cluster is asked to raise its format.
+A cluster of format 6 is paused. Its bucket is restored, and the new cluster is asked to raise its format.
 
 Goes wrong: it does so while the old node can still wake.
 
@@ -29,8 +29,8 @@ with Lab() as lab:
     old.flush()
     old.procs[0].send_signal(signal.SIGSTOP)
     new = restored()
-    assert new.admin("GET", "/status")["format"] == 5
-    early = None if CONTROL else new.ask("POST", "/v1/admin/upgrade", ADMIN, {"format": 6})[0]
+    assert new.admin("GET", "/status")["format"] == 6
+    early = None if CONTROL else new.ask("POST", "/v1/admin/upgrade", ADMIN, {"format": 7})[0]
     old.stop()
-    new.admin("POST", "/upgrade", {"format": 6})
+    new.admin("POST", "/upgrade", {"format": 7})
     verdict(early == 200, f"while the old node is paused, the upgrade gets a {early}")

@@ -3,8 +3,8 @@ back. Also (docs/recovery.md): after a drill on a copy, "the original's nodes do
 
 The upgrade is rehearsed on a copy of the bucket, while production is out of reach. Later that copy is restored.
 
-Goes wrong: `restore` calls the copy's founders, which are production's nodes, in format 6. They take that on, and store it
-in their folders and their bucket. Nobody has run `upgrade` there, and 0.3.0 can never start again.
+Goes wrong: `restore` calls the copy's founders, which are production's nodes, in format 7. They take that on, and store it
+in their folders and their bucket. Nobody has run `upgrade` there, and 0.4.0 can never start again.
 
 WAY=newcomer starts a new node on the copy with production's seeds instead, and WAY=url starts production's node once with
 the copy's URL. CONTROL=1 does not raise the copy.
@@ -46,13 +46,13 @@ with Lab() as lab:
     run("accept-loss", "--url", drill.url)
     if not CONTROL:
         run("upgrade", "--url", drill.url)
-        if drill.admin("GET", "/status")["format"] != 6:
+        if drill.admin("GET", "/status")["format"] != 7:
             verdict(True, "`upgrade` right after `accept-loss` exits with 0, and raises nothing")
     assert drill.ready()
     drill.stop()
 
     live.start()
-    assert live.ready() and live.admin("GET", "/status")["format"] == 5
+    assert live.ready() and live.admin("GET", "/status")["format"] == 6
     if E("WAY") == "url":
         live.stop(0)
         live.store_url = copy
@@ -67,4 +67,4 @@ with Lab() as lab:
     restart(bucket)
     assert live.ready()
     said, stored = live.admin("GET", "/status")["format"], Path(store.dir, "live/named%2Fcharter").read_bytes()[0]
-    verdict((said, stored) != (5, 5), f"production was never raised; it has format {said}, and its bucket {stored}")
+    verdict((said, stored) != (6, 6), f"production was never raised; it has format {said}, and its bucket {stored}")

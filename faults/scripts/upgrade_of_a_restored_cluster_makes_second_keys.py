@@ -1,7 +1,7 @@
 """Promised (docs/admin-api.md): a request that is repeated with its Idempotency-Key, "on any node, returns the same key
-and makes no other". A cluster of 0.3.0 (FORMAT_5 names that binary) was once restored. Afterwards it makes a team and a
+and makes no other". A cluster of 0.4.0 (LAST_RELEASE names that binary) was once restored. Afterwards it makes a team and a
 key, and rotates one. Its nodes are upgraded in turn, and the requests are repeated. Another key is then made,
-and that request is repeated on a node that has gone back to 0.3.0. All are repeated once more in format 6.
+and that request is repeated on a node that has gone back to 0.4.0. All are repeated once more in format 7.
 
 What goes wrong: the team gets a 409, the rotation a 404, and the other request makes a second key.
 
@@ -16,7 +16,7 @@ from rigs.access import ADMIN, CONTROL, Teams
 from rigs.base import E, untested, verdict, wait
 
 c = Teams()
-c.bin = E("FORMAT_5") or untested("FORMAT_5 names no binary of 0.3.0")
+c.bin = E("LAST_RELEASE") or untested("LAST_RELEASE names no binary of 0.4.0")
 with c:
     c.make("acme")
     old = c.key("acme", "read")["id"]
@@ -54,12 +54,12 @@ with c:
     calls += (("/acme/keys", {"scope": "read"}),)
     second = [ask(*call) for call in calls]
     first.append(second[-1])
-    replace([0], E("FORMAT_5"))
+    replace([0], E("LAST_RELEASE"))
     back = [ask(*call, 0) for call in calls]
     replace([0], sys.argv[1])
-    c.op("POST", "/upgrade", {"format": 6})
+    c.op("POST", "/upgrade", {"format": 7})
     raised = [ask(*call) for call in calls]
 verdict(
     not first == second == back == raised,
-    f"the requests got {first}, after the upgrade {second}, on 0.3.0 again {back}, and in format 6 {raised}",
+    f"the requests got {first}, after the upgrade {second}, on 0.4.0 again {back}, and in format 7 {raised}",
 )

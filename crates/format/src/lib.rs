@@ -20,7 +20,7 @@ use self::stored::in_format;
 /// The format that this release brings.
 const RELEASED: u8 = 7;
 /// The earliest that this build can write. It reads earlier ones, but their nodes must stop before it starts.
-pub const OLDEST: u8 = 5;
+pub const OLDEST: u8 = 6;
 
 /// A process is a node of one cluster, or a command for one.
 static CURRENT: AtomicU8 = AtomicU8::new(OLDEST);

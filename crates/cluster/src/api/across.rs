@@ -38,9 +38,6 @@ pub struct Covered {
     pub(crate) is_narrowed: bool,
     /// Whether the key is for all teams, later ones too.
     pub(crate) is_for_all: bool,
-    /// Before format 6, the sequence numbers of the request log's teams. Nodes of release 0.3.0 read those for such a key, and
-    /// would take one that a snapshot lacks for new.
-    pub(crate) left_out: Vec<(u32, u64)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

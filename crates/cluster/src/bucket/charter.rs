@@ -1,7 +1,7 @@
 //! A cluster's identity, and the names of its records.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::OptionFuture, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Store, StoreError};
 
@@ -79,19 +79,15 @@ impl Charter {
     }
 
     /// Says that a checkpoint has been seen whole. That comes before anything relies on it, so a later one without such a record
-    /// is no loss. Release 0.3.0 writes none, so there are none while it may lead.
+    /// is no loss. A bucket of format 5 has none.
     pub async fn rely_on(&self, store: &Store, group: u32, number: u64) -> Result<(), StoreError> {
-        if tidewrack_format::current() < 6 {
-            return Ok(());
-        }
         store.put_named(&self.reliance_name(group, number), Bytes::new()).await
     }
 
     pub async fn delete_checkpoint(&self, store: &Store, group: u32, number: u64) -> Result<(), StoreError> {
         let (name, record) = (self.checkpoint_name(group, number), self.reliance_name(group, number));
         // Only the highest record counts, so one that stays does no harm.
-        let record = OptionFuture::from((tidewrack_format::current() >= 6).then(|| store.delete_named(&record)));
-        futures::join!(store.delete_named(&name), record).0
+        futures::join!(store.delete_named(&name), store.delete_named(&record)).0
     }
 
     /// The numbers of a group's checkpoints, lowest first.

@@ -1,10 +1,10 @@
 //! Tying a node that starts, and its data folder, to the cluster that has the bucket.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tidewrack_engine::{Store, StoreError};
-use tidewrack_mesh::Disk;
+use tidewrack_mesh::{Addr, Disk};
 use tokio::time::{Instant, error::Elapsed, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -13,7 +13,7 @@ use super::{
     deed::{Deed, Stage, Title},
     encode, endpoints,
     loss::Loss,
-    voters::Voters,
+    voters::{Voters, founders_and_voters},
 };
 use crate::{
     Config,
@@ -60,6 +60,16 @@ impl Charter {
         let charter = Self::join(config, store).await?;
         refuse_if_unsuitable(timeout(STORE_PATIENCE, store.check_conditions()).await)?;
         Ok(charter)
+    }
+
+    /// The founders and voters of the data folder's cluster, if its format is one that this build no longer writes, and the bucket answers.
+    pub async fn voters_if_earlier(store: &Store, disk: &Arc<dyn Disk>) -> BTreeSet<Addr> {
+        let read = async {
+            let bytes = disk.read(CHARTER, 0..u64::MAX).await.ok()?;
+            let own = Self::from_file(&bytes).ok()?.filter(|_| bytes[0] < tidewrack_format::OLDEST)?;
+            timeout(STORE_PATIENCE, founders_and_voters(store, &own)).await.ok()?.ok()
+        };
+        read.await.unwrap_or_default()
     }
 
     /// The charter for a node whose data folder has none.

@@ -3,7 +3,7 @@
 //! A group's records of voters are numbered, written only where there is none, and never deleted. The highest counts,
 //! so a write that lands late changes nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use tidewrack_mesh::{
     raft::{Seating, Testimony, Witness},
 };
 
-use super::{Bucket, Record, encode, get, sound};
+use super::{Bucket, Charter, Record, encode, get, sound};
 use crate::base::fault::{Fault, Outcome};
 
 /// Where earlier releases noted the root group's voters.
@@ -98,4 +98,12 @@ impl Witness for Voters {
     fn note(&self, group: u32, seating: Seating) -> BoxFuture<'_, Result<(), String>> {
         self.append(group, seating).map_err(|fault| fault.to_string()).boxed()
     }
+}
+
+/// The nodes that founded a cluster, and the last voters of its root group.
+pub(super) async fn founders_and_voters(store: &Store, charter: &Charter) -> Result<BTreeSet<Addr>, StoreError> {
+    let bucket = Arc::new(Bucket::new(charter.clone(), store.clone()));
+    let noted = Voters { bucket, store: store.clone(), of_root: true }.last_noted(0).await?;
+    let founders = sound(get::<Vec<Addr>>(store, &charter.name("founders")).await)?;
+    Ok(founders.into_iter().chain(noted.map(|noted| noted.voters)).flatten().collect())
 }

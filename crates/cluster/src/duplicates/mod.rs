@@ -170,7 +170,7 @@ impl Checkers {
         drop(view);
         self.refresh(team);
         // A segment that has expired may be kept for a day, and is not missed if it is lost.
-        let skips = tidewrack_format::current() >= 6 && keys.first().is_some_and(|key| key.start < cutoff);
+        let skips = keys.first().is_some_and(|key| key.start < cutoff);
         self.check(&checker, (&keys, if skips { cutoff } else { 0 }), part, work).await
     }
 

@@ -106,11 +106,7 @@ impl Committed {
     /// that can't be later. It can if the team `takes_writes` meanwhile, or if a request that replaced it is given up only in part.
     pub fn cut_off(&self, batches: &Doubtful, doubtful: Sifted, takes_writes: bool) -> Sifted {
         let (retentions, mut candidates) = (Retentions::of(batches, &self.evidence), Vec::new());
-        let (claim, stood_at) = match takes_writes {
-            false => (Claim::Proven, None),
-            true if tidewrack_format::current() >= 6 => (Claim::Stood(self.evidence.sequence), None),
-            true => (Claim::Proven, Some(self.evidence.sequence)),
-        };
+        let claim = if takes_writes { Claim::Stood(self.evidence.sequence) } else { Claim::Proven };
         for (&place, (state, noted)) in batches.iter().filter(|((id, batch), _)| *batch >= self.whole[id]) {
             let Some(saved) = self.saved(place, *state) else { continue };
             let limit = |print: &Print| {
@@ -128,8 +124,6 @@ impl Committed {
                 expiry: retentions.expiry(*state, noted.note, false),
             });
         }
-        let mut sifted = doubtful.with(candidates);
-        sifted.stood_at = stood_at;
-        sifted
+        doubtful.with(candidates)
     }
 }

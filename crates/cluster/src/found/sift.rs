@@ -93,8 +93,6 @@ pub struct Sifted {
     pub by_clocks: usize,
     /// A longer retention than the ledger's, which a receipt shows to have been set.
     pub longer: Option<Terms>,
-    /// If set, a proven claim holds only up to this sequence number, which format 5 can't say.
-    pub stood_at: Option<u64>,
 }
 
 impl Sifted {

@@ -37,7 +37,7 @@ impl Ledger {
     pub(super) fn allowances(&self) -> impl Fn(u64) -> u64 + use<> {
         let (mut held, deleted) = (Vec::from_iter(self.views().map(|(_, held)| held)), self.deleted());
         held.sort_unstable();
-        // Only format 5 has a ceiling for each group. A leader that sets terms bounds all groups of each voter together.
+        // A group has a ceiling only until its first terms. A leader that sets terms bounds all groups of each voter together.
         let has_ceiling = self.room_for_extents().is_some() && self.terms.is_none();
         move |budget| {
             let budget = budget - (deleted / DELETED_PER_IDENTITY).min(budget / 2);
@@ -116,20 +116,5 @@ mod tests {
         let outcomes = [(1, 60), (2, 41), (3, 40)].map(|(request, spans)| ledger.apply(stage(request, spans)).err());
         assert_eq!(outcomes, [None, Some(Refusal::Backlog), None]);
         Ok(())
-    }
-
-    /// Without [`Terms`], which format 5 lacks.
-    #[test]
-    #[should_panic(expected = "bug 372")]
-    fn in_format_5_teams_stay_within_their_allowances() {
-        let mut ledger = Ledger { allowance: 100, ..Ledger::new(0, 1) };
-        for team in 1..=10 {
-            ledger.apply(Command::CreateTeam { name: team.to_string(), nonce: team.into() }).unwrap();
-            for (request, spans) in [(1, 99), (2, 100)] {
-                let stage = TeamCommand::Stage { request, spans, parts: Vec::new(), lets_floor_rise: true };
-                ledger.apply(Command::Team(team, stage)).ok();
-            }
-        }
-        assert!(ledger.load().held <= 10 * 100, "bug 372: they hold {}", ledger.load().held);
     }
 }

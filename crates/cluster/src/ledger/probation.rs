@@ -131,7 +131,7 @@ impl Settings {
 impl TeamCommand {
     /// For a command that expires spans as of `time`, of which no more than `sure` is beyond doubt.
     pub fn on_probation(self, time: u64, sure: u64) -> Self {
-        if tidewrack_format::current() < 6 { self } else { Self::OnProbation { time, sure, command: Box::new(self) } }
+        Self::OnProbation { time, sure, command: Box::new(self) }
     }
 }
 

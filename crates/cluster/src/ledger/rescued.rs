@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Part, View, epoch};
+use super::{View, epoch};
 
 /// Past so many runs the oldest is forgotten, and its copies are kept as the team's own.
 const MOST_RUNS: usize = 1 << 14;
@@ -48,20 +48,5 @@ impl View {
     pub(super) fn owns(&self, saved: u64) -> bool {
         let passed = self.settings.rescued.edges().partition_point(|&edge| edge < saved);
         saved > epoch::start(self.epoch()) && passed.is_multiple_of(2)
-    }
-}
-
-impl Part {
-    /// Before format 6 a commit names no [`Sender`]. So that a client's exact resend is saved anew all the same, its part says that
-    /// the sealed copy from before this epoch has other content. It does not if that would fail the revision that was `seen`.
-    pub fn disown_restored(self: &mut Arc<Self>, seen: Option<u64>) {
-        let start = epoch::start(self.checked_in);
-        if self.sealed.is_empty() || seen.is_some_and(|seen| seen < start) {
-            return;
-        }
-        let Self { spans, sealed, .. } = Arc::make_mut(self);
-        for (_, copy) in sealed.iter_mut().filter(|(at, it)| it.saved <= start && it.version == spans[*at as usize].1) {
-            copy.version.digest[0] ^= 1;
-        }
     }
 }

@@ -53,10 +53,9 @@ impl Ledger {
         }
     }
 
-    /// For a checkpoint, from format 6 on. Its views have the deletions that matter, since those wait for the seals.
+    /// For a checkpoint. Its views have the deletions that matter, since those wait for the seals.
     pub(super) fn seals_to_store(&self) -> Vec<Unsecured> {
-        let seals = self.unsecured.iter().filter(|_| tidewrack_format::current() >= 6);
-        seals.map(|seal| Unsecured { purging: Arc::default(), ..Unsecured::clone(seal) }).collect()
+        self.unsecured.iter().map(|seal| Unsecured { purging: Arc::default(), ..Unsecured::clone(seal) }).collect()
     }
 
     /// Takes on those of a checkpoint's seals whose extents are still held, until their segments have been seen again.

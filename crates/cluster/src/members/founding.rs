@@ -66,6 +66,7 @@ pub async fn find_cluster(
     disk: &Arc<dyn Disk>,
     random: &Random,
 ) -> Result<Charter, StartError> {
+    check_earlier_nodes(network, store, disk).await?;
     loop {
         let (has_peers, began) = (check_seeds(config, network, None).await?, Instant::now());
         match futures::try_join!(Charter::establish(config, store, disk, random), Charter::check_endpoints(store)) {
@@ -79,6 +80,24 @@ pub async fn find_cluster(
             Err(error) => return Err(error),
         }
     }
+}
+
+/// A start would convert the data folder and the bucket of a format that this build no longer writes, with no way back. So it is refused
+/// while a voter still serves in that format. The seeds alone don't tell, since this node may be the only one.
+async fn check_earlier_nodes(
+    network: &Arc<dyn Network>,
+    store: &Store,
+    disk: &Arc<dyn Disk>,
+) -> Result<(), StartError> {
+    for node in Charter::voters_if_earlier(store, disk).await.iter().filter(|node| *node != network.local()) {
+        let hello = timeout(HELLO_PATIENCE, network.call_anyone(node, HELLO, Lane::Control, Bytes::new()));
+        if let Ok(Err(NetError::Refused(cause))) = hello.await
+            && is_other_release(&cause)
+        {
+            return Err(StartError::Mismatch(cause));
+        }
+    }
+    Ok(())
 }
 
 /// Refuses seeds that run with [another setting](other_setting) or, given the charter, as another cluster. Silent ones pass.
@@ -153,8 +172,7 @@ impl Members {
         for (group, checkpoint) in (0..).zip(states) {
             self.ledger.groups.found(group, &founders, Ledger::restored(group, groups, epoch, checkpoint));
         }
-        let branch = u64::from(tidewrack_format::current() >= 6);
-        self.ledger.root.found(0, &founders, Roster { branch, ..Roster::founding(&founders, groups) });
+        self.ledger.root.found(0, &founders, Roster { branch: 1, ..Roster::founding(&founders, groups) });
         Ok(())
     }
 }

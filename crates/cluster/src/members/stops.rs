@@ -68,10 +68,7 @@ impl Members {
             seen.check(&roster.version)?;
             let copies = self.copies(&placement).await?;
             let mut failed = self.failed(roster, &copies).await;
-            // A node of 0.3.0 names no owner, and its yes may have been for an earlier try of this request.
-            let is_ours = |held: Option<u64>| {
-                owner.is_some() && (held == owner || (held.is_none() && tidewrack_format::current() < 6))
-            };
+            let is_ours = |held: Option<u64>| owner.is_some() && held == owner;
             // The first restart would end the reservation for both. A dead node that is not missed may never restart.
             let is_taken =
                 |node: &&Addr| roster.may_stop(node) && failed.contains_key(node) && !is_ours(roster.stop_owner(node));

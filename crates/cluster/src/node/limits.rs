@@ -157,7 +157,7 @@ impl Advance {
         let cost = millis(cpu.saturating_sub(paid));
         if is_slowed || cost > (rate.per_second as f64 / 10.0).clamp(INSTALMENT.0, INSTALMENT.1) {
             self.stream_from(cpu);
-            if self.parts.spend(rate, Spending::More { read: self.read, cost }.in_this_format()).await.is_err() {
+            if self.parts.spend(rate, Spending::More { read: self.read, cost }).await.is_err() {
                 *self.stream.lock() = Some((cpu, true));
                 sleep(TRICKLE).await;
             }
@@ -171,7 +171,7 @@ impl Advance {
             (None, Some((paid, _))) if cpu > paid => Spending::Rest(millis(cpu - paid)),
             _ => return Ok(()),
         };
-        self.parts.spend(self.rate, spending.in_this_format()).await.map(drop)
+        self.parts.spend(self.rate, spending).await.map(drop)
     }
 }
 

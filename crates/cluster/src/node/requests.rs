@@ -198,9 +198,6 @@ impl Node {
         Writing::received(work);
         let (view, time) = (self.0.views.view_for(caller), self.0.views.expiry.clocks.time());
         let dates = async {
-            if tidewrack_format::current() < 6 {
-                return Ok(Default::default());
-            }
             match self.0.ledger.query(self.0.ledger.group_of(caller.team), Query::Date).await? {
                 Answer::Date(dates) => Ok(dates),
                 _ => Err(Fault::garbled()),

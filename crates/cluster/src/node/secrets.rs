@@ -13,9 +13,6 @@ use crate::{
     views::{ACROSS, hash},
 };
 
-/// Releases from before this format derive a key from the secret alone. Until it is reached, any node may go back to one.
-const OWN_KEYS: u8 = 6;
-
 impl Parts {
     /// A key of a team, or else across teams.
     pub(super) async fn new_api_key(
@@ -33,9 +30,6 @@ impl Parts {
         };
         let (group, former) = (team.map_or(GROUP, |team| self.ledger.group_of(team)), derive(""));
         let roster = self.ledger.root.query(0, ()).await?;
-        if roster.format.max(tidewrack_format::current()) < OWN_KEYS {
-            return Ok(former);
-        }
         // On another branch it may be the key of the cluster that this one is a copy of.
         if roster.branch == 0 && self.has_had_key(group, team, hash(&former)).await? {
             return Ok(former);

@@ -62,13 +62,13 @@ fn all_know(roster: &Roster, format: u8) -> Result<()> {
 /// Notes a later format in the data folder, which keeps earlier releases out while the bucket is down, and in the ledger.
 pub(super) async fn follow(parts: Arc<Parts>) {
     let mut kept = OLDEST;
-    while latest() > OLDEST {
+    loop {
         let format = current();
         if kept < format && parts.bucket.charter.keep(&parts.disk).await.is_ok() {
             tracing::info!(format, "the cluster's format");
             kept = format;
         }
-        if format > OLDEST && parts.ledger.root.leading(0).is_some_and(|roster| roster.format < format) {
+        if parts.ledger.root.leading(0).is_some_and(|roster| roster.format < format) {
             parts.ledger.root.propose(0, RootCommand::Raise(format)).await.ok();
         }
         sleep(ROUND).await;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Share;
-use tidewrack_mesh::{Addr, JournalError, Lane};
+use tidewrack_mesh::{Addr, Lane};
 
 use super::Replica;
 use crate::base::{
@@ -80,8 +80,6 @@ impl Replica {
                     let mut payload = cx.counted(payload);
                     return Ok(lengths.into_iter().map(|len| payload.split_to(len)).collect());
                 }
-                // That is how release 0.3.0 says that it has none.
-                Err(Fault::Elsewhere(cause)) if cause == JournalError::Corrupt.to_string() => {}
                 _ => outcome = Err(Fault::elsewhere("no holder that answers has the whole extent")),
             }
         }

@@ -127,7 +127,7 @@ impl<'a> Budgeting<'a> {
         let mut groups = Vec::from_iter(self.voters().into_iter().filter(matters).flat_map(|(_, groups)| groups));
         groups.sort_unstable();
         groups.dedup();
-        groups.retain(|&group| tidewrack_format::current() >= 6 && ledger.groups.voters(group).is_none());
+        groups.retain(|&group| ledger.groups.voters(group).is_none());
         self.elsewhere.retain(|group, _| groups.contains(group));
         let asking = Vec::from_iter(groups.iter().map(|&group| timeout(patience, ledger.query(group, Query::Load))));
         for (answer, group) in join_all(asking).await.into_iter().zip(groups) {

@@ -164,7 +164,7 @@ impl Upkeep {
     #[crate::boxed]
     async fn report(&self, group: u32, durable: u64) {
         let Some(ledger) = self.ledger.groups.leading(group) else { return };
-        let seals = if tidewrack_format::current() < 6 { Vec::new() } else { ledger.seals_through(durable) };
+        let seals = ledger.seals_through(durable);
         let (secured, unseen_before) = (ledger.secured, ledger.unseen_seals());
         drop(ledger);
         let store = self.cx.engine.store();

@@ -57,7 +57,6 @@ pub async fn watch(upkeep: Arc<Upkeep>, group: u32) {
 /// Tells a group the date, and the bucket's, whenever its own count of the time has strayed from them.
 pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
     let tell = || async {
-        (tidewrack_format::current() >= 6).then_some(())?;
         let time = upkeep.members.steady_now().await?.earliest;
         let (calendar, clock) = upkeep.ledger.groups.leading(group).map(|ledger| (ledger.calendar, ledger.clock))?;
         if calendar.is_in_doubt() || !calendar.expects(time, clock) {
@@ -66,7 +65,6 @@ pub async fn keep_date(upkeep: Arc<Upkeep>, group: u32) {
         Some(())
     };
     let confirm = || async {
-        (tidewrack_format::current() >= 6).then_some(())?;
         let time = upkeep.views.expiry.clocks.last_of_bucket()?;
         let known = upkeep.ledger.groups.leading(group).map(|ledger| ledger.calendar.confirmed_at(ledger.clock))?;
         if time > known.saturating_add(SKEW / 4) {

@@ -97,7 +97,7 @@ async fn tick(upkeep: Arc<Upkeep>, group: u32) {
         let elapsed = ledger.tickable(began.elapsed().min(2 * TICK).as_millis() as u64);
         drop(ledger);
         let terms = Terms { is_full: bounds.is_full };
-        if tidewrack_format::current() >= 6 && before != Some(terms) {
+        if before != Some(terms) {
             upkeep.ledger.groups.propose(group, Command::Terms(terms)).await.ok();
         }
         let tick = Tick { from, elapsed, now, budget, writer_rate: upkeep.writing.writer_rate(), trims: true };

@@ -75,26 +75,17 @@ impl Views {
             (None, Some(teams)) => teams.iter().map(|&team| self.ledger.group_of(team)).collect(),
             (None, None) => (0..self.ledger.group_count).collect(),
         };
-        let (mut teams, mut left_out) = (self.ledger.names(groups).await?, Vec::new());
+        let mut teams = self.ledger.names(groups).await?;
         if let Some(listed) = &key.teams {
             teams.retain(|team| listed.binary_search(&team.number).is_ok());
         } else {
             let controls = self.fetch_controls().await?;
-            let logs = Vec::from_iter(teams.extract_if(.., |team| controls.has_logged_in(team.number)));
-            for NamedTeam { number: team, .. } in logs {
-                if tidewrack_format::current() < 6
-                    && wanted.is_none()
-                    && let Ok(Answer::Advice(advice)) =
-                        self.ledger.query(self.ledger.group_of(team), Query::Advice { team }).await
-                {
-                    left_out.push((team, advice.sequence));
-                }
-            }
+            teams.retain(|team| !controls.has_logged_in(team.number));
         }
         if let Some(names) = wanted {
             teams = NamedTeam::select(&teams, names).map_err(not_covered)?;
         }
-        Ok(Covered { caller: *caller, teams, is_narrowed: wanted.is_some(), is_for_all: key.teams.is_none(), left_out })
+        Ok(Covered { caller: *caller, teams, is_narrowed: wanted.is_some(), is_for_all: key.teams.is_none() })
     }
 
     /// The caller as a reader of one team, if its key covers that. A team's own key covers only that team.

@@ -132,7 +132,7 @@ impl Expiry {
 
     /// Lets a cutoff follow a jump of the clocks up to `limit`, as far as the bucket's confirms it. Only probation makes that safe.
     pub async fn follow_jump(&self, view: &View, limit: u64) -> Outcome<()> {
-        if tidewrack_format::current() < 6 || view.settings.retention.is_none() {
+        if view.settings.retention.is_none() {
             return Ok(());
         }
         let now = self.members.now().await.ok_or_else(too_few_clocks)?;

@@ -25,7 +25,7 @@ use crate::{
         found::{Claim, Entry, FoundObject, Stage},
     },
     members::Uploaded,
-    tails::{Holds, HoldsSound, stream},
+    tails::{HoldsSound, stream},
 };
 
 /// Holders that take longer cost only a copy in vain.
@@ -89,8 +89,8 @@ impl Worker {
         let (objects, unread) = found::keep(&self.cx, (view.team, job), losers, |_| &me, turns).boxed().await?;
         let cleared = |found: &Arc<FoundObject>| {
             let (entries, stage) = (vec![Entry::Cleared; found.entries.len()], Stage::Replayed(view.sequence));
-            // A retention may be lifted before the loss, so every cutoff from now on judges them. Format 5 can say only the epoch.
-            let (loss, judged_at) = (view.epoch(), if tidewrack_format::current() >= 6 { view.sequence } else { 0 });
+            // A retention may be lifted before the loss, so every cutoff from now on judges them.
+            let (loss, judged_at) = (view.epoch(), view.sequence);
             Arc::new(FoundObject { entries, stage, loss, judged_at, purged_through, ..FoundObject::clone(found) })
         };
         let found = Vec::from_iter(objects.iter().filter(|found| found.claim == Claim::Unproven).map(cleared));
@@ -105,9 +105,6 @@ impl Worker {
     /// The keys of an extent's losers whose standing copy is in another extent, with an end that `beats` theirs. It leaves out
     /// deleted traces, and resends of what stood in this extent. `None` if the ledger can't tell.
     async fn beaten(&self, view: &View, id: u64, beats: fn(&u64, &u64) -> bool) -> Outcome<Option<Vec<SpanKey>>> {
-        if tidewrack_format::current() < 6 {
-            return Ok(None);
-        }
         let (extent, mut beaten) = (&view.fresh.extents[&id], BTreeSet::new());
         let marked = view.fresh.marks_within(extent.bounds()).filter(|mark| mark.saved == mark.replaced);
         let marked = BTreeSet::from_iter(marked.map(|mark| mark.saved));
@@ -206,10 +203,10 @@ impl Worker {
         let mut asked = FuturesUnordered::new();
         for holder in &extent.replicas {
             asked.push(async move {
-                match tidewrack_format::current() >= 6 {
-                    _ if *holder == self.cx.me => Ok(self.replica.sound_len(stream)),
-                    true => self.cx.call(holder, &HoldsSound(stream)).await,
-                    false => self.cx.call(holder, &Holds(stream)).await,
+                if *holder == self.cx.me {
+                    Ok(self.replica.sound_len(stream))
+                } else {
+                    self.cx.call(holder, &HoldsSound(stream)).await
                 }
             });
         }

@@ -88,10 +88,7 @@ impl Writing {
     }
 
     async fn replay_part(&self, team: TeamId, object: u128, (entries, part, unchecked): Prepared) -> Outcome<()> {
-        let command = match tidewrack_format::current() >= 6 {
-            true => FoundCommand::ReplayAndExpire { entries, part, unchecked },
-            false => FoundCommand::Replay { entries, part, unchecked },
-        };
+        let command = FoundCommand::ReplayAndExpire { entries, part, unchecked };
         self.ledger.propose(team, TeamCommand::Found { object, command }).await.map(drop)
     }
 
@@ -160,7 +157,7 @@ impl Writing {
         for spans in rounds(spans) {
             let (entries, part, _) = self.part_of(view, (found, Claim::Unproven), spans).boxed().await?;
             let is_awaited = entries.iter().any(|&at| found.awaits(found.entries[at as usize]));
-            let command = match is_awaited && tidewrack_format::current() >= 6 {
+            let command = match is_awaited {
                 true => FoundCommand::ImportAndExpire { entries, part, revision },
                 false => FoundCommand::Import { entries, part, revision },
             };

@@ -164,11 +164,8 @@ impl Writing {
     }
 
     /// Commits a request without spans. Soon after a change of the retention that gets a receipt, from which `accept-loss` can
-    /// learn of the change. Release 0.3.0 expects no such request.
+    /// learn of the change.
     pub async fn log_retention(self: &Arc<Self>, team: TeamId) -> Result<()> {
-        if tidewrack_format::current() < 6 {
-            return Ok(());
-        }
         let (work, nothing) = (self.cx.engine.work(team, Class::Ingest), Content::Spans(Arc::default()));
         self.save_in_time(&Caller::operator(team), &work, async { (nothing, 0, Vec::new()) }).await.map(drop)
     }
@@ -248,7 +245,7 @@ impl Writing {
                 work: work.clone(),
                 gate: gate.clone(),
                 request,
-                print: print_of(content).filter(|_| caller.seen.is_some() && tidewrack_format::current() >= 6),
+                print: print_of(content).filter(|_| caller.seen.is_some()),
                 staged: false,
                 floor: 0,
                 is_in_line: false,

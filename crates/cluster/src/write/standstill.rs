@@ -213,8 +213,7 @@ impl Writing {
     async fn compare_for_requests(self: Arc<Self>) -> Outcome<bool> {
         let witnesses = self.witnesses();
         let readings = self.standstills.compare(&witnesses.nodes, witnesses.needed).await;
-        // Nodes of release 0.3.0 don't answer.
-        Ok(readings.len() >= witnesses.needed || tidewrack_format::current() < 6)
+        Ok(readings.len() >= witnesses.needed)
     }
 }
 

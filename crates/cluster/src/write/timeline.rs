@@ -174,14 +174,7 @@ impl Writing {
                 }
             }
         }
-        let is_of_0_3 = |voter| roster.members.get(voter).is_some_and(|member| member.profile.format < 6);
-        match weigh(&Vec::from_iter(findings.into_values()), majority, seen) {
-            // Voters of that release can't tell.
-            Judgment::Unknown if tidewrack_format::current() < 6 && voters.iter().any(is_of_0_3) => {
-                Judgment::Clear { through: latest, is_narrow: false }
-            }
-            judgment => judgment,
-        }
+        weigh(&Vec::from_iter(findings.into_values()), majority, seen)
     }
 }
 

@@ -9,7 +9,7 @@
 //!
 //! A proof is a BLAKE3 hash, keyed by the secret, of its sender's role, the greeting, the dialer's nonce and what follows the proof.
 //!
-//! Release 0.3.0 neither sends nor expects a name. So there is one only if both nonces start with [`NAMES`], which the proofs cover.
+//! Both nonces start with [`NAMES`], without which release 0.4.0 neither sends nor expects a name.
 
 use std::io;
 
@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 
 use super::frame::{ReadHalf, WriteHalf};
 use super::tls::{self, Tls};
-use super::{Addr, Lane, earlier};
+use super::{Addr, Lane};
 
 const MAGIC: &[u8; 7] = b"tidewrk";
 const NONCE: usize = 32;
@@ -60,12 +60,12 @@ fn nonce() -> io::Result<[u8; NONCE]> {
     Ok(nonce)
 }
 
-pub(super) async fn send(output: &mut WriteHalf, parts: &[&[u8]]) -> io::Result<()> {
+async fn send(output: &mut WriteHalf, parts: &[&[u8]]) -> io::Result<()> {
     output.write_all(&parts.concat()).await?;
     output.flush().await
 }
 
-pub(super) async fn receive<const N: usize>(input: &mut (impl AsyncReadExt + Unpin)) -> io::Result<[u8; N]> {
+async fn receive<const N: usize>(input: &mut (impl AsyncReadExt + Unpin)) -> io::Result<[u8; N]> {
     let mut bytes = [0; N];
     input.read_exact(&mut bytes).await?;
     Ok(bytes)
@@ -88,9 +88,12 @@ impl Credentials {
         let greeting: [u8; GREETING] = receive(&mut stream).await?;
         match greeting.strip_prefix(MAGIC) {
             Some([format, ..]) if !(OLDEST..=latest()).contains(format) => {
-                let advice = match *format < OLDEST {
-                    true => "stop every node before starting one of this release",
-                    false => "its cluster has been upgraded, so run a later release",
+                let advice = match *format {
+                    ..5 => "stop every node before starting one of this release",
+                    5 => {
+                        "move its cluster to release 0.4.0 and run `tidewrack upgrade --yes` first, or else stop every node"
+                    }
+                    _ => "its cluster has been upgraded, so run a later release",
                 };
                 return Err(mismatch(format!("it speaks protocol {format}, not {}; {advice}", latest())));
             }
@@ -106,20 +109,16 @@ impl Credentials {
         let nonce = nonce()?;
         send(&mut output, &[&[lane as u8], &nonce, self.proof(b"dial", &greeting, &nonce, &[]).as_bytes()]).await?;
         let [accepted, proof @ ..] = receive::<33>(&mut input).await?;
-        let mut rest = Vec::new();
-        if accepted == 1 && greeting[GREETING - NONCE..].starts_with(NAMES) {
-            let len = receive(&mut input).await?;
-            rest = [&len[..], &vec![0; u16::from_le_bytes(len).into()]].concat();
-            input.read_exact(&mut rest[len.len()..]).await?;
-        }
-        if accepted != 1 || self.proof(b"take", &greeting, &nonce, &rest) != proof {
+        if accepted != 1 {
             return Err(other_secret());
         }
-        let name = match &rest[..] {
-            [_, _, name @ ..] => String::from_utf8_lossy(name).as_ref().into(),
-            _ => earlier::ask_name(&mut input, &mut output).await?,
-        };
-        Ok((name, input, output))
+        let len = receive(&mut input).await?;
+        let mut rest = [&len[..], &vec![0; u16::from_le_bytes(len).into()]].concat();
+        input.read_exact(&mut rest[len.len()..]).await?;
+        if self.proof(b"take", &greeting, &nonce, &rest) != proof {
+            return Err(other_secret());
+        }
+        Ok((String::from_utf8_lossy(&rest[len.len()..]).as_ref().into(), input, output))
     }
 
     /// With `only`, it hangs up on any other lane before the dialer can take it for reachable.
@@ -142,7 +141,7 @@ impl Credentials {
             Some(&lane) if only.is_some_and(|only| only != lane) => Err(io::ErrorKind::ConnectionRefused.into()),
             Some(&lane) if self.proof(b"dial", &greeting, nonce, &[]) == *proof => {
                 let len = u16::try_from(me.as_str().len()).map_err(io::Error::other)?.to_le_bytes();
-                let rest = if nonce.starts_with(NAMES) { [&len, me.as_str().as_bytes()].concat() } else { Vec::new() };
+                let rest = [&len, me.as_str().as_bytes()].concat();
                 send(&mut output, &[&[1], self.proof(b"take", &greeting, nonce, &rest).as_bytes(), &rest]).await?;
                 Ok((lane, input, output))
             }

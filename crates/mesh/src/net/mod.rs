@@ -1,6 +1,5 @@
 //! Calls between nodes: bytes go to a numbered service, and bytes come back.
 
-mod earlier;
 mod frame;
 mod handshake;
 mod link;

@@ -208,11 +208,11 @@ fn count_after_moving_records_of_format_2(sent_first: bool) -> u64 {
 fn the_folder_of_a_later_release_is_refused_and_left_alone() {
     let mut charter = fs::read(committed_sample(1).join("node-0/charter")).unwrap();
     charter.truncate(charter.len() - 8);
-    charter[0] = 7;
+    charter[0] = 9;
     charter.extend(xxhash_rust::xxh3::xxh3_64(&charter).to_le_bytes());
     let founding =
         fs::read_to_string(committed_sample(1).join("founding.json")).unwrap().replace('{', r#"{"later": 1,"#);
-    for (file, content, cause) in [("node-0/charter", charter, "format 7"), ("founding.json", founding.into(), "later")]
+    for (file, content, cause) in [("node-0/charter", charter, "format 9"), ("founding.json", founding.into(), "later")]
     {
         let (dir, ports) = (copy_of(&committed_sample(1)), Ports::claim_within(BASE_PORT..BASE_PORT + 1));
         fs::write(dir.path().join(file), &content).unwrap();
@@ -241,7 +241,7 @@ fn a_node_does_not_start_beside_a_seed_of_the_first_release() {
         let node = Command::new("timeout").arg("90").args(&argv).envs(&env).output().unwrap();
         let said = String::from_utf8(node.stderr).unwrap();
         assert_eq!(node.status.code(), Some(1), "{said}");
-        said.contains("protocol 1, not 6; stop every node").then_some(())
+        said.contains("protocol 1, not 7; stop every node").then_some(())
     });
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tidewrack_engine::{Store, StoreError};
+use tidewrack_engine::Store;
 use tidewrack_mesh::{Addr, Network};
 use tokio::time::timeout;
 
@@ -14,17 +14,10 @@ use crate::{
         fault::Outcome,
         peer::{call_from_outside, is_other_release},
     },
-    bucket::{Charter, deed::Stage, get, sound, voters::Voters},
+    bucket::{Charter, deed::Stage, voters::founders_and_voters},
 };
 
 const PATIENCE: Duration = Duration::from_secs(2);
-
-async fn founders_and_voters(store: &Store, charter: &Charter) -> Result<BTreeSet<Addr>, StoreError> {
-    let bucket = Arc::new(Bucket::new(charter.clone(), store.clone()));
-    let noted = Voters { bucket, store: store.clone(), of_root: true }.last_noted(0).await?;
-    let founders = sound(get::<Vec<Addr>>(store, &charter.name("founders")).await)?;
-    Ok(founders.into_iter().chain(noted.map(|noted| noted.voters)).flatten().collect())
-}
 
 /// For a restore whose roll call has stood for its time. It fails if a node runs that may not have heard that.
 pub async fn refuse_if_cut_off(
@@ -61,7 +54,7 @@ pub async fn refuse_if_cut_off(
 
 impl Bucket {
     /// For the upgrade of a restored cluster, which has these `members`. It fails if a node of the old one may not know of the restore,
-    /// since release 0.3.0 takes a bucket of a later format for an outage, and serves on.
+    /// since an earlier release may take a bucket of a later format for an outage, and serve on.
     pub async fn refuse_to_hide_a_restore(&self, network: &dyn Network, members: BTreeSet<Addr>) -> Outcome<()> {
         // The last look may be from before the cluster formed.
         self.confirm().await?;

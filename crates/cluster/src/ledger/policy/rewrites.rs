@@ -45,12 +45,11 @@ pub(super) fn rewrites(view: &View, free: &[&Sealed]) -> Vec<u128> {
 }
 
 /// The segments of earlier formats whose turn it is, newest first. Those of format 2 are searched exactly, but counted far more
-/// slowly. One with notes of format 5 may hide spans, which a merge finds out, and only format 6 can record.
+/// slowly. One with notes of format 5 may hide spans, which a merge finds out.
 fn upgrades<'a>(view: &View, free: impl Iterator<Item = &'a Sealed>) -> Vec<u128> {
-    let is_raised = tidewrack_format::current() >= 6;
     let gains = |Sealed { segment, .. }: &&Sealed| {
         (segment.format == 2 && segment.spans >= UPGRADED_SPANS)
-            || (is_raised && segment.has_notes() && (segment.last_noted.is_none() || segment.hides_spans()))
+            || (segment.has_notes() && (segment.last_noted.is_none() || segment.hides_spans()))
     };
     let running =
         view.busy().iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| &**sealed).filter(gains).count();

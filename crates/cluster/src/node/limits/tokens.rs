@@ -40,18 +40,6 @@ pub enum Spending {
     Rest(f64),
 }
 
-impl Spending {
-    /// The same, as every node of the cluster can read it.
-    pub fn in_this_format(self) -> Self {
-        match self {
-            Self::More { cost, .. } | Self::Rest(cost) if tidewrack_format::current() < 6 => {
-                Self::End { advance: 0.0, cost, is_answer: false }
-            }
-            other => other,
-        }
-    }
-}
-
 pub struct TokenBucket {
     rate: f64,
     filled: Instant,

@@ -3,7 +3,7 @@
 use futures::{FutureExt, future::try_join_all};
 use tokio::sync::Semaphore;
 
-use super::{Parts, cut_off::CutOff, look::Plan};
+use super::{Parts, look::Plan};
 use crate::{
     base::fault::Outcome,
     found,
@@ -14,22 +14,16 @@ use crate::{
 const EXTENTS_AT_ONCE: usize = 2;
 
 impl Parts {
-    /// Adds the objects to the groups' holdings. Returns how many batches no holder can read, and the objects whose claims are held back.
-    pub(super) async fn copy_doubtful(
-        &self,
-        plan: &mut Plan,
-        epoch: Epoch,
-        nodes: usize,
-    ) -> Outcome<(u32, Vec<CutOff>)> {
+    /// Adds the objects to the groups' holdings. Returns how many batches no holder can read.
+    pub(super) async fn copy_doubtful(&self, plan: &mut Plan, epoch: Epoch, nodes: usize) -> Outcome<u32> {
         let (job, turns, mut copies) = (epoch::job_before(epoch), Semaphore::new(EXTENTS_AT_ONCE * nodes), Vec::new());
         for (&team, sifted) in plan.doubtful.iter().chain(&plan.losers) {
             let held = &plan.groups[self.ledger.group_of(team) as usize].holdings.extents;
             let holders_of = move |extent| &held[&(team, extent)].1[..];
             copies.push(found::keep(&self.cx, (team, job), sifted.clone(), holders_of, &turns).boxed());
         }
-        let (kept, mut unreadable, mut cut_off) = (try_join_all(copies).await?, 0, Vec::new());
-        for ((&team, sifted), (mut objects, lost)) in plan.doubtful.iter().chain(&plan.losers).zip(kept) {
-            cut_off.extend(sifted.stood_at.and_then(|at| CutOff::hold_back(team, at, &mut objects)));
+        let (kept, mut unreadable) = (try_join_all(copies).await?, 0);
+        for ((&team, _), (objects, lost)) in plan.doubtful.iter().chain(&plan.losers).zip(kept) {
             plan.groups[self.ledger.group_of(team) as usize].holdings.found.entry(team).or_default().extend(objects);
             unreadable += lost as u32;
         }
@@ -39,6 +33,6 @@ impl Parts {
                 holdings.copied.insert((team, extent), wanted.iter().map(|it| it.batch).collect());
             }
         }
-        Ok((unreadable, cut_off))
+        Ok(unreadable)
     }
 }

@@ -3,7 +3,6 @@
 //! What it tells the operator is in `report`.
 
 mod copy;
-mod cut_off;
 mod fences;
 mod look;
 mod report;
@@ -181,7 +180,7 @@ impl Parts {
         // Again, since this node may have been paused while another went on without it.
         seen.check(&(epoch - 1))?;
         self.fence(plan, epoch, &roll.answering, checkpoints).boxed().await?;
-        let (unreadable, cut_off) = self.copy_doubtful(plan, epoch, roll.answering.len()).await?;
+        let unreadable = self.copy_doubtful(plan, epoch, roll.answering.len()).await?;
         if roll.ask(plan.silent.clone()).await {
             return Err(Fault::unavailable("a node has come back meanwhile, so nothing was changed"));
         }
@@ -198,7 +197,6 @@ impl Parts {
             let voters = self.ledger.groups.force(&planned.remains, epoch, &leap, &empty).await?;
             // A group that kept its majority has not leapt yet, and its cursors may name batches that are given up.
             self.ledger.groups.propose(group, planned.leap_intact(epoch)).await??;
-            self.prove(&cut_off, group, epoch).await;
             Outcome::Ok(voters)
         };
         let forced = Vec::from_iter((0..).zip(&plan.groups).map(force));
@@ -210,7 +208,7 @@ impl Parts {
             voters: voters.clone(),
             seen_at,
             recalled: Vec::from_iter(plan.recalled.iter().cloned()),
-            branch: if tidewrack_format::current() >= 6 { mark.number | 1 } else { 0 },
+            branch: mark.number | 1,
         };
         let root = &self.ledger.root;
         root.force(&plan.root, epoch, &leap(None), &roll.roster).await?;

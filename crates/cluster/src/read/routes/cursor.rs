@@ -5,11 +5,13 @@
 //! A cursor pins nothing, because every copy of a span carries the sequence numbers that saved and replaced it.
 
 use serde::{Deserialize, Serialize};
-use tidewrack_format::OLDEST as FORMAT;
 use tidewrack_spans::SpanKey;
 
 use super::verdicts::Verdicts;
 use crate::{Error, Result, SearchRequest, read::keys::Gaps};
+
+/// The last format that changed a cursor's layout.
+const FORMAT: u8 = 5;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cursor {

@@ -110,10 +110,7 @@ impl Attempt {
         pressure.note(node, waited);
         let cost = outcome.as_ref().map_or_else(|_| Stats::default(), |written| written.stages.stats);
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
-        let mut written = outcome?;
-        if tidewrack_format::current() < 6 && self.caller.keeps.is_none() {
-            written.part.disown_restored(self.caller.seen);
-        }
+        let written = outcome?;
         self.has_rival.fetch_or(written.has_rival, Ordering::Relaxed);
         if began.elapsed() > SLOW {
             tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), stages = ?written.stages, "a part was slow");

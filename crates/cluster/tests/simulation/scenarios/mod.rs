@@ -10,7 +10,6 @@ mod damage;
 mod deadlines;
 mod deletions;
 mod floods;
-mod format_5;
 mod hedges;
 mod jobs;
 mod large;
@@ -42,7 +41,6 @@ use std::{rc::Rc, time::Duration};
 use tidewrack_cluster::{Config, Service};
 use tidewrack_mesh::sim::{Message, Sim, Verdict};
 
-use self::format_5::in_format_5;
 use crate::{
     spans::{Question, Version},
     world::{Machine, World, busy_config, seconds},

@@ -32,12 +32,11 @@ fn wrong(member: &str) -> Error {
 
 impl Reading {
     pub(super) fn snapshot_across(&self, covered: &Covered, parts: &BTreeMap<usize, Part>) -> String {
-        let searched = ByTeam::of(covered, parts, |part| Some(part.position.as_ref()?.snapshot)).into_map();
         let token = Token {
             cluster: checksum(&self.cx.cluster.to_be_bytes()),
             key: xxh3_64(&covered.caller.key),
             is_whole: !covered.is_narrowed,
-            sequences: ByTeam::new(searched.into_iter().chain(covered.left_out.iter().copied())),
+            sequences: ByTeam::of(covered, parts, |part| Some(part.position.as_ref()?.snapshot)),
         };
         write(&(token, covered.is_for_all), checksum)
     }

@@ -174,35 +174,33 @@ fn a_seal_keeps_no_resend_and_no_loser_whose_winner_is_beside_it_or_deleted() {
     });
 }
 
-/// Before format 6 a seal goes by the holders' word alone. The `doubt` is given where the winner's record ends on each.
-fn keeps_a_loser_in_format_5(doubt: impl AsyncFnOnce(&World, &[Rc<Machine>], Vec<(String, usize)>)) {
-    in_format_5(|| {
-        play_with_ledger_nodes_in(Config { seal_after: seconds(100), ..calm() }, async |world, machines| {
-            world.save(TEAM, &[span(2)]).await;
-            wait(45_000).await;
-            world.save_apart(&machines[3], finished(span(1))).await;
-            wait(1_000).await;
-            let ends = world.journal_ends(&machines[3..]);
-            world.save(TEAM, &[span(1)]).await;
-            doubt(world, &machines[3..], ends).await;
-            world.until_segments(1).await;
-            world.replace_the_holders(&machines).await;
-            assert_eq!(world.spans().await, [span(1), span(2)]);
-        });
+/// The `doubt` is given where the winner's record ends on each.
+fn keeps_a_loser(doubt: impl AsyncFnOnce(&World, &[Rc<Machine>], Vec<(String, usize)>)) {
+    play_with_ledger_nodes_in(Config { seal_after: seconds(100), ..calm() }, async |world, machines| {
+        world.save(TEAM, &[span(2)]).await;
+        wait(45_000).await;
+        world.save_apart(&machines[3], finished(span(1))).await;
+        wait(1_000).await;
+        let ends = world.journal_ends(&machines[3..]);
+        world.save(TEAM, &[span(1)]).await;
+        doubt(world, &machines[3..], ends).await;
+        world.until_segments(1).await;
+        world.replace_the_holders(&machines).await;
+        assert_eq!(world.spans().await, [span(1), span(2)]);
     });
 }
 
 /// Its record may have rotted without any read having found that.
 #[test]
 fn a_seal_keeps_a_loser_if_only_one_holder_vouches_for_the_winner() {
-    keeps_a_loser_in_format_5(async |world, _, _| {
-        world.sim.intercept(|message| only_if(is(message, Service::Holds), Verdict::Lose));
+    keeps_a_loser(async |world, _, _| {
+        world.sim.intercept(|message| only_if(is(message, Service::HoldsSound), Verdict::Lose));
     });
 }
 
 #[test]
 fn a_seal_keeps_a_loser_if_it_has_found_its_own_record_of_the_winner_rotten() {
-    keeps_a_loser_in_format_5(async |world, holders, ends| {
+    keeps_a_loser(async |world, holders, ends| {
         world.rot(holders, ends);
         // This reads all journals, and changes nothing.
         world.accept_loss_via(&holders[0], false).await.unwrap();
@@ -210,7 +208,7 @@ fn a_seal_keeps_a_loser_if_it_has_found_its_own_record_of_the_winner_rotten() {
         let addrs = Vec::from_iter(holders.iter().map(|holder| holder.addr.clone()));
         world.sim.intercept(move |message| {
             let is_next = (0..3).any(|at| message.from == addrs[at] && message.to == addrs[(at + 1) % 3]);
-            only_if(is_next && is(message, Service::Holds), Verdict::Lose)
+            only_if(is_next && is(message, Service::HoldsSound), Verdict::Lose)
         });
     });
 }
@@ -248,10 +246,4 @@ fn seal_without_the_archived_ids() -> bool {
 #[test]
 fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace() {
     assert!(!seal_without_the_archived_ids());
-}
-
-#[test]
-#[should_panic(expected = "bug 596")]
-fn a_seal_that_can_not_read_the_archived_ids_keeps_no_span_of_a_deleted_trace_in_format_5() {
-    in_format_5(|| assert!(!seal_without_the_archived_ids(), "bug 596: it is in the lost and found"));
 }

@@ -147,51 +147,33 @@ fn an_update_behind_a_rotten_record_stands_if_the_ledger_keeps_its_majority() {
     updates_stand_beside_other_writes();
 }
 
-#[test]
-fn an_update_behind_a_rotten_record_stands_in_format_5() {
-    in_format_5(updates_stand_beside_other_writes);
-}
-
 /// Nothing then holds up the repair. If the rest is sealed, it has not even a seal to wait for.
 #[test]
-fn an_update_behind_a_rotten_receipt_stands_in_format_5() {
-    in_format_5(|| {
-        for is_sealed in [false, true] {
-            play_with_ledger_nodes(async |world, machines| {
-                let (holders, [update, _]) = (&machines[3..], updates());
-                world.save(TEAM, &[own(1), own(3)]).await;
-                if is_sealed {
-                    world.flush().await;
-                }
-                let ends = world.save_each(holders, &[&[own(1)], &[update]]).await.remove(0);
-                world.cut_the_power();
-                holders[1..].iter().for_each(|holder| world.switch_off(holder));
-                world.rot(&holders[..1], ends);
-                machines[..4].iter().for_each(|machine| world.boot(machine));
-                wait(30_000).await;
-                let report = world.accept_loss_via(&holders[0], true).await.unwrap();
-                assert!(report.contains("1 log records are damaged") && report.contains("Gave up 0"), "{report}");
-                assert_eq!(world.spans().await, [own(1), update], "sealed: {is_sealed}");
-                world.forget_reads();
-            });
-        }
-    });
+fn an_update_behind_a_rotten_receipt_stands() {
+    for is_sealed in [false, true] {
+        play_with_ledger_nodes(async |world, machines| {
+            let (holders, [update, _]) = (&machines[3..], updates());
+            world.save(TEAM, &[own(1), own(3)]).await;
+            if is_sealed {
+                world.flush().await;
+            }
+            let ends = world.save_each(holders, &[&[own(1)], &[update]]).await.remove(0);
+            world.cut_the_power();
+            holders[1..].iter().for_each(|holder| world.switch_off(holder));
+            world.rot(&holders[..1], ends);
+            machines[..4].iter().for_each(|machine| world.boot(machine));
+            wait(30_000).await;
+            let report = world.accept_loss_via(&holders[0], true).await.unwrap();
+            assert!(report.contains("1 log records are damaged") && report.contains("Gave up 0"), "{report}");
+            assert_eq!(world.spans().await, [own(1), update], "sealed: {is_sealed}");
+            world.forget_reads();
+        });
+    }
 }
 
 #[test]
 fn an_update_behind_a_rotten_record_undoes_none_from_during_the_command() {
     assert_eq!(replace_an_update_during_the_command(), updates()[1]);
-}
-
-#[test]
-fn an_update_behind_a_rotten_record_undoes_none_from_during_the_command_in_format_5() {
-    in_format_5(|| _ = replace_an_update_during_the_command());
-}
-
-#[test]
-#[should_panic(expected = "bug 532")]
-fn an_update_behind_a_rotten_record_stands_in_format_5_though_a_client_replaces_another() {
-    in_format_5(|| assert_eq!(replace_an_update_during_the_command(), updates()[1], "bug 532: it is only listed"));
 }
 
 #[test]

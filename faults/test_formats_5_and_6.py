@@ -1,17 +1,21 @@
-"""What release 0.3.0 added to the stored data opens whole: before the format is raised, after it, and from a backup."""
+"""What releases 0.3.0 and 0.4.0 stored opens whole: before the format is raised, after it, and from a backup."""
 
+import os
 import shutil
 import tarfile
 import time
 from dataclasses import replace
 from pathlib import Path
 
-from rig import bug, expect, takes
+import pytest
+
+from rig import expect, takes, wait
 from rig.api import ADMIN
 from rig.otlp import request
 from test_lost_and_found import listed, texts, version
 
-SAMPLE = Path(__file__).with_name("samples") / "notes-and-found-v5.tar.xz"
+SAMPLES = Path(__file__).with_name("samples")
+SAMPLE = SAMPLES / "notes-and-found-v5.tar.xz"
 
 
 def sample_site(rig):
@@ -30,8 +34,8 @@ def annotations(site, key, trace):
     return {note["name"]: note["value"] for note in reply.json["annotations"]} if reply.ok else reply
 
 
-def write_sample(rig):
-    """How the sample was made, with a build of 0.3.0: the folder and the bucket of a node that was killed."""
+def write_sample(rig, number):
+    """How each sample was made, with a build of its release: the folder and the bucket of a node that was killed."""
     site = sample_site(rig)
     site.serve(0)
     key = site.team("acme")
@@ -59,7 +63,7 @@ def write_sample(rig):
     site.kill(0)
     shutil.rmtree(site.folder(0) / "cache")
     (site.dir / "api-key").write_text(key)
-    with tarfile.open(SAMPLE, "w:xz") as archive:
+    with tarfile.open(SAMPLES / f"notes-and-found-v{number}.tar.xz", "w:xz") as archive:
         for name in ("api-key", "n0", "store0/live"):
             archive.add(site.dir / name, name)
 
@@ -83,19 +87,20 @@ def expect_whole(site, key, when):
 
 
 @takes(40)
-def test_annotations_and_a_lost_and_found_of_format_5_open_whole(network, rig):
+@pytest.mark.parametrize("number", [5, 6])
+def test_annotations_and_a_lost_and_found_open_whole(network, rig, number):
     site = sample_site(rig)
     site.kill("store0")
-    shutil.unpack_archive(SAMPLE, site.dir)
+    shutil.unpack_archive(SAMPLES / f"notes-and-found-v{number}.tar.xz", site.dir)
     key = (site.dir / "api-key").read_text()
     site.start_store()
     site.serve(0)
-    assert site.admin("GET", "/status")["format"] == 5
-    expect_whole(site, key, "in format 5")
+    assert site.admin("GET", "/status")["format"] == 6
+    expect_whole(site, key, "before the raise")
     site.must("upgrade", "--yes", node=0)
     site.kill(0)
     site.serve(0)
-    assert site.admin("GET", "/status")["format"] > 5
+    assert site.admin("GET", "/status")["format"] > 6
     expect_whole(site, key, "after the raise")
     assert site.compact()
     copy = site.store_url("copy")
@@ -124,22 +129,20 @@ def restored_samples(rig, nodes):
     return site
 
 
-@bug(325, strict=True)
 @takes(10)
-def test_format_5_shows_spans_that_were_sealed_as_annotations(network, rig):
+def test_spans_that_format_5_sealed_as_annotations_are_found(network, rig):
     site = rig.site(seeds=1, latency="0", fail=0, flags=["--ledger-groups", 1])
     site.kill("store0")
     shutil.unpack_archive(SAMPLE.with_name("odd-times-v5.tar.xz"), site.dir / "store0")
     site.start_store()
     site.must("restore", "--store-url", site.bucket, "--yes")
     site.serve(0)
-    found = site.count(site.admin("POST", "/teams/b/keys", {"scope": "read"})["api_key"], "hello")
-    expect(found == 2, f"a search finds {found} of 2 spans")
+    key = site.admin("POST", "/teams/b/keys", {"scope": "read"})["api_key"]
+    expect(wait(lambda: site.count(key, "hello") == 2, 60), "a search does not find both spans")
 
 
-@bug(381, strict=True)
 @takes(20)
-def test_two_clusters_in_format_5_make_different_keys_for_one_request(network, rig):
+def test_two_clusters_from_format_5_make_different_keys_for_one_request(network, rig):
     site, request_id = restored_samples(rig, 2), {"Idempotency-Key": "once" * 8}
     made = [site.at(n).ask("POST", "/v1/admin/teams/acme/keys", ADMIN, {"scope": "full"}, request_id) for n in (0, 1)]
     assert all(reply.ok for reply in made), made
@@ -147,12 +150,40 @@ def test_two_clusters_in_format_5_make_different_keys_for_one_request(network, r
     expect(reply.status == 401, f"one cluster's key gets a {reply.status} from the other")
 
 
-@bug(461, strict=True)
 @takes(20)
-def test_a_second_rescue_in_format_5_replaces_what_the_first_has_moved(network, rig):
+def test_a_second_rescue_from_format_5_replaces_what_the_first_has_moved(network, rig):
     site = restored_samples(rig, 1)
     key = (site.dir / "api-key").read_text()
     for text in "draft", "final":
         site.must("import", "-", "--keep", "since-restore", "--key", key, node=0, stdin=request([version(9, text)]))
         assert site.count(key, "draft OR final") == 1
     expect(site.count(key, "final") == 1, "the first rescue's copy stands")
+
+
+@takes(30)
+@pytest.mark.parametrize("seeds", [1, 3])
+def test_a_node_leaves_a_cluster_that_serves_in_format_5_as_it_is(rig, seeds):
+    """With one seed, only the bucket names the other nodes."""
+    old = os.environ.get("FORMAT_5") or pytest.skip("FORMAT_5 names no binary of 0.3.0")
+    site = rig.site(seeds=seeds, latency="0", fail=0, flags=["--ledger-groups", 1])
+    site.serve(0, 1, 2, binary=old)
+    key = site.at(0).team("acme")
+    site.at(0).put(key, [version(1, "kept")])
+    peer = f"127.0.0.1:{site.peer_port(1)}".encode()
+    assert wait(lambda: any(peer in it.read_bytes() for it in site.objects(containing="voters-of/root").values()), 60)
+    site.stop(0)
+
+    def stored():
+        files = [*site.folder(0).rglob("*"), *site.objects(containing="charter").values()]
+        return {path: path.read_bytes() for path in files if path.is_file() and path.stat().st_size}
+
+    before = stored()
+    site.start(0)
+    expect(wait(lambda: site.has_exited(0), 30), "the node has started")
+    expect("tidewrack upgrade --yes" in site.log(0), "its error does not name the step")
+    expect(stored() == before, "it has written to its folder or the bucket")
+    site.kill(0)
+    site.serve(0, binary=old)
+    site.kill(0, 1, 2)
+    site.serve(0, 1, 2)
+    expect(texts(site.at(0), key) == ["kept"], "the stopped cluster does not open whole")
