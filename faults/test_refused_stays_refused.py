@@ -32,6 +32,8 @@ def test_a_holder_that_lacks_a_refusal_does_not_save_its_request(rig):
     for node in 3, 4, 5:
         assert site.at(node).ask("POST", "/v1/traces", key, request([version(1 + node, "guarded")]), STALE).ok
     time.sleep(1)
+    if not wait(lambda: all((site.folder(node) / "journal").exists() for node in (3, 4, 5)), 5):
+        missed("a holder has got no record")
     remaining, _, writer = sorted((3, 4, 5), key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
 
     def journal():

@@ -87,6 +87,6 @@ Each release's own build made them. All have replaced and deleted spans, and the
 | A bucket | 1 to 4 | `faults/test_upgrade.py` | `restore`, at one write after another; then the new node, at its first checkpoint and its first upload |
 | A backup, as it is and after an update | 2 to 4; format 1 had none | The same | The same, and `backup` at one write after another |
 
-For format 5, `faults/test_format_5.py` opens a bucket, a backup and data folders with annotations and a lost and found, and CI upgrades real nodes.
+For formats 5 and 6, `faults/test_formats_5_and_6.py` opens a bucket, a backup and data folders with annotations and a lost and found, and CI upgrades real nodes.
 
 [A patch](../experiments/samples/format-4.patch) shows how the samples of the index, the simulation and the ledger's steps were made.

@@ -38,7 +38,18 @@ So any place that encodes in one format and decodes in another fails.
 
 ## For the next format
 
-1. Raise `RELEASED` in `crates/format`, and leave `OLDEST` at the last release's.
-2. Mark new fields `since_6`. Put new variants and services last in their enums, in calls too.
-3. Ask `current()` before a new command, call or layout is used, or a new field is relied on. An assertion beside `index::FORMAT` says so for segments.
+1. Raise `RELEASED` in `crates/format`, and set `OLDEST` to the last release's.
+2. Mark new fields with the new `since_`. Put new variants and services last in their enums, in calls too.
+3. Ask `current()` before a new command, call or layout is used, or a new field is relied on. For segments, a job passes that on in `Keep`.
 4. Cursors and batches' notes are not encoded by format, so they must not change before the raise.
+
+## The end of writing format 5
+
+Release 0.4.0 wrote format 5 until the raise, with about 30 branches for that, and 15 rows of known issues held only there. `OLDEST` is now 6, and those branches, their tests and the handshake with 0.3.0 are gone.
+
+A stopped cluster of format 5 needs no new code: the raise to 6 was allowed at any instant, so a start is the same as a raise before the first request.
+A cluster that still serves must be left alone. The handshake names the format, and a node asks its seeds before it writes. That was not enough with one seed, which has nobody to ask. So a node whose folder has an earlier format also asks the voters that the bucket names.
+It can't find a node that is no voter while all voters are stopped, nor any but its seeds while the bucket is down.
+
+**The conversion is not apart from the live ledger, as was planned.** Logs of format 6 must be replayed by the live ledger during an upgrade, and those of formats 2 to 5 use almost only commands that format 6 has too.
+A frozen copy would have doubled about 7,000 lines to spare a few cases. What only format 4 has is in `earlier/`, and `ledger/released.rs` checks that no released command changes its effect.

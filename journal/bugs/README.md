@@ -1,6 +1,7 @@
 # Bugs
 
 One file for each bug that was worked on: who found it, its cause, its fix and its test. The testers were models. [Known issues](../../docs/known-issues.md) lists those that are open.
+What a file says is left before format 6 ended with [that format's writing](../rolling-upgrades.md#the-end-of-writing-format-5), and so did its test.
 
 | Bug | What happened |
 |---|---|
