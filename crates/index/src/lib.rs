@@ -31,6 +31,7 @@ mod sum;
 mod tail;
 mod term;
 mod threshold;
+pub mod volume;
 
 pub use counts::{Amount, Breakdown, Counts, Facets, Key};
 pub use earlier::{
