@@ -10,7 +10,7 @@ use std::{
 
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{Cause, Class, Share, budget::Usage, costs::Vain, engine::Parts};
+use crate::{Cause, Class, Share, budget::Usage, costs::Vain, engine::Parts, read::Uncopied};
 
 const CLASSES: [&str; 3] = ["search", "ingest", "upkeep"];
 
@@ -130,6 +130,8 @@ impl Writer<'_> {
             "event",
             &reads,
         )?;
+        let about = ("uncopied_reads", "Reads of short pages that were sent without a second copy.");
+        self.counters(about, "reason", &Vec::from_iter(Uncopied::NAMES.into_iter().zip(&store.uncopied)))?;
         let bytes = parts.store.costs.traffic().map(|(_, traffic)| traffic.bytes.load(Relaxed) as f64).sum();
         self.family(MetricType::Counter, ("store_bytes", "Bytes of pages moved."), "direction", [("read", bytes)])?;
         let (disk, disk_limit) = reader.disk.as_ref().map_or((0, 0), |disk| (disk.bytes(), disk.capacity()));

@@ -49,8 +49,9 @@ const MOST_LEAD: Duration = Duration::from_millis(100);
 const LONG_QUEUE: usize = 32;
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
 const SLICE: Duration = Duration::from_micros(500);
-/// While the steps of pages wait longer than this on average, the node has no CPU for doing anything twice.
-const LATE: Duration = Duration::from_millis(10);
+/// While the steps of pages wait longer than this on average, the node has no CPU for doing anything twice. Writes and
+/// a shared host alone cause shorter waits, and a page then gains more by its second copies than all pages lose.
+const LATE: Duration = Duration::from_millis(25);
 /// While pages and writes wait this long on average, though their own teams have no queue, the node is short of CPU.
 const SHORT: Duration = Duration::from_millis(5);
 /// Such a mean is forgotten once there has been no step for this long.

@@ -79,7 +79,7 @@ impl Work {
 
     /// Whether the work of a call that is late may be asked for elsewhere too. If so, that is paid for.
     pub fn may_hedge(&self) -> bool {
-        !self.engine.0.pool.iter().any(|pool| pool.is_late()) && self.engine.0.reader.flights.may_hedge()
+        !self.engine.0.pool.iter().any(|pool| pool.is_late()) && self.engine.0.reader.flights.may_hedge_call()
     }
 
     /// Whose data it works on. That is whose request it is, unless it is [reading](Self::reading) another's.
@@ -426,6 +426,11 @@ impl Work {
     /// Starts a new object. The caller's permit has to cover [`Upload::MEMORY`].
     pub fn upload(&self, id: u128) -> Upload {
         Upload::new(self.engine.store(), id)
+    }
+
+    /// See [`Store::prompt_id`](crate::Store::prompt_id).
+    pub fn prompt_id(&self, first: u128) -> u128 {
+        self.engine.store().prompt_id(first)
     }
 
     /// What the request has cost so far on this node.

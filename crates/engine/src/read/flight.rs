@@ -98,6 +98,24 @@ pub(crate) struct Counters {
     pub failures: AtomicU64,
     pub corrupt: AtomicU64,
     pub shared: AtomicU64,
+    /// By [`Uncopied`].
+    pub uncopied: [AtomicU64; Uncopied::NAMES.len()],
+}
+
+/// Why a short page's read was sent only once.
+#[derive(Clone, Copy)]
+pub(crate) enum Uncopied {
+    Long,
+    /// Its endpoint is limited, or lags.
+    Endpoint,
+    Queue,
+    Cpu,
+    Slots,
+    Allowance,
+}
+
+impl Uncopied {
+    pub const NAMES: [&str; 6] = ["long", "endpoint", "queue", "cpu", "slots", "allowance"];
 }
 
 pub(crate) struct Flights {
@@ -176,9 +194,9 @@ impl Flights {
                 biased;
                 leave = async {
                     if is_background {
-                        _room = Some(self.link.enter(account, run.stored_len()).await);
+                        _room = Some(self.link.enter(account, run.stored_len(), || self.store.lag(run.id).is_some()).await);
                     }
-                    let turn = self.store.throttle.turn(account, slots_for(&run)).await;
+                    let turn = self.turn(account, &run).await;
                     (turn, self.slots.acquire(account, slots_for(&run)).await)
                 } => self.join(key).unwrap_or_else(|| self.launch(account.clone(), (key, run), cause, leave, is_urgent)),
                 flight = self.stand_by(key) => flight,
@@ -192,6 +210,14 @@ impl Flights {
             account.held_back(asked);
         }
         outcome.unwrap_or_else(|| Err(StoreError::stopping()))
+    }
+
+    async fn turn(&self, account: &Arc<Account>, run: &Run) -> Turn {
+        self.store.throttle.turn(self.store.endpoint_of(run.id), account, slots_for(run)).await
+    }
+
+    fn is_limited(&self, run: &Run) -> bool {
+        self.store.throttle.limits(self.store.endpoint_of(run.id))
     }
 
     /// Joins the first flight that is launched with these pages. It may well have landed before this read's turn comes.
@@ -229,7 +255,9 @@ impl Flights {
             self.counters.shared.fetch_add(1, Relaxed);
             call.send(sender.subscribe()).ok();
         }
-        let for_copy = (is_urgent && !key.is_background).then(|| self.slots_for_copy(&account, &run, &slots)).flatten();
+        let for_copy = (is_urgent && !key.is_background).then(|| self.slots_for_copy(&account, &run, &slots));
+        let withheld = |why: &Uncopied| _ = self.counters.uncopied[*why as usize].fetch_add(1, Relaxed);
+        let for_copy = for_copy.and_then(|slots| slots.inspect_err(withheld).ok());
         let (flights, payer) = (self.clone(), account.clone());
         let flight = async move {
             let first_turn = Mutex::new(Some(turn));
@@ -248,7 +276,7 @@ impl Flights {
                     // The copies that lost land too, since a new connection costs a slow store more than an answer.
                     let _slots = for_copy.into_iter().chain([slots]).next();
                     // While the store limits reads, they may still be waiting for a turn that others need.
-                    let patience = if flights.store.throttle.is_on() { GRACE } else { Duration::MAX };
+                    let patience = if flights.is_limited(&run) { GRACE } else { Duration::MAX };
                     timeout(patience, copies.count()).await.ok();
                 }
                 () = flights.abandoned(key, &sender) => {}
@@ -260,14 +288,23 @@ impl Flights {
 
     /// A round of reads ends with its slowest, and the faster of two copies is seldom slow (`journal/hedging.md`). A copy
     /// takes only slots that are free.
-    fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Option<Permit> {
-        if run.stored_len() > LONGEST_COPIED || self.store.throttle.is_on() || self.hedging.lock().is_queuing() {
-            return None;
+    fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Result<Permit, Uncopied> {
+        if run.stored_len() > LONGEST_COPIED {
+            return Err(Uncopied::Long);
+        } else if self.is_limited(run) || self.store.lag(run.id).is_some() {
+            return Err(Uncopied::Endpoint);
+        } else if self.hedging.lock().is_queuing() {
+            return Err(Uncopied::Queue);
+        } else if self.pool.iter().any(|pool| pool.is_late()) {
+            return Err(Uncopied::Cpu);
         }
-        let slots = self.slots.try_acquire(account, first.bytes()).filter(|_| self.allowance.lock().copy())?;
+        let slots = self.slots.try_acquire(account, first.bytes()).ok_or(Uncopied::Slots)?;
+        if !self.allowance.lock().copy() {
+            return Err(Uncopied::Allowance);
+        }
         self.counters.copies.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_copies += 1);
-        Some(slots)
+        Ok(slots)
     }
 
     /// Ends once nobody waits for the flight, and nobody can start to.
@@ -292,7 +329,7 @@ impl Flights {
         (is_background, is_copied): (bool, bool),
     ) -> Result<Bytes, StoreError> {
         self.allowance.lock().earn();
-        let delay = self.hedging.lock().delay(run.stored_len());
+        let delay = self.hedging.lock().delay(run.stored_len()) + 2 * self.store.lag(run.id).unwrap_or_default();
         let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
         let delay = if is_background { stalled.min(STUCK * delay) } else { delay };
         let (mut failures, mut damaged) = (0, 0);
@@ -326,7 +363,7 @@ impl Flights {
                     }
                 }
                 () = sleep_until(next) => if !copies.is_empty() {
-                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.may_hedge()) {
+                    if copies.len() >= MOST_COPIES || !(sent.elapsed() >= stalled || self.may_hedge(run)) {
                         next = Instant::now() + delay;
                         continue;
                     }
@@ -339,18 +376,23 @@ impl Flights {
         }
     }
 
-    /// Whether reads are being answered, and take turns because they would queue on the way.
-    pub fn is_congested(&self) -> bool {
-        self.store.throttle.is_congested() || self.link.is_holding_back()
+    /// Whether an object's reads are being answered, and take turns because they would queue on the way.
+    pub fn is_congested(&self, id: u128) -> bool {
+        self.store.throttle.is_congested(self.store.endpoint_of(id)) || self.link.is_holding_back()
     }
 
-    /// Whether a request that is late may be sent again now. If so, that is paid for.
-    pub fn may_hedge(&self) -> bool {
-        !self.store.throttle.is_on() && self.allowance.lock().hedge()
+    /// Whether a read that is late may be sent again now. If so, that is paid for.
+    fn may_hedge(&self, run: &Run) -> bool {
+        !self.is_limited(run) && self.allowance.lock().hedge()
+    }
+
+    /// The same for a call, which may lead to reads of any endpoint.
+    pub fn may_hedge_call(&self) -> bool {
+        !self.store.throttle.limits_most() && self.allowance.lock().hedge()
     }
 
     pub fn are_slow(&self) -> bool {
-        self.hedging.lock().is_slow()
+        self.hedging.lock().is_slow() || self.store.has_lagging_endpoint()
     }
 
     async fn attempt(
@@ -363,15 +405,18 @@ impl Flights {
     ) -> Result<Bytes, StoreError> {
         let _turn = match turn {
             Some(turn) => turn,
-            None => self.store.throttle.turn(account, slots_for(run)).await,
+            None => self.turn(account, run).await,
         };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
         let (start, sent) = (Instant::now(), self.link.send(cause));
         let reply = timeout(patience, self.store.get(run.id, run.stored(), cause, is_copy)).await;
         let stored = reply.map_err(|_| self.trouble(start))??;
-        let took = self.link.landed(sent, stored.len(), self.store.throttle.is_on());
-        self.hedging.lock().observe(stored.len(), took);
+        // An endpoint that lags says nothing about the others, or about the link.
+        if self.store.lag(run.id).is_none() {
+            let took = self.link.landed(sent, stored.len(), self.is_limited(run));
+            self.hedging.lock().observe(stored.len(), took);
+        }
         account.record(|stats| stats.store_bytes += stored.len() as u64);
         account.attain(Duration::from_nanos(stored.len() as u64));
         if !run.verify(&stored) {

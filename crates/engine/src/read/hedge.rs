@@ -14,10 +14,11 @@ const FIRST_DELAY: Duration = Duration::from_millis(150);
 const LEAST_DELAY: Duration = Duration::from_millis(20);
 /// A read is also allowed the time to transfer at this many bytes a second.
 const SLOW_TRANSFER: f64 = 25e6;
-/// Reads queue somewhere once their median is this many times the usual one, and at least so much longer.
-const QUEUING: (f64, Duration) = (1.3, Duration::from_millis(10));
+/// Reads queue somewhere once their median is this many times the usual one, and at least so much longer. A shorter queue,
+/// such as scans keep, costs a page less than its second copies gain.
+const QUEUING: (f64, Duration) = (1.6, Duration::from_millis(10));
 /// The usual median follows a shorter one at once, and a longer one by this share of the gap at each review.
-const RISE: f64 = 0.001;
+const RISE: f64 = 0.0003;
 
 pub(super) struct Hedging {
     latencies: Vec<Duration>,
@@ -89,7 +90,7 @@ mod tests {
             (0..reads).for_each(|read| hedging.observe(4096, Duration::from_millis(least_ms + read * 37 % 70)));
             hedging.is_queuing()
         };
-        assert!(!queues_after(5_000, 30) && !queues_after(500, 40));
+        assert!(!queues_after(5_000, 30) && !queues_after(500, 40) && !queues_after(500, 55));
         assert!(queues_after(200, 80) && queues_after(20_000, 80));
         assert!(!queues_after(200, 30));
         assert!(!queues_after(200_000, 80));

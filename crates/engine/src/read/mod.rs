@@ -19,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 pub use flight::Suspect;
-pub(crate) use flight::{Flights, STALLED};
+pub(crate) use flight::{Flights, STALLED, Uncopied};
 use futures::{StreamExt, stream};
 use gather::{Gather, coalesce, overlap};
 pub(crate) use hedge::transfer;
@@ -169,8 +169,6 @@ impl Reader {
         if missing.is_empty() {
             return Ok(gather.finish());
         }
-        // A copy costs CPU too, which a node whose searches wait for their turns has better uses for.
-        let is_urgent = is_urgent && !self.pool.iter().any(|pool| pool.is_late());
         let read = Read { reader: self.clone(), account: account.clone(), id, len, in_memory, on_disk, is_urgent };
         let (on_disk, absent) = read.search_disk(&missing, &mut gather);
         if on_disk.is_empty() && absent.is_empty() {
@@ -326,7 +324,7 @@ impl Read {
             let (deadline, now) = (self.account.deadline(), Instant::now());
             let is_long = self.account.class != Class::Upkeep && deadline.is_too_late_to_refuse(now);
             patience = deadline.at().saturating_duration_since(now);
-            if patience.is_zero() || !(is_long || self.reader.flights.is_congested()) {
+            if patience.is_zero() || !(is_long || self.reader.flights.is_congested(self.id)) {
                 return Err(self.reader.flights.trouble(start));
             }
         }

@@ -16,6 +16,7 @@ mod contact;
 mod copy;
 mod credentials;
 mod dial;
+mod lag;
 mod named;
 mod ranged;
 mod redaction;
@@ -45,6 +46,7 @@ pub use contact::Unanswered;
 pub use copy::Copied;
 pub use credentials::Credentials;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use lag::Lags;
 use object_store::{
     ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, multipart::MultipartStore, path::Path,
 };
@@ -59,9 +61,10 @@ pub use upload::{Upload, Uploaded};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Cause,
+    Cause, PAGE,
     costs::Costs,
     page::{Run, pages_of},
+    read::transfer,
 };
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
@@ -78,6 +81,8 @@ const DIRECT_PAGES: u64 = 128;
 const DIRECT_READS: usize = 4;
 /// How many objects are deleted at once where each takes requests of its own.
 const DELETIONS_AT_ONCE: usize = 16;
+/// At most half of the endpoints lag, so one of so many ids is all but sure to avoid them.
+const IDS_TRIED: usize = 32;
 
 /// Why the store could not do what was asked.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -162,6 +167,9 @@ struct Endpoint {
     prefix: Path,
     backoff: Arc<Backoff>,
     contact: Arc<Mutex<Contact>>,
+    /// Its place among all endpoints, and how they all fare.
+    rank: usize,
+    lags: Arc<Lags>,
 }
 
 impl Endpoint {
@@ -175,6 +183,8 @@ impl Endpoint {
             prefix: Path::default(),
             backoff: Arc::default(),
             contact: Arc::default(),
+            rank: 0,
+            lags: Arc::new(Lags::new(1)),
         }
     }
 
@@ -222,6 +232,8 @@ impl Endpoint {
             if tries.fetch_add(1, Relaxed) >= retry::CHANCE_FAILURES {
                 self.contact.lock().has_refused = true;
             }
+            // How long a larger one takes depends on what shares the link.
+            let _timed = (payload.content_length() <= PAGE).then(|| self.lags.time(self.rank, Duration::ZERO));
             match self.objects.put_opts(path, payload.clone(), mode.clone().into()).await {
                 Ok(result) if result.extensions.get::<ChecksumMatched>().is_some() => Ok(Put::Checked),
                 Ok(_) => Ok(Put::Unchecked),
@@ -264,14 +276,15 @@ impl Endpoint {
 #[derive(Clone)]
 pub struct Store {
     endpoints: Arc<[Endpoint]>,
-    /// One for all endpoints, since a search needs them all.
     pub(crate) throttle: Arc<Throttle>,
     pub(crate) costs: Arc<Costs>,
 }
 
 impl Store {
     fn on(endpoints: Vec<Endpoint>) -> Store {
-        Store { endpoints: endpoints.into(), throttle: Throttle::new(), costs: Arc::default() }
+        let (lags, throttle) = (Arc::new(Lags::new(endpoints.len())), Throttle::new(endpoints.len()));
+        let ranked = endpoints.into_iter().enumerate().map(|(rank, it)| Endpoint { rank, lags: lags.clone(), ..it });
+        Store { endpoints: ranked.collect(), throttle, costs: Arc::default() }
     }
 
     /// A store over the given backends, such as those in memory. Each object is written in one request, however large.
@@ -306,6 +319,22 @@ impl Store {
         ((xxh3_64(&id.to_le_bytes()) >> 8) % self.endpoints.len() as u64) as usize
     }
 
+    /// How much longer an object's endpoint takes than most, if it is much slower.
+    pub(crate) fn lag(&self, id: u128) -> Option<Duration> {
+        let endpoint = &self.endpoints[self.endpoint_of(id)];
+        endpoint.lags.of(endpoint.rank)
+    }
+
+    /// Whether any of its endpoints is much slower than most.
+    pub fn has_lagging_endpoint(&self) -> bool {
+        self.endpoints.iter().any(|endpoint| endpoint.lags.of(endpoint.rank).is_some())
+    }
+
+    /// The first id from this one on that is on no such endpoint, for a new object that may have any.
+    pub fn prompt_id(&self, first: u128) -> u128 {
+        (first..).take(IDS_TRIED).find(|&id| self.lag(id).is_none()).unwrap_or(first)
+    }
+
     /// An object's endpoint, and its name under that endpoint's prefix.
     fn name(&self, id: u128) -> (usize, String) {
         (self.endpoint_of(id), format!("data/{:02x}/{id:032x}", xxh3_64(&id.to_le_bytes()) as u8))
@@ -335,8 +364,8 @@ impl Store {
             let contact = endpoint.contact.clone();
             tokio::spawn(async move {
                 while let Some(client) = client.upgrade() {
-                    // A plain connection is opened in little time.
-                    let is_wanted = client.has_tls() && contact.lock().asked.is_some_and(|at| at.elapsed() < READY_FOR);
+                    let is_wanted =
+                        client.is_slow_to_connect() && contact.lock().asked.is_some_and(|at| at.elapsed() < READY_FOR);
                     client.stay_connected(if is_wanted { each } else { 0 }).await;
                     drop(client);
                     tokio::time::sleep(if is_wanted { CONNECT_EVERY.0 } else { CONNECT_EVERY.1 }).await;
@@ -347,7 +376,7 @@ impl Store {
 
     /// Whether the store is taking fewer reads than it is asked for. A read that is sent only to save time then costs it.
     pub fn is_pushing_back(&self) -> bool {
-        self.throttle.window().is_some()
+        self.throttle.is_pushing_back()
     }
 
     /// One request for stored bytes, neither retried nor verified.
@@ -362,7 +391,9 @@ impl Store {
         traffic.requests.fetch_add(1, Relaxed);
         let (index, name) = self.name(id);
         let (endpoint, asked) = (&self.endpoints[index], Unanswered::new(id, &range));
-        let flying = self.throttle.send((range.end - range.start) as usize, cause.is_background());
+        let bytes = (range.end - range.start) as usize;
+        let flying = self.throttle.send(endpoint.rank, bytes, cause.is_background());
+        let timed = endpoint.lags.time(endpoint.rank, transfer(bytes));
         endpoint.contact.lock().sent(&asked);
         let read = match &endpoint.ranged {
             Some(client) => client.get(id, &name, range.clone()).await,
@@ -376,6 +407,7 @@ impl Store {
                     error => StoreError::failed(error),
                 }),
         };
+        drop(timed);
         let read = {
             let mut contact = endpoint.contact.lock();
             contact.ended(&asked, read.is_ok());
@@ -403,6 +435,7 @@ impl Store {
             return Ok(());
         }
         let (endpoint, path) = self.locate_named(name);
+        let _timed = endpoint.lags.time(endpoint.rank, Duration::ZERO);
         match async { endpoint.objects.get(&path).await?.bytes().await }.await {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => {
                 endpoint.contact.lock().answered = Some(Instant::now())

@@ -36,6 +36,8 @@ use super::{
 const IDLE_LIMIT: Duration = Duration::from_secs(15);
 const STEPS_TO_FILL: usize = 32;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
+/// A plain connection is not worth opening ahead if its handshake takes less.
+const NEAR: Duration = Duration::from_micros(500);
 /// What a signed path escapes.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
@@ -95,6 +97,8 @@ pub(super) struct Client {
     signer: Mutex<Option<Arc<Signer>>>,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Instant, Connection)>>,
+    /// A moving mean of the first round trip of a connection.
+    handshake: Mutex<Duration>,
 }
 
 impl Client {
@@ -110,8 +114,8 @@ impl Client {
         let host = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
         let prefix = utf8_percent_encode(prefix.as_ref(), ESCAPED).to_string();
         let folder = format!("/{bucket}/{prefix}{}", if prefix.is_empty() { "" } else { "/" });
-        let (region, dialer, (signer, idle)) = (region.to_owned(), Dialer::new(url)?, Default::default());
-        Ok(Self { keys, region, host, dialer, backoff, folder, signer, idle })
+        let (region, dialer, (signer, idle, handshake)) = (region.to_owned(), Dialer::new(url)?, Default::default());
+        Ok(Self { keys, region, host, dialer, backoff, folder, signer, idle, handshake })
     }
 
     async fn signer(&self) -> io::Result<Arc<Signer>> {
@@ -139,12 +143,19 @@ impl Client {
         }
     }
 
-    pub fn has_tls(&self) -> bool {
-        self.dialer.has_tls()
+    pub fn is_slow_to_connect(&self) -> bool {
+        self.dialer.has_tls() || *self.handshake.lock() > NEAR
+    }
+
+    async fn connect(&self) -> io::Result<Connection> {
+        let connection = self.dialer.connect().await?;
+        let ((_, first), mut mean) = (round_trips(&connection), self.handshake.lock());
+        *mean = (*mean * 7 + first) / 8;
+        Ok(connection)
     }
 
     /// Closes connections that have expired, and opens others until so many are idle. A burst comes after a quiet time, and
-    /// would spend its first moments on TLS handshakes. These send no request, so they are not billed.
+    /// would spend its first moments on handshakes. These send no request, so they are not billed.
     pub async fn stay_connected(&self, wanted: usize) {
         let idle = {
             let mut idle = self.idle.lock();
@@ -152,7 +163,7 @@ impl Client {
             idle.len()
         };
         // A few at a time, so that they don't all expire together.
-        let open = async |_| match tokio::time::timeout(IDLE_LIMIT, self.dialer.connect()).await {
+        let open = async |_| match tokio::time::timeout(IDLE_LIMIT, self.connect()).await {
             Ok(Ok(connection)) => self.keep(connection),
             _ => tokio::time::sleep(AFTER_FAILURE).await,
         };
@@ -187,7 +198,7 @@ impl Client {
     async fn exchange(&self, name: &str, range: &Range<u64>) -> io::Result<(u16, Bytes, Duration)> {
         let mut connection = match self.reuse() {
             Some(connection) => connection,
-            None => self.dialer.connect().await?,
+            None => self.connect().await?,
         };
         let request = self.signer().await?.request(&self.folder, name, range);
         let before = round_trips(&connection);

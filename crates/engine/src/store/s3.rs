@@ -243,16 +243,7 @@ fn endpoint(url: &str, region: &str, keys: AwsCredentialProvider) -> Result<Endp
         Some(Arc::new(ranged::Client::new(s3.credentials().clone(), &region, &url, bucket, &prefix, backoff.clone())?));
     let bucket_url = format!("{}/{bucket}", url.origin().ascii_serialization());
     let signed = Some(Arc::new(Signed { client, keys: s3.credentials().clone(), region, bucket_url }));
-    Ok(Endpoint {
-        objects: s3.clone(),
-        parts: Some(s3),
-        ranged,
-        signed,
-        is_versioned,
-        prefix,
-        backoff,
-        contact: Arc::default(),
-    })
+    Ok(Endpoint { ranged, signed, is_versioned, prefix, backoff, ..Endpoint::new(s3.clone(), Some(s3)) })
 }
 
 #[cfg(test)]

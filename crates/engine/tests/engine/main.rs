@@ -7,6 +7,7 @@ mod costs;
 mod credentials;
 mod dialects;
 mod door;
+mod endpoints;
 mod isolation;
 mod memory;
 mod pool;

@@ -22,7 +22,7 @@ use tokio::{
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    MIB, engine, limits,
+    MIB, engine, limits, metric,
     scripted::{Fate, Judge, LATENCY, Scripted},
     upload,
 };
@@ -204,6 +204,17 @@ async fn a_lone_scan_starts_with_little_and_soon_has_all_of_a_fast_link() {
     let (scanned, ()) = cluster.rate_of_scans(sleep(ms(2_000))).await;
     println!("{scanned} MB/s");
     assert!(scanned > 270.0);
+}
+
+/// Pages of other nodes would wait behind it.
+#[tokio::test(start_paused = true)]
+async fn a_lone_scans_window_stays_within_a_few_round_trips_of_the_link() {
+    let cluster = Cluster::new(1, 40.0).await;
+    let (scan, mut widest) = (cluster.nodes[0].admit_scan(OWN).await.unwrap(), 0.0_f64);
+    let reads = stream::iter(0..400).map(|_| cluster.read(&scan, 60)).buffer_unordered(200);
+    let note = |_| widest = widest.max(metric(&cluster.nodes[0], "budget_limit{budget=\"link_bytes\"}"));
+    reads.map(note).count().await;
+    assert!(widest < 18e6, "{widest} bytes, where 2.6 MB fill the link");
 }
 
 #[tokio::test(start_paused = true)]

@@ -2,6 +2,7 @@
 //!
 //! The link, the store and the event loop take bytes in order of arrival. Calls, pings and pages' reads wait there behind
 //! whatever is in flight, in queues that no scheduler sees. So background reads pass a [`Window`] of bytes, in fair order.
+//! Those for endpoints that lag would fill it, and lengthen the queues there. They get the least room, apart from the others.
 
 mod usual;
 mod window;
@@ -11,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::window::{Landing, Window};
+use self::window::{LEAST, Landing, Window};
 use super::STALLED;
 use crate::{
     Cause, Wait,
@@ -25,6 +26,7 @@ const REQUEST_BYTES: usize = 4 << 10;
 
 pub(crate) struct Link {
     room: Arc<Budget>,
+    for_lagging: Arc<Budget>,
     pool: Option<Arc<Pool>>,
     state: Mutex<State>,
 }
@@ -62,19 +64,31 @@ impl Link {
         let size = window.size();
         Self {
             room: Budget::going_round(sized(size)),
+            for_lagging: Budget::going_round(sized(LEAST as usize)),
             pool,
             state: Mutex::new(State { window, size, let_go: [None; 2] }),
         }
     }
 
-    /// Waits for room for a background read. That counts as waiting for the store and not for a turn, so it narrows no door.
-    pub(super) async fn enter(&self, account: &Arc<Account>, bytes: usize) -> Permit {
+    /// Waits for room for a background read. Its endpoint may have come to lag by the time that it has some.
+    pub(super) async fn enter(&self, account: &Arc<Account>, bytes: usize, lags: impl Fn() -> bool) -> Permit {
         self.change(Window::age);
-        if let Some(room) = self.room.try_acquire(account, bytes + REQUEST_BYTES) {
+        if !lags() {
+            let room = self.take(&self.room, account, bytes).await;
+            if !lags() {
+                return room;
+            }
+        }
+        self.take(&self.for_lagging, account, bytes).await
+    }
+
+    /// This counts as waiting for the store and not for a turn, so it narrows no door.
+    async fn take(&self, from: &Arc<Budget>, account: &Arc<Account>, bytes: usize) -> Permit {
+        if let Some(room) = from.try_acquire(account, bytes + REQUEST_BYTES) {
             return room;
         }
         let (_served, step) = (account.enter(Phase::Served), account.trail.step());
-        let room = self.room.acquire(account, bytes + REQUEST_BYTES).await;
+        let room = from.acquire(account, bytes + REQUEST_BYTES).await;
         step.waited_for(Wait::Store);
         let (let_go, request) = (&mut self.state.lock().let_go, account.request.name);
         *let_go =

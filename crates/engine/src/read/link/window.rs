@@ -15,7 +15,7 @@ const MIB: f64 = (1 << 20) as f64;
 /// What it starts with for each core, and in all.
 const START: (f64, f64) = (MIB, 4.0 * MIB);
 /// The scans' share of the link, whatever else happens.
-const LEAST: f64 = MIB / 2.0;
+pub(super) const LEAST: f64 = MIB / 2.0;
 /// The share of late reads is a moving mean over so many. Without a queue it is about the second figure.
 const LATE_SHARE: (f64, f64) = (16.0, 0.2);
 /// Where few reads fill the window, the mean is over no more than so many rounds.
@@ -31,6 +31,9 @@ const GAIN: (f64, f64) = (0.7, MIB / 16.0);
 const RAMP: (f64, f64) = (2.0, 3.0);
 /// That size is forgotten once the window has been so many times larger without a queue.
 const OUTGROWN: f64 = 2.0;
+/// It does not grow past so many times the bytes that land in the time which a read may take. More could only queue, and at the
+/// store other nodes' pages would wait behind them.
+const MOST_ROUNDS: f64 = 2.0;
 /// While no page reads, a read is late only after so many times as long. A scan ends with its slowest node, so one whose
 /// usual time is a little off must not stay at the least.
 const PATIENCE_ALONE: f64 = 1.5;
@@ -61,6 +64,8 @@ pub(super) struct Window {
     late: f64,
     /// Its size when reads last queued.
     ceiling: f64,
+    /// The background bytes that have landed in about that time, up to an instant.
+    landed: (f64, Instant),
     last_page: Option<Instant>,
     last_full: Instant,
     aged: Instant,
@@ -75,6 +80,7 @@ impl Window {
             usual,
             late: LATE_SHARE.1,
             ceiling: f64::INFINITY,
+            landed: (0.0, now),
             last_page: None,
             last_full: now,
             aged: now,
@@ -119,6 +125,7 @@ impl Window {
             self.last_full = now;
         }
         let Some(in_time) = self.usual.in_time() else { return };
+        self.landed = (self.landed.0 * (-(now - self.landed.1).div_duration_f64(in_time)).exp() + cost as f64, now);
         let (in_time, for_short_cpu) = match self.is_alone(now) {
             true => (in_time.mul_f64(PATIENCE_ALONE), self.start),
             false => (in_time, self.start / 2.0),
@@ -136,7 +143,7 @@ impl Window {
             true => RAMP.0 - 1.0,
             false => GAIN.0 * (BALANCE - self.late) + GAIN.1 / self.size,
         };
-        if is_full || growth < 0.0 {
+        if (is_full && self.size < MOST_ROUNDS * self.landed.0) || growth < 0.0 {
             self.size = LEAST.max(self.size + growth * self.size.min(cost as f64));
         }
     }

@@ -1,14 +1,16 @@
 //! Sends a store only what it and the way to it will take, and lets in only the searches that this can finish.
 //!
-//! Reads take turns in fair order, as many at once as the [`Window`] allows, and new searches pass the
-//! [`Door`] of their tier. Until the store refuses or its answers queue, all are wide open.
+//! Reads of each endpoint take turns in fair order, as many at once as its [`Window`] allows. New searches pass the
+//! [`Door`] of their tier, which goes by what most endpoints do. Until those refuse or their answers queue, all are wide open.
 
 mod door;
 mod probe;
+mod queuing;
 mod reads;
 mod window;
 
 use std::{
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -39,7 +41,8 @@ const READS_NOTHING: (u8, usize) = (3, 8);
 
 pub(crate) struct Throttle {
     state: Mutex<State>,
-    turns: Arc<Budget>,
+    /// For each endpoint.
+    turns: Vec<Arc<Budget>>,
     /// Reads that the store has refused.
     pub refused: AtomicU64,
     /// Searches that were refused for that.
@@ -49,7 +52,7 @@ pub(crate) struct Throttle {
 /// Where the searches of one tier come in.
 struct Entrance {
     tier: Tier,
-    /// There is one while there is a proven window.
+    /// There is one while most endpoints have a proven window.
     door: Option<Door>,
     /// The team and the request that have most of the reads that they wait behind.
     team: Vote<u32>,
@@ -68,39 +71,75 @@ impl Entrance {
     }
 }
 
-struct State {
+/// What limits the reads of one endpoint.
+struct Limit {
     window: Window,
-    entrances: [Entrance; 2],
-    /// How many searches each team has had let in since its last read.
-    unread: Map<u32, u8>,
     /// Whether a task lets a probe's reads go.
     is_pacing: bool,
     /// The reads in flight that began before there was a window.
     unpermitted: usize,
     /// The reads that wait for a turn, by tier.
     waiting: [usize; Tier::ALL.len()],
-    /// The size that `turns` has.
+    /// The size that its budget of turns has.
     turns: usize,
 }
 
+impl Limit {
+    /// How many reads it passes in a second, if that is limited.
+    fn rate(&mut self, now: Instant) -> Option<f64> {
+        self.window.size(now).map(|size| size / self.window.latency.as_secs_f64())
+    }
+
+    /// If it has a proven window: for how many usual round trips the reads of a search would wait, and whether that calls for a door.
+    fn backlog(&mut self, entrance: &Entrance, now: Instant) -> Option<(f64, bool)> {
+        let size = self.window.size(now).filter(|_| self.window.is_proven())?;
+        let ahead = Tier::ALL.into_iter().filter(|&tier| entrance.waits_behind(tier));
+        let ahead = ahead.map(|tier| self.waiting[tier as usize] as f64).sum::<f64>();
+        Some((ahead / size * self.window.stretch(), ahead >= size || self.window.is_refused))
+    }
+}
+
+struct State {
+    limits: Vec<Limit>,
+    entrances: [Entrance; 2],
+    /// How many searches each team has had let in since its last read.
+    unread: Map<u32, u8>,
+}
+
 impl State {
-    /// How many reads may be in flight, and the time between two of them, if that is limited.
-    fn limit(&mut self, now: Instant) -> Option<(f64, Duration)> {
-        self.window.size(now).map(|size| (size, self.window.latency.div_f64(size)))
+    /// Shows each door the backlog that most endpoints have at least. Refusing a search would not make the others quicker.
+    fn inform_doors(&mut self, now: Instant) {
+        let half = self.limits.len() / 2;
+        for entrance in &mut self.entrances {
+            let mut backlogs = Vec::from_iter(self.limits.iter_mut().filter_map(|limit| limit.backlog(entrance, now)));
+            backlogs.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+            match backlogs.get(half) {
+                Some((_, false)) if entrance.door.is_none() => {}
+                Some(&(rounds, _)) => entrance.door.get_or_insert_with(|| Door::new(now)).note(rounds, now),
+                None => entrance.door = None,
+            }
+        }
     }
 }
 
 /// A read's place among those in flight.
 pub(crate) struct Turn {
     throttle: Arc<Throttle>,
+    endpoint: usize,
     permit: Option<Permit>,
 }
 
 impl Throttle {
-    pub fn new() -> Arc<Self> {
-        let (window, turns, (unpermitted, waiting)) = (Window::new(Instant::now()), usize::MAX, Default::default());
+    pub fn new(endpoints: usize) -> Arc<Self> {
+        let limit = |_| Limit {
+            window: Window::new(Instant::now()),
+            is_pacing: false,
+            unpermitted: 0,
+            waiting: Default::default(),
+            turns: usize::MAX,
+        };
         let state = Mutex::new(State {
-            window,
+            limits: (0..endpoints).map(limit).collect(),
             entrances: [Tier::Pages, Tier::Scans].map(|tier| Entrance {
                 tier,
                 door: None,
@@ -108,78 +147,84 @@ impl Throttle {
                 request: Vote::new(READING),
             }),
             unread: Map::default(),
-            is_pacing: false,
-            unpermitted,
-            waiting,
-            turns,
         });
-        Arc::new(Self { state, turns: Budget::new(Size::plain(turns)), refused: 0.into(), shed: 0.into() })
+        let turns = (0..endpoints).map(|_| Budget::new(Size::plain(usize::MAX))).collect();
+        Arc::new(Self { state, turns, refused: 0.into(), shed: 0.into() })
     }
 
-    /// How many reads may be in flight, if the store is asking for less or searches compete for a full link.
-    pub fn window(&self) -> Option<f64> {
+    /// Whether an endpoint is asking for less, or searches compete for a full link.
+    pub fn is_pushing_back(&self) -> bool {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let is_contested = state.entrances.iter().flat_map(|entrance| &entrance.door).any(|door| door.is_refusing(now));
-        state.window.size(now).filter(|_| is_contested || state.window.is_refused)
+        state
+            .limits
+            .iter_mut()
+            .any(|Limit { window, .. }| window.size(now).is_some() && (is_contested || window.is_refused))
     }
 
-    /// Whether reads are limited. One that is sent only to save time then costs others theirs.
-    pub fn is_on(&self) -> bool {
-        self.state.lock().limit(Instant::now()).is_some()
+    /// Whether an endpoint's reads are limited. One that is sent only to save time then costs others theirs.
+    pub fn limits(&self, endpoint: usize) -> bool {
+        self.state.lock().limits[endpoint].window.size(Instant::now()).is_some()
     }
 
-    pub fn is_congested(&self) -> bool {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        state.window.size(now).is_some() && !state.window.is_refused && state.window.is_answering(now)
+    /// Whether that goes for most.
+    pub fn limits_most(&self) -> bool {
+        (0..self.turns.len()).filter(|&endpoint| self.limits(endpoint)).count() > self.turns.len() / 2
+    }
+
+    pub fn is_congested(&self, endpoint: usize) -> bool {
+        let (Limit { window, .. }, now) = (&mut self.state.lock().limits[endpoint], Instant::now());
+        window.size(now).is_some() && !window.is_refused && window.is_answering(now)
     }
 
     /// Waits until a read that takes so many slots may be sent.
-    pub async fn turn(self: &Arc<Self>, account: &Arc<Account>, slots: usize) -> Turn {
+    pub async fn turn(self: &Arc<Self>, endpoint: usize, account: &Arc<Account>, slots: usize) -> Turn {
         let tier = account.tier();
-        let is_on = self.change(|state, now| {
+        let is_on = self.change_all(endpoint..endpoint + 1, |state, now| {
             for entrance in state.entrances.iter_mut().filter(|entrance| entrance.waits_behind(tier)) {
                 state.unread.remove(&account.team);
                 entrance.team.vote(account.team, slots as u32);
                 entrance.request.vote(account.request.name, slots as u32);
             }
-            state.limit(now).is_some()
+            let limit = &mut state.limits[endpoint];
+            let is_on = limit.window.size(now).is_some();
+            limit.unpermitted += usize::from(!is_on);
+            is_on
         });
-        let permit = match is_on.then(|| self.turns.try_acquire(account, 1)) {
+        let permit = match is_on.then(|| self.turns[endpoint].try_acquire(account, 1)) {
             None => None,
-            Some(None) => Some(self.wait(account).await),
+            Some(None) => Some(self.wait(endpoint, account).await),
             Some(permit) => permit,
         };
-        if permit.is_none() {
-            self.change(|state, _| state.unpermitted += 1);
-        }
-        Turn { throttle: self.clone(), permit }
+        Turn { throttle: self.clone(), endpoint, permit }
     }
 
     /// This counts as waiting for the store and not for a turn, so a search that was let in is not refused for it.
-    async fn wait(self: &Arc<Self>, account: &Arc<Account>) -> Permit {
+    async fn wait(self: &Arc<Self>, endpoint: usize, account: &Arc<Account>) -> Permit {
         let tier = account.tier();
         let count = |change| {
-            self.change(|state, now| {
-                let waiting = &mut state.waiting[tier as usize];
+            self.change(endpoint, |limit, now| {
+                let waiting = &mut limit.waiting[tier as usize];
                 *waiting = waiting.wrapping_add_signed(change);
-                state.window.held_back(now);
+                limit.window.held_back(now);
             })
         };
         let _served = account.enter(Phase::Served);
         count(1);
-        self.pace();
+        self.pace(endpoint);
         scopeguard::defer!(count(-1));
-        self.turns.acquire(account, 1).await
+        self.turns[endpoint].acquire(account, 1).await
     }
 
     /// Has a probe go on while nothing else happens.
-    fn pace(self: &Arc<Self>) {
-        if self.change(|state, _| state.window.is_probing() && !std::mem::replace(&mut state.is_pacing, true)) {
+    fn pace(self: &Arc<Self>, endpoint: usize) {
+        let begins = |limit: &mut Limit, _| limit.window.is_probing() && !std::mem::replace(&mut limit.is_pacing, true);
+        if self.change(endpoint, begins) {
             let throttle = self.clone();
             tokio::spawn(async move {
-                while throttle.change(|state, _| {
-                    state.is_pacing = state.window.is_probing();
-                    state.is_pacing
+                while throttle.change(endpoint, |limit, _| {
+                    limit.is_pacing = limit.window.is_probing();
+                    limit.is_pacing
                 }) {
                     sleep(STEP / 4).await;
                 }
@@ -188,50 +233,50 @@ impl Throttle {
     }
 
     /// Notes a request for so many bytes, until the result is dropped.
-    pub fn send(&self, bytes: usize, is_background: bool) -> Flying<'_> {
-        let read = self.change(|state, now| state.window.send(is_background, now));
-        Flying { throttle: self, read, is_background, transfer: transfer(bytes) }
+    pub fn send(&self, endpoint: usize, bytes: usize, is_background: bool) -> Flying<'_> {
+        let read = self.change(endpoint, |limit, now| limit.window.send(is_background, now));
+        Flying { throttle: self, endpoint, read, is_background, transfer: transfer(bytes) }
     }
 
     /// Refuses a new search whose reads would wait too long. Its team has so many `under_way` here.
     pub fn admit(&self, account: &Account, under_way: usize) -> Result<(), Overloaded> {
         let (tier, team) = (account.tier(), account.team);
-        let admitted = self.change(|state, now| {
-            let unread = state.unread.get(&team).copied().unwrap_or(0);
-            if let Some((_, gap)) = state.limit(now)
-                && let Some(door) =
-                    state.entrances.iter_mut().find(|it| it.tier == tier).and_then(|it| it.door_for(team))
-                && (unread < READS_NOTHING.0 || under_way >= READS_NOTHING.1)
+        let admitted = self.change_all(0..self.turns.len(), |State { limits, entrances, unread }, now| {
+            let (searches, rate) =
+                (unread.get(&team).copied().unwrap_or(0), limits.iter_mut().filter_map(|it| it.rate(now)).sum::<f64>());
+            if rate > 0.0
+                && let Some(door) = entrances.iter_mut().find(|it| it.tier == tier).and_then(|it| it.door_for(team))
+                && (searches < READS_NOTHING.0 || under_way >= READS_NOTHING.1)
             {
-                door.admit(team, gap, now).inspect_err(|_| state.window.held_back(now))?;
+                let admitted = door.admit(team, Duration::from_secs_f64(rate.recip()), now);
+                admitted.inspect_err(|_| limits.iter_mut().for_each(|limit| limit.window.held_back(now)))?;
             }
-            state.unread.insert(team, READS_NOTHING.0.min(unread + 1));
+            unread.insert(team, READS_NOTHING.0.min(searches + 1));
             Ok(())
         });
         admitted.inspect_err(|_| _ = self.shed.fetch_add(1, Relaxed))
     }
 
-    /// Changes the state, and then the doors and the number of turns to fit it.
-    fn change<T>(&self, change: impl FnOnce(&mut State, Instant) -> T) -> T {
+    fn change<T>(&self, endpoint: usize, change: impl FnOnce(&mut Limit, Instant) -> T) -> T {
+        self.change_all(endpoint..endpoint + 1, |state, now| change(&mut state.limits[endpoint], now))
+    }
+
+    /// Changes the state, and then the doors and some endpoints' numbers of turns to fit it.
+    fn change_all<T>(&self, endpoints: Range<usize>, change: impl FnOnce(&mut State, Instant) -> T) -> T {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        state.window.review(now);
+        state.limits[endpoints.clone()].iter_mut().for_each(|limit| limit.window.review(now));
         let result = change(&mut state, now);
-        let size = state.limit(now).map(|(size, _)| size);
-        let State { window, entrances, waiting, .. } = &mut *state;
-        for entrance in entrances {
-            let ahead = Tier::ALL.into_iter().filter(|&tier| entrance.waits_behind(tier));
-            let ahead = ahead.map(|tier| waiting[tier as usize] as f64).sum::<f64>();
-            match size.filter(|_| window.is_proven()) {
-                Some(size) if entrance.door.is_none() && ahead < size && !window.is_refused => {}
-                Some(size) => {
-                    entrance.door.get_or_insert_with(|| Door::new(now)).note(ahead / size * window.stretch(), now)
-                }
-                None => entrance.door = None,
+        let mut was_or_is_limited = false;
+        for (limit, budget) in state.limits[endpoints.clone()].iter_mut().zip(&self.turns[endpoints]) {
+            let size = limit.window.size(now);
+            let turns = size.map_or(usize::MAX, |size| (size as usize).saturating_sub(limit.unpermitted).max(1));
+            was_or_is_limited |= turns.min(limit.turns) < usize::MAX;
+            if std::mem::replace(&mut limit.turns, turns) != turns {
+                budget.resize(Size::plain(turns));
             }
         }
-        let turns = size.map_or(usize::MAX, |size| (size as usize).saturating_sub(state.unpermitted).max(1));
-        if std::mem::replace(&mut state.turns, turns) != turns {
-            self.turns.resize(Size::plain(turns));
+        if was_or_is_limited {
+            state.inform_doors(now);
         }
         result
     }
@@ -240,6 +285,7 @@ impl Throttle {
 /// A request that has been sent.
 pub(crate) struct Flying<'a> {
     throttle: &'a Throttle,
+    endpoint: usize,
     read: Sent,
     is_background: bool,
     /// What its bytes may take without a queue.
@@ -251,21 +297,16 @@ impl Flying<'_> {
     pub fn answered(self, queued: Duration) {
         // Background reads yield to a queue by themselves, so theirs is no cause to limit the others.
         let (sent, queued) = (self.read.0, if self.is_background { Duration::ZERO } else { queued });
-        self.throttle.change(|state, now| {
-            state.window.answered(
-                self.read,
-                (now - sent).saturating_sub(self.transfer),
-                queued,
-                state.waiting.iter().sum(),
-                now,
-            );
+        self.throttle.change(self.endpoint, |Limit { window, waiting, .. }, now| {
+            window.answered(self.read, (now - sent).saturating_sub(self.transfer), queued, waiting.iter().sum(), now);
         });
     }
 
     /// Returns when the read may give up its turn.
     pub async fn refused(self) {
         self.throttle.refused.fetch_add(1, Relaxed);
-        let pause = self.throttle.change(|state, now| state.window.refused(now)).saturating_sub(self.read.0.elapsed());
+        let pause = self.throttle.change(self.endpoint, |limit, now| limit.window.refused(now));
+        let pause = pause.saturating_sub(self.read.0.elapsed());
         drop(self);
         if !pause.is_zero() {
             sleep(pause).await;
@@ -275,12 +316,12 @@ impl Flying<'_> {
 
 impl Drop for Flying<'_> {
     fn drop(&mut self) {
-        self.throttle.change(|state, now| state.window.ended(self.read, now));
+        self.throttle.change(self.endpoint, |limit, now| limit.window.ended(self.read, now));
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        self.throttle.change(|state, _| state.unpermitted -= usize::from(self.permit.is_none()));
+        self.throttle.change(self.endpoint, |limit, _| limit.unpermitted -= usize::from(self.permit.is_none()));
     }
 }

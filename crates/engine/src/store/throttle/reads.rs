@@ -62,6 +62,11 @@ impl Reads {
         self.lone.entry(read).and_modify(|ended| *ended = Some(now));
     }
 
+    /// Whether they are enough to be the cause of a queue.
+    pub fn are_many(&self) -> bool {
+        self.unpaced.len() >= FEW
+    }
+
     /// Whether they land about in the order in which they were sent.
     pub fn is_in_order(&self) -> bool {
         self.scatter < NOISE

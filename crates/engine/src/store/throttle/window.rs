@@ -1,8 +1,8 @@
-//! How many reads a node may have in flight, with no clock of its own.
+//! How many reads a node may have in flight to one endpoint, with no clock of its own.
 //!
 //! Nodes share the store's limit or its link, and don't know what it is or how many share it. So each takes some off its window
 //! for a read that is refused or queues, and adds a little for an answer. There is a window only on proof that reads are too
-//! many: the store has refused some, their packets have queued, or a [`Probe`] has made them quicker. A store that is only slow
+//! many: the store has refused some, their packets [keep queuing](Queuing), or a [`Probe`] has made them quicker. A store that is only slow
 //! gives none of these. See `journal/store-limiter.md`.
 
 use std::time::Duration;
@@ -11,17 +11,18 @@ use tokio::time::Instant;
 
 use super::{
     probe::{Probe, Verdict},
+    queuing::Queuing,
     reads::{NOISE, Reads, Sent},
 };
 
 /// What an answer adds for each round of reads that waits, up to so many. That is the share of reads that is refused once the
 /// window has settled.
-const GAIN: f64 = 1.0 / 16.0;
+pub(super) const GAIN: f64 = 1.0 / 16.0;
 const MOST_ROUNDS: f64 = 3.0;
 /// On a full link nothing is refused, so a node with a long backlog can take its share sooner.
 const MOST_ROUNDS_QUEUING: f64 = 8.0;
-/// The window opens when refused and queued reads are this far ahead of what answers make up for, which chance failures never are.
-const ONSET: f64 = 6.0;
+/// Refused or queued reads count once they are this far ahead of what answers make up for, which chance failures never are.
+pub(super) const ONSET: f64 = 6.0;
 /// A node with a smaller window would hold up every search that it has a part in.
 const LEAST: f64 = 2.0;
 /// Some stores refuse everything for the rest of a second. So refusals leave this share of the reads that were in
@@ -52,6 +53,7 @@ pub(super) struct Window {
     /// When the last one ended.
     probed: Instant,
     reads: Reads,
+    queuing: Queuing,
     /// Since when reads have seemed to queue.
     suspected: Option<Instant>,
     /// Refusals, less what answers have made up for.
@@ -80,6 +82,7 @@ impl Window {
             probe: None,
             probed: now,
             reads: Reads::new(now),
+            queuing: Queuing::default(),
             suspected: None,
             debt: 0.0,
             strain: 0.0,
@@ -199,11 +202,14 @@ impl Window {
         self.useful += took.min(MEMORY).div_duration_f64(MEMORY);
         self.latency = (self.latency * 15 + took) / 16;
         (self.last_answer, self.is_down) = (now, false);
-        self.debt = ((self.debt - GAIN).max(0.0) + f64::from(is_queued)).min(ONSET);
+        self.debt = (self.debt - GAIN).max(0.0);
         if is_queued {
             self.last_proof = now;
         }
-        if is_queued && self.debt >= ONSET && (self.size.is_none() || self.probe.is_some()) {
+        // Reads that are overdue as well need not go on queuing, and during a probe they can't.
+        if self.queuing.ends_round(read.0, is_queued, now)
+            && (self.probe.is_some() || (self.size.is_none() && self.queuing.has_stood() && self.reads.are_many()))
+        {
             (self.size, self.probe) = (Some(self.reads.flying().len() as f64), None);
             (self.last_full, self.probed, self.last_strained) = (now, now, now);
         }
@@ -265,21 +271,31 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Whether twenty such answers open a window.
-    fn is_proof(took_ms: u64, queued_ms: u64) -> bool {
+    /// Whether it opens a window if so many reads are kept in flight for so many rounds.
+    fn is_proof((reads, rounds): (usize, u32), took_ms: u64, queued_ms: u64) -> bool {
         let (start, [took, queued]) = (Instant::now(), [took_ms, queued_ms].map(Duration::from_millis));
         let mut window = Window::new(start);
-        for read in Vec::from_iter((0..20).map(|_| window.send(false, start))) {
-            window.answered(read, took, queued, 0, start + took);
-            window.ended(read, start + took);
+        let mut flying = Vec::from_iter((0..reads).map(|_| window.send(false, start)));
+        for now in (1..=rounds).map(|round| start + took * round) {
+            for read in &mut flying {
+                window.answered(*read, took, queued, 0, now);
+                window.ended(*read, now);
+                *read = window.send(false, now);
+            }
         }
         window.is_proven()
     }
 
     #[test]
-    fn packets_that_queue_prove_a_full_link_and_late_answers_do_not() {
-        assert!(is_proof(400, 150));
-        assert!(is_proof(150, 80), "a link with a short queue drops packets before answers are late");
-        assert!(!is_proof(400, 40));
+    fn packets_that_keep_queuing_prove_a_full_link_and_late_answers_do_not() {
+        assert!(is_proof((20, 3), 400, 150));
+        assert!(is_proof((20, 3), 150, 80), "a link with a short queue drops packets before answers are late");
+        assert!(!is_proof((20, 9), 400, 40));
+    }
+
+    #[test]
+    fn neither_a_stall_nor_a_queue_that_others_make_proves_it() {
+        assert!(!is_proof((200, 1), 400, 300));
+        assert!(!is_proof((8, 20), 400, 300));
     }
 }
