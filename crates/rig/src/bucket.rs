@@ -81,7 +81,7 @@ impl Rig {
         groups: u32,
     ) -> anyhow::Result<(MadeUp, Vec<(Object, Content)>)> {
         let plans = directories::plan(&self.folder, &self.originals, layouts)?;
-        let (mut backup, mut objects) = (MadeUp::new(groups), Vec::new());
+        let (mut backup, mut objects) = (MadeUp::new(self.originals.format, groups), Vec::new());
         for (team, layout) in layouts.iter().enumerate() {
             backup.add_team(team_name(team), |first_id| stock(self, &plans, layout, first_id, &mut objects));
         }

@@ -76,7 +76,7 @@ async fn load(options: &Options, folder: &Folder) -> anyhow::Result<Originals> {
     let spans = bench.spans[0].clone();
     drop(bench);
     let server = Server::start(Args::local(folder.real_store())).await?;
-    let stock =
-        stock::read(&bucket::client(&server)?).await?.remove(&team_name(0)).context("the bucket has no team")?;
-    block_in_place(|| Originals::extract(folder, stock, &spans, options.needles.into()))
+    let (format, mut teams) = stock::read(&bucket::client(&server)?).await?;
+    let stock = teams.remove(&team_name(0)).context("the bucket has no team")?;
+    block_in_place(|| Originals::extract(folder, (format, stock), &spans, options.needles.into()))
 }

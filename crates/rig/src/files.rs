@@ -21,12 +21,10 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_engine::{PAGE, STORED_PAGE};
-use tidewrack_index::{self as index, Io, Object, Output, Reuse, stored::in_format};
+use tidewrack_index::{self as index, Io, Object, Output, Reuse};
 
 /// The bucket's name.
 pub const BUCKET: &str = "tidewrack";
-/// Records are kept as this released format has them, so that a folder outlasts changes to the next.
-const FORMAT: u8 = 4;
 
 /// An object's key in the bucket.
 pub fn key(id: u128) -> String {
@@ -60,9 +58,9 @@ impl Folder {
         let path = self.0.join(name);
         let read = || match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            bytes => in_format(FORMAT, || anyhow::Ok(Some(postcard::from_bytes(&bytes?)?))),
+            bytes => anyhow::Ok(Some(tidewrack_format::decode_foreign(&bytes?)?)),
         };
-        read().with_context(|| format!("reading {}", path.display()))
+        read().with_context(|| format!("reading {}; if another build has made the rig, make it anew", path.display()))
     }
 
     /// One that `build` saves.
@@ -73,7 +71,7 @@ impl Folder {
     /// Saves a record whole or not at all, so that runs can share the folder.
     pub fn save(&self, name: &str, record: &impl Serialize) -> anyhow::Result<()> {
         let (path, mut draft) = (self.0.join(name), tempfile::NamedTempFile::new_in(&self.0)?);
-        draft.write_all(&in_format(FORMAT, || postcard::to_stdvec(record))?)?;
+        draft.write_all(&tidewrack_format::encode_in(tidewrack_format::latest(), record, Vec::new())?)?;
         path.parent().map(fs::create_dir_all).transpose()?;
         draft.persist(&path).map(drop).with_context(|| format!("writing {}", path.display()))
     }

@@ -25,6 +25,8 @@ pub struct Original {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Originals {
+    /// That of the cluster which made them.
+    pub format: u8,
     pub model: Model,
     /// They hold the first team's spans that end before this time.
     pub end: u64,
@@ -40,7 +42,12 @@ impl Originals {
 
     /// Writes each segment's filter to the folder. The needles are neighbours in time, so that few of their traces go on in
     /// the haystack.
-    pub fn extract(folder: &Folder, mut stock: Stock, spans: &Spans, needles: usize) -> anyhow::Result<Originals> {
+    pub fn extract(
+        folder: &Folder,
+        (format, mut stock): (u8, Stock),
+        spans: &Spans,
+        needles: usize,
+    ) -> anyhow::Result<Originals> {
         stock.segments.sort_by_key(|segment| Reverse(segment.last_start));
         let extract = |(index, segment): (usize, &Segment)| {
             let listed = stock.directories.iter().find(|(_, columns)| columns.contains(&segment.object.id));
@@ -53,7 +60,14 @@ impl Originals {
         let mean = all.iter().map(|original| original.segment.spans).sum::<u32>() / all.len().max(1) as u32;
         let mut full = Vec::from_iter((0..all.len()).filter(|&index| 2 * all[index].segment.spans > mean));
         ensure!(full.len() > needles, "the load made {} full segments, too few for {needles} needles", full.len());
-        Ok(Originals { model: spans.model, end: spans.ends.end, all, haystack: full.split_off(needles), needles: full })
+        Ok(Originals {
+            format,
+            model: spans.model,
+            end: spans.ends.end,
+            all,
+            haystack: full.split_off(needles),
+            needles: full,
+        })
     }
 
     /// All that they hold.

@@ -13,9 +13,6 @@ use super::{
 };
 use crate::ledger::{Change, Ledger, Listing, Sealed, Settings, Swap, View, object_id};
 
-/// Backups are written as the last release did, so that every later build can restore them.
-const RELEASED: u8 = 4;
-
 /// What a team has stored.
 #[derive(Debug, Default)]
 pub struct Stock {
@@ -25,10 +22,11 @@ pub struct Stock {
     pub directories: Vec<(Directory, Vec<u128>)>,
 }
 
-/// Each team's stock at the bucket's newest checkpoints, by its name.
+/// The bucket's format, and each team's stock at its newest checkpoints, by the team's name.
 #[crate::boxed]
-pub async fn read(store: &Store) -> Result<BTreeMap<String, Stock>, StartError> {
-    let (charter, mut teams) = (Deed::required(store, false).await?.title.charter, BTreeMap::new());
+pub async fn read(store: &Store) -> Result<(u8, BTreeMap<String, Stock>), StartError> {
+    let Deed { format, title: Title { charter, .. }, .. } = Deed::required(store, false).await?;
+    let mut teams = BTreeMap::new();
     for group in 0..charter.groups {
         for (view, _) in charter.newest_checkpoint(store, group).await?.iter().flat_map(|newest| &newest.teams) {
             let segments = view.layout.segments.values().map(|sealed| sealed.segment.clone()).collect();
@@ -37,23 +35,26 @@ pub async fn read(store: &Store) -> Result<BTreeMap<String, Stock>, StartError> 
             teams.insert(view.settings.name.clone(), Stock { segments, directories });
         }
     }
-    Ok(teams)
+    Ok((format, teams))
 }
 
 /// The records of a backup, of a cluster that never ran.
-pub struct MadeUp(Vec<Vec<View>>);
+pub struct MadeUp {
+    format: u8,
+    groups: Vec<Vec<View>>,
+}
 
 impl MadeUp {
-    /// With so many ledger groups, and no teams.
-    pub fn new(groups: u32) -> Self {
-        Self(vec![Vec::new(); groups as usize])
+    /// In the format of the bucket that its stock is from, with so many ledger groups, and no teams.
+    pub fn new(format: u8, groups: u32) -> Self {
+        Self { format, groups: vec![Vec::new(); groups as usize] }
     }
 
     /// Adds a team without keys. The ids of its objects must count up from the one that `stock` is given.
     pub fn add_team(&mut self, name: String, stock: impl FnOnce(u128) -> Stock) {
-        let groups = self.0.len();
+        let groups = self.groups.len();
         let group = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as usize % groups;
-        let team = ((self.0[group].len() + 1) * groups + group) as u32;
+        let team = ((self.groups[group].len() + 1) * groups + group) as u32;
         let Stock { segments, directories } = stock(object_id(team, 1, 0));
         let sequence = segments.iter().map(|segment| segment.last_saved).max().unwrap_or(0);
         let settings = Arc::new(Settings { name, inherited: Some((0, 0)), ..Settings::default() });
@@ -65,22 +66,23 @@ impl MadeUp {
             new_directories: directories.into_iter().map(listing).map(Arc::new).collect(),
             ..Swap::default()
         })));
-        self.0[group].push(view);
+        self.groups[group].push(view);
     }
 
     /// Makes an empty bucket this backup. The objects are the caller's to provide.
     #[crate::boxed]
     pub async fn write(self, store: &Store) -> Result<(), StoreError> {
-        let charter = Charter::new(1, self.0.len() as u32, None, "").for_backup(1);
-        for (group, views) in (0..).zip(self.0) {
+        let Self { format, groups } = self;
+        let charter = Charter::new(1, groups.len() as u32, None, "").for_backup(1);
+        for (group, views) in (0..).zip(groups) {
             let mut checkpoint = Ledger::new(group, charter.groups).checkpoint();
             checkpoint.teams.extend(views.into_iter().map(|view| (view, Default::default())));
             checkpoint.durable += 1;
             store
-                .put_named(&charter.checkpoint_name(group, checkpoint.durable), encode_in(RELEASED, &checkpoint))
+                .put_named(&charter.checkpoint_name(group, checkpoint.durable), encode_in(format, &checkpoint))
                 .await?;
         }
-        store.put_named(CHARTER, Bytes::from_static(&[RELEASED])).await?;
-        store.put_named(&deed::name(1), encode_in(RELEASED, &Title::held(charter))).await
+        store.put_named(CHARTER, Bytes::from(vec![format])).await?;
+        store.put_named(&deed::name(1), encode_in(format, &Title::held(charter))).await
     }
 }

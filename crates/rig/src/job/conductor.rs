@@ -280,7 +280,7 @@ impl Conductor {
         Ok(cluster)
     }
 
-    /// Raises the format, since the backup is of an old one. That is refused until every node has told its release.
+    /// Raises the format, in case an earlier release has made the rig. That is refused until every node has told its release.
     async fn upgrade(&mut self, Cluster { client, secret, .. }: &Cluster) -> anyhow::Result<()> {
         let mut why = String::from("no node answered");
         let raise = async {
