@@ -15,6 +15,7 @@ pub mod generate;
 pub mod history;
 mod investigations;
 pub mod live;
+pub mod narrowing;
 pub mod oracle;
 pub mod otlp;
 pub mod overload;

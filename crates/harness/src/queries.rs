@@ -78,7 +78,7 @@ fn is_word(token: &str) -> bool {
 }
 
 /// A span's longest value, decoded, and its field.
-fn longest_value(record: &Record) -> (String, String) {
+pub(crate) fn longest_value(record: &Record) -> (String, String) {
     let mut longest = (String::new(), String::new());
     values(record, |field, value| {
         if value.len() > longest.1.len() {

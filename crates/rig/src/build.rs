@@ -23,8 +23,11 @@ pub struct Options {
     /// The rig's folder.
     rig: PathBuf,
     /// The real load, counted as protobuf.
-    #[arg(long, value_parser = parse_bytes)]
-    size: u64,
+    #[arg(long, value_parser = parse_bytes, required_unless_present = "traces")]
+    size: Option<u64>,
+    /// Instead, load the OTLP/JSON Lines files in this folder. Runs read them again to check their answers.
+    #[arg(long, conflicts_with = "size")]
+    traces: Option<PathBuf>,
     /// Cap segments so that it makes at least this many. Without it they are as large as `--memory-limit` allows.
     #[arg(long, conflicts_with = "segment_max_spans")]
     segments: Option<u64>,
@@ -59,7 +62,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
             segment.spans
         );
     }
-    if folder.load::<Answers>(Answers::NAME)?.is_none_or(|answers| answers.searches().len() < options.searches) {
+    if folder.load::<Answers>(Answers::NAME)?.is_none_or(|answers| answers.searches(false).len() < options.searches) {
         folder.save(Answers::NAME, &block_in_place(|| Answers::scan(&folder, &originals, options.searches))?)?;
     }
     Ok(())
@@ -68,15 +71,16 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
 /// Has real nodes take the load and merge it, unless they have.
 async fn load(options: &Options, folder: &Folder) -> anyhow::Result<Originals> {
     let setup = Setup { dir: Some(folder.real()), latency_ms: "0".into(), fail_rate: 0.0, ..options.setup.clone() };
-    let recipe = Recipe { size: options.size, real: None, teams: 1, model: options.model };
-    let bench = Bench::open(&setup, &recipe, options.segments).await?;
+    let real = options.traces.as_ref().map(std::path::absolute).transpose()?;
+    let recipe = Recipe { size: options.size.unwrap_or(0), real, teams: 1, model: options.model };
+    let mut bench = Bench::open(&setup, &recipe, options.segments).await?;
     bench.compact().await?;
     // This checkpoints the last merges.
     bench.cluster.flush().await?;
-    let spans = bench.spans[0].clone();
+    let spans = bench.spans.remove(0);
     drop(bench);
     let server = Server::start(Args::local(folder.real_store())).await?;
     let (format, mut teams) = stock::read(&bucket::client(&server)?).await?;
     let stock = teams.remove(&team_name(0)).context("the bucket has no team")?;
-    block_in_place(|| Originals::extract(folder, (format, stock), &spans, options.needles.into()))
+    block_in_place(|| Originals::extract(folder, (format, stock), (spans, recipe.real), options.needles.into()))
 }

@@ -54,6 +54,9 @@ pub struct Options {
     /// Have no search ask for a count: in any burst, or in the first so many warm ones, which are then reported apart.
     #[arg(long, value_name = "BURSTS", require_equals = true)]
     no_counts: Option<Option<usize>>,
+    /// Narrow a third of the searches: by status, by service, to `@tool` or to a field.
+    #[arg(long)]
+    narrowed: bool,
     /// First send one burst as soon as the nodes have started, with empty caches and no ingest.
     #[arg(long)]
     cold: bool,
@@ -155,8 +158,9 @@ fn draw(options: &Options, answers: &Answers, teams: usize) -> anyhow::Result<Ve
     let (activity, mut rng) = (&zipf_shares(BURST.1)[..teams.min(BURST.1)], Rng::new(&[]));
     let each = options.searches.map_or((BURST.0 * activity.iter().sum::<f64>()).round(), f64::from) as usize;
     let needed = each * (options.bursts + 2 * usize::from(options.lose_zone) + usize::from(options.cold));
-    let wanted = answers.searches().filter(|ask| options.kinds.iter().any(|kind| kind.name() == ask.label));
-    let mut asks = Vec::from_iter(wanted.take(needed));
+    let all = answers.searches(false).zip(answers.searches(options.narrowed));
+    let wanted = all.filter(|(plain, _)| options.kinds.iter().any(|kind| kind.name() == plain.label));
+    let mut asks = Vec::from_iter(wanted.map(|(_, ask)| ask).take(needed));
     ensure!(asks.len() == needed, "this takes {needed} searches, and the rig has {}; build it with more", asks.len());
     for (number, ask) in asks.iter_mut().enumerate() {
         ask.team = rng.weighted(activity);

@@ -100,7 +100,7 @@ impl Shape {
             let mut last_start = end;
             let alias = |original| {
                 let shift = last_start.wrapping_sub(segment(original).last_start) as i64;
-                last_start = last_start.saturating_sub(originals.model.time_for(segment(original).input_bytes as f64));
+                last_start = last_start.saturating_sub(originals.time_for(segment(original).input_bytes));
                 Alias { original, shift }
             };
             let aliases = order(&directories, (&originals.needles, within), haystack).into_iter().map(alias).collect();

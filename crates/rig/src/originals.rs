@@ -3,13 +3,15 @@
 use std::cmp::Reverse;
 use std::io;
 use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::OnceLock;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use futures::executor::block_on;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::stock::Stock;
-use tidewrack_harness::corpus::Spans;
+use tidewrack_harness::corpus::{Recipe, Spans};
 use tidewrack_harness::generate::{EPOCH, Model};
 use tidewrack_index::{Segment, directory::Directory};
 
@@ -28,6 +30,8 @@ pub struct Originals {
     /// That of the cluster which made them.
     pub format: u8,
     pub model: Model,
+    /// The folder of their traces, unless those are generated.
+    pub traces: Option<PathBuf>,
     /// They hold the first team's spans that end before this time.
     pub end: u64,
     /// Newest first.
@@ -35,6 +39,8 @@ pub struct Originals {
     /// These two are indexes into `all`. What was left over after the last full merge is in neither.
     pub needles: Vec<usize>,
     pub haystack: Vec<usize>,
+    #[serde(skip)]
+    spans: OnceLock<Result<Spans, String>>,
 }
 
 impl Originals {
@@ -45,7 +51,7 @@ impl Originals {
     pub fn extract(
         folder: &Folder,
         (format, mut stock): (u8, Stock),
-        spans: &Spans,
+        (spans, traces): (Spans, Option<PathBuf>),
         needles: usize,
     ) -> anyhow::Result<Originals> {
         stock.segments.sort_by_key(|segment| Reverse(segment.last_start));
@@ -60,19 +66,27 @@ impl Originals {
         let mean = all.iter().map(|original| original.segment.spans).sum::<u32>() / all.len().max(1) as u32;
         let mut full = Vec::from_iter((0..all.len()).filter(|&index| 2 * all[index].segment.spans > mean));
         ensure!(full.len() > needles, "the load made {} full segments, too few for {needles} needles", full.len());
-        Ok(Originals {
-            format,
-            model: spans.model,
-            end: spans.ends.end,
-            all,
-            haystack: full.split_off(needles),
-            needles: full,
-        })
+        let (model, end, haystack) = (spans.model, spans.ends.end, full.split_off(needles));
+        Ok(Originals { format, model, traces, end, all, haystack, needles: full, spans: Ok(spans).into() })
     }
 
-    /// All that they hold.
-    pub fn spans(&self) -> Spans {
-        Spans { ends: EPOCH..self.end, ..Spans::new(self.model, 0) }
+    /// All that they hold. The first call reads the files of real traces, on all cores, so it must not come from a job of Rayon's.
+    pub fn spans(&self) -> anyhow::Result<&Spans> {
+        let read = || match self.traces.clone() {
+            None => Ok(Spans { ends: EPOCH..self.end, ..Spans::new(self.model, 0) }),
+            real => Recipe { size: 0, real, teams: 1, model: self.model }.build().map(|mut teams| teams.remove(0).0),
+        };
+        self.spans.get_or_init(|| read().map_err(|error| format!("{error:#}"))).as_ref().map_err(|why| anyhow!("{why}"))
+    }
+
+    /// How many nanoseconds of their team's stream make so many bytes.
+    pub fn time_for(&self, bytes: u64) -> u64 {
+        if self.traces.is_none() {
+            return self.model.time_for(bytes as f64);
+        }
+        let (newer, oldest) = (&self.all[..self.all.len() - 1], &self.all[self.all.len() - 1]);
+        let input: u64 = newer.iter().map(|original| original.segment.input_bytes).sum();
+        ((newer[0].segment.last_start - oldest.segment.last_start) as f64 * bytes as f64 / input as f64) as u64 + 1
     }
 
     pub fn filters(&self) -> Vec<&Directory> {

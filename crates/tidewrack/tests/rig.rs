@@ -34,7 +34,7 @@ async fn aliases_and_the_spans_on_top_of_them_are_searched_exactly() -> anyhow::
         run(&format!("{line} --base-port"), &[&rig]).await?;
     }
 
-    let course = "--warm-for 0 --idle-bursts 30:no-counts --quiet 4 --gap 2 --bursts 90 --delete-every 1";
+    let course = "--warm-for 0 --idle-bursts 30:no-counts --quiet 4 --gap 2 --bursts 90:narrowed --delete-every 1";
     let (table, outcome) = job(folder.path(), &format!("--rig {rig} --segments 60 {course}")).await;
     outcome?;
     assert!(

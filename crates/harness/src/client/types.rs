@@ -52,6 +52,9 @@ pub struct Search {
     /// Only spans with this status.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<&'static str>,
+    /// Only spans of this service.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub service: Option<String>,
     /// Only spans at least this long.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_duration_ms: Option<u64>,
@@ -126,6 +129,7 @@ impl Search {
             end: None,
             trace_id: None,
             status: None,
+            service: None,
             min_duration_ms: None,
             group_by: None,
             histogram_interval_ms: None,

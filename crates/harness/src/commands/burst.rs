@@ -11,6 +11,7 @@ use crate::cluster::{Caches, Cluster, Setup};
 use crate::corpus::Recipe;
 use crate::feed::{Sent, Shape};
 use crate::figures::{self, Sample, latency, mb, ms, percentile};
+use crate::narrowing;
 use crate::queries::{self, Ask, Kind};
 use crate::units::parse_bytes;
 use crate::volley::{self, Shot};
@@ -48,6 +49,9 @@ pub struct Options {
     /// Only these kinds of search, separated by commas.
     #[arg(long, value_enum, value_delimiter = ',', default_values = Kind::ALL.map(Kind::name))]
     kinds: Vec<Kind>,
+    /// Narrow a third of the searches: by status, by service, to `@tool` or to a field.
+    #[arg(long)]
+    narrowed: bool,
     /// Protobuf a second that keeps arriving. The default is 1.5 GB/s on 200 cores, scaled to 8.
     #[arg(long, value_parser = parse_bytes, default_value = "60MB")]
     ingest_rate: u64,
@@ -102,7 +106,10 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
         rates => rates.iter().map(|rate| rate * options.window as usize).collect(),
     };
     let spans: Vec<_> = bench.spans.iter().collect();
-    let asks = block_in_place(|| queries::incident(&spans, &options.kinds, sizes.iter().sum(), bench.run))?;
+    let mut asks = block_in_place(|| queries::incident(&spans, &options.kinds, sizes.iter().sum(), bench.run))?;
+    if options.narrowed {
+        block_in_place(|| narrowing::narrow(&mut asks, &spans, bench.run))?;
+    }
     let (mut shots, mut spent, mut best_rate) = (Vec::new(), Spent::default(), 0);
     for (number, &size) in sizes.iter().enumerate() {
         let asks = &asks[shots.len()..][..size];

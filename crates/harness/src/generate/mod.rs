@@ -24,8 +24,11 @@ pub const EPOCH: u64 = 1_767_225_600_000_000_000;
 /// About how long a trace lasts on average.
 const MEAN_TRACE_NS: u64 = 200_000_000_000;
 
-/// About how large a trace is on average, as protobuf.
+/// About how large a trace and a span are on average, as protobuf, unless a model has another size of span.
 const MEAN_TRACE_BYTES: f64 = 710_000.0;
+const MEAN_SPAN_BYTES: u64 = 50_000;
+/// About the part of a span that does not shrink with its texts: keys, JSON, and the ends of sentences and lines.
+const FIXED_SPAN_BYTES: u64 = 1_500;
 
 /// What kind of traces to generate.
 #[derive(Debug, Clone, Copy, PartialEq, clap::Args, serde::Serialize, serde::Deserialize)]
@@ -39,16 +42,29 @@ pub struct Model {
     /// How many traces a team has in progress at once, on average.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
     pub agents: u32,
+    /// The mean size of a span, from 2KB on. A trace has as many spans at any size.
+    #[arg(long, value_parser = parse_span_size, default_value = "50KB")]
+    pub span_size: u64,
     /// The share of spans that are sent again with other text and a later end, which replaces them.
     #[arg(skip)]
     #[serde(default)]
     pub replaced: f64,
 }
 
+pub(crate) fn parse_span_size(text: &str) -> Result<u64, String> {
+    let size = crate::units::parse_bytes(text)?;
+    if size < 2_000 { Err("a span's keys and ids take nearly 2KB".into()) } else { Ok(size) }
+}
+
 impl Model {
     /// Typical traces from a seed.
     pub fn typical(seed: u64) -> Model {
-        Model { seed, repetition: 1.0, agents: 32, replaced: 0.0 }
+        Model { seed, repetition: 1.0, agents: 32, span_size: MEAN_SPAN_BYTES, replaced: 0.0 }
+    }
+
+    /// What the lengths of texts are multiplied by.
+    fn scale(&self) -> f64 {
+        (self.span_size - FIXED_SPAN_BYTES) as f64 / (MEAN_SPAN_BYTES - FIXED_SPAN_BYTES) as f64
     }
 
     /// The time between the starts of a team's traces.
@@ -58,7 +74,8 @@ impl Model {
 
     /// About how many nanoseconds of a team's stream make `bytes`.
     pub fn time_for(&self, bytes: f64) -> u64 {
-        (bytes / MEAN_TRACE_BYTES * self.gap() as f64) as u64
+        let trace = MEAN_TRACE_BYTES * (self.span_size as f64 / MEAN_SPAN_BYTES as f64);
+        (bytes / trace * self.gap() as f64) as u64
     }
 
     /// No trace with this number or a later one starts before this time.

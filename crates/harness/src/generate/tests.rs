@@ -47,6 +47,16 @@ fn the_root_comes_last_and_covers_the_trace() {
 }
 
 #[test]
+fn spans_have_the_size_that_was_asked_for() {
+    for span_size in [4_000, 50_000] {
+        let model = Model { span_size, ..Model::typical(4) };
+        let size: crate::corpus::Size =
+            (0..600).map(|number| crate::corpus::Size::of(&Vec::from_iter(Trace::new(model, 0, number)))).sum();
+        assert!((size.bytes / size.spans).abs_diff(span_size) < span_size / 6, "{size:?}");
+    }
+}
+
+#[test]
 fn requests_decode_to_their_spans() {
     let spans = Stream::new(Model::typical(2), 1).batch(2_000_000, u64::MAX).spans;
     assert!(otlp::to_records(Request::decode(&otlp::encode(&spans)[..]).unwrap()) == spans);

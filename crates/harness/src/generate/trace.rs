@@ -32,6 +32,8 @@ const TOOLS: [(&str, Kind, f64); 7] = [
 pub struct Trace {
     rng: Rng,
     repetition: f64,
+    /// What the lengths of texts are multiplied by.
+    scale: f64,
     /// Names the team's service, and so its prompt and the wording of its tools' output.
     program: u64,
     style: Style,
@@ -68,8 +70,8 @@ impl Trace {
         });
         let id = (u128::from(rng.bits()) << 64 | u128::from(rng.bits() | 1)).to_be_bytes();
         let revisions = Revision::plan(&times[1..], model.replaced, Rng::new(&[model.seed, team.into(), number, 1]));
-        let (repetition, history) = (model.repetition, Vec::new());
-        Trace { rng, repetition, program, style, origin, id, times, yielded: 0, history, revisions }
+        let (repetition, scale, history) = (model.repetition, model.scale(), Vec::new());
+        Trace { rng, repetition, scale, program, style, origin, id, times, yielded: 0, history, revisions }
     }
 
     /// The trace id.
@@ -104,8 +106,12 @@ impl Trace {
         (mix(low.wrapping_add(step as u64)) | 1).to_be_bytes().to_vec()
     }
 
+    fn scaled(&self, len: usize) -> usize {
+        (len as f64 * self.scale) as usize
+    }
+
     fn fresh(&mut self, kind: Kind, median: f64, sigma: f64) -> String {
-        let len = self.rng.log_normal(median, sigma).clamp(16.0, LARGEST_OUTPUT);
+        let len = (self.rng.log_normal(median, sigma).min(LARGEST_OUTPUT) * self.scale).max(16.0);
         Writer::text(&mut self.rng, self.program, kind, len as usize)
     }
 
@@ -116,7 +122,7 @@ impl Trace {
 
     fn begin(&mut self) {
         let mut of_service = Rng::new(&[self.program]);
-        let len = of_service.log_normal(6000.0, 0.6) as usize;
+        let len = (of_service.log_normal(6000.0, 0.6) * self.scale) as usize;
         let prompt = Writer::text(&mut of_service, self.program, Kind::Prose, len);
         let task = self.fresh(Kind::Prose, 600.0, 1.0);
         self.history = vec![self.style.message("system", prompt), self.style.message("user", task)];
@@ -134,7 +140,7 @@ impl Trace {
     }
 
     fn model_call(&mut self, span: &mut Span) {
-        if self.history.iter().map(|message| message.content.len()).sum::<usize>() > CONTEXT_WINDOW {
+        if self.history.iter().map(|message| message.content.len()).sum::<usize>() > self.scaled(CONTEXT_WINDOW) {
             self.history.drain(2..2 + (self.history.len() - 2) / 2);
         }
         let mut style = self.style;
@@ -157,12 +163,12 @@ impl Trace {
         let (name, kind) = self.tool();
         let arguments = self.fresh(Kind::Code, 80.0, 1.0);
         let result = if self.rng.chance(1.0 / 2500.0) {
-            let len = LARGEST_OUTPUT * 0.05_f64.powf(self.rng.unit());
+            let len = LARGEST_OUTPUT * 0.05_f64.powf(self.rng.unit()) * self.scale;
             Writer::text(&mut self.rng, self.program, kind, len as usize)
         } else {
             self.fresh(kind, 4200.0, 1.55)
         };
-        let kept = result[..result.floor_char_boundary(KEPT_OUTPUT)].to_owned();
+        let kept = result[..result.floor_char_boundary(self.scaled(KEPT_OUTPUT))].to_owned();
         self.history.push(self.style.message("tool", kept));
         span.name = format!("execute_tool {name}");
         self.style.tool_call(span, name, &arguments, result);

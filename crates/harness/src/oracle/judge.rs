@@ -18,7 +18,8 @@ pub struct Verdict {
     pub wrong: Option<String>,
 }
 
-fn passes(search: &Search, hit: &Hit) -> bool {
+/// Whether a span passes a search's filters.
+pub fn passes(search: &Search, hit: &Hit) -> bool {
     let (start, end) = (hit.start_time_unix_nano, hit.end_time_unix_nano);
     search.start.is_none_or(|from| start >= from)
         && search.end.is_none_or(|until| start < until)
@@ -26,6 +27,7 @@ fn passes(search: &Search, hit: &Hit) -> bool {
         && search.at.as_ref().is_none_or(|at| at.has(hit))
         && search.after.as_ref().is_none_or(|after| !after.has(hit))
         && search.status.is_none_or(|status| status == hit.status)
+        && search.service.as_ref().is_none_or(|service| *service == hit.service)
         && search.min_duration_ms.is_none_or(|ms| end.saturating_sub(start) >= ms * 1_000_000)
 }
 

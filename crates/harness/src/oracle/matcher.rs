@@ -13,6 +13,8 @@ use crate::otlp::Record;
 
 const SNIPPET_CHARS: usize = 400;
 const SNIPPET_BYTES: usize = 16 << 10;
+/// The automaton has only so many bytes of a phrase, which keeps it small.
+const HEAD: usize = 40;
 
 /// A list of queries, compiled.
 pub struct Matcher {
@@ -55,12 +57,13 @@ impl Matcher {
         };
         let parse = |text| Query::parse(text, &mut index).with_context(|| format!("parsing {text:?}"));
         let queries = queries.into_iter().map(parse).collect::<anyhow::Result<_>>()?;
-        // The DFA is twice as fast, and takes up to a kilobyte for each byte of the phrases.
-        let small = phrases.iter().map(|(_, phrase)| phrase.spaced.len()).sum::<usize>() < 400_000;
+        let heads = phrases.iter().map(|(_, phrase)| &phrase.spaced.as_bytes()[..phrase.spaced.len().min(HEAD)]);
+        // The DFA is twice as fast, and takes up to a kilobyte for each byte of the heads.
+        let small = heads.clone().map(<[u8]>::len).sum::<usize>() < 400_000;
         let automaton = AhoCorasick::builder()
             .kind(Some(if small { AhoCorasickKind::DFA } else { AhoCorasickKind::ContiguousNFA }))
             .prefilter(false)
-            .build(phrases.iter().map(|(_, phrase)| &phrase.spaced))?;
+            .build(heads)?;
         let named = phrases.iter().map(|(_, it)| &it.field).chain(patterns.iter().map(|(_, it)| &it.field)).flatten();
         let wanted = Wanted::by(named.chain(comparisons.iter().map(|(_, it)| &it.field)));
         Ok(Matcher { queries, phrases, patterns, comparisons, traces, automaton, wanted })
@@ -72,7 +75,10 @@ impl Matcher {
             vec![false; self.phrases.len() + self.patterns.len() + self.comparisons.len() + self.traces.len()],
             Vec::new(),
         );
+        // For each leaf, the last value in which its field was judged, counted from 1.
+        let (mut judged, mut value) = (vec![0u32; found.len()], 0);
         spots(record, &self.wanted, |spot, text, number| {
+            value += 1;
             for reading in text.into_iter().flat_map(|text| readings_at(text, spot.depth)) {
                 let shown = if self.patterns.is_empty() { "".into() } else { uncoloured(&reading) };
                 for (index, pattern) in &self.patterns {
@@ -81,7 +87,10 @@ impl Matcher {
                 spaced_into(&reading, &mut tokens);
                 for occurrence in self.automaton.find_overlapping_iter(&tokens) {
                     let (index, phrase) = &self.phrases[occurrence.pattern().as_usize()];
-                    found[*index] |= phrase.looks_in(spot);
+                    let is_whole = || tokens[occurrence.start()..].starts_with(phrase.spaced.as_bytes());
+                    if !found[*index] && judged[*index] != value && is_whole() {
+                        (found[*index], judged[*index]) = (phrase.looks_in(spot), value);
+                    }
                 }
             }
             for (index, comparison) in &self.comparisons {

@@ -23,7 +23,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 
-pub use judge::Verdict;
+pub use judge::{Verdict, passes};
 pub use matcher::Matcher;
 
 use crate::client::{Hit, Reply, Search};

@@ -76,8 +76,7 @@ mod tests {
 
     #[test]
     fn equal_spans_measure_the_same_however_they_are_grouped_and_cut() {
-        let spans =
-            Stream::new(Model { seed: 1, repetition: 1.0, agents: 1, replaced: 0.0 }, 0).batch(100_000, u64::MAX).spans;
+        let spans = Stream::new(Model { agents: 1, ..Model::typical(1) }, 0).batch(100_000, u64::MAX).spans;
         let bytes = spans.iter().map(|record| record.span.encoded_len() as u64).sum();
         let expected = Some(Spans { count: spans.len() as u64, bytes });
         let (together, apart) = (otlp::encode(&spans), Vec::from_iter(spans.chunks(1).flat_map(otlp::encode)));

@@ -10,11 +10,12 @@ use serde_json::Value;
 use tidewrack_harness::client::{Client, Team};
 use tidewrack_harness::commands::fleet::{BURST_WINDOW, SEARCHING_TEAMS};
 use tidewrack_harness::figures::{Sample, latency, percentile};
+use tidewrack_harness::narrowing;
 use tidewrack_harness::queries::{self, Ask, Kind};
 use tidewrack_harness::rng::{Rng, zipf_shares};
 use tidewrack_harness::volley::{self, Shot};
 
-use super::options::{Job, SECOND};
+use super::options::{Burst, Job, SECOND};
 use crate::answers::Answers;
 
 /// How many of the largest teams search.
@@ -27,21 +28,30 @@ pub fn searching_teams(job: &Job) -> usize {
 pub fn draw(job: &Job, answers: Option<&Answers>, seed: u64) -> anyhow::Result<Vec<Vec<Ask>>> {
     let (needed, traffic) = (job.bursts().map(|burst| burst.searches).sum(), &job.options.traffic);
     let (activity, mut rng) = (zipf_shares(searching_teams(job)), Rng::new(&[]));
-    let asks = match answers {
-        Some(it) => it.searches().take(needed).map(|ask| Ask { team: rng.weighted(&activity), ..ask }).collect(),
-        None => {
-            let lanes = traffic.lanes(1).into_iter().take(activity.len());
-            let spans = Vec::from_iter(lanes.map(|lane| traffic.sent_by(seed, &lane, job.options.quiet)));
-            queries::incident(&Vec::from_iter(&spans), &Kind::ALL, needed, seed)?
+    let lanes = traffic.lanes(1).into_iter().take(activity.len());
+    let spans = Vec::from_iter(lanes.map(|lane| traffic.sent_by(seed, &lane, job.options.quiet)));
+    let (spans, mut drawn) = (Vec::from_iter(&spans), 0);
+    let on_top = if answers.is_none() { queries::incident(&spans, &Kind::ALL, needed, seed)? } else { Vec::new() };
+    let draw = |burst: Burst| {
+        let mut asks = match answers {
+            Some(answers) => {
+                let asks = answers.searches(burst.is_narrowed).skip(drawn).take(burst.searches);
+                Vec::from_iter(asks.map(|ask| Ask { team: rng.weighted(&activity), ..ask }))
+            }
+            None => Vec::from_iter(on_top.iter().skip(drawn).take(burst.searches).cloned()),
+        };
+        if burst.is_narrowed && answers.is_none() {
+            narrowing::narrow(&mut asks, &spans, seed + drawn as u64)?;
         }
-    };
-    ensure!(asks.len() == needed, "this takes {needed} searches, and the rig has {}; build it with more", asks.len());
-    let mut asks = asks.into_iter();
-    let mut bursts = Vec::from_iter(job.bursts().map(|it| Vec::from_iter(asks.by_ref().take(it.searches))));
-    for (asks, burst) in bursts.iter_mut().zip(job.bursts()) {
+        drawn += asks.len();
+        ensure!(
+            asks.len() == burst.searches,
+            "this takes {needed} searches, and the rig has {drawn}; build it with more"
+        );
         asks.iter_mut().for_each(|ask| ask.search.count &= burst.has_counts);
-    }
-    Ok(bursts)
+        Ok(asks)
+    };
+    job.bursts().map(draw).collect()
 }
 
 /// A burst that has ended. Its lists are by search.
@@ -95,6 +105,7 @@ impl Fired {
     pub fn title(&self, job: &Job) -> String {
         let mut parts = vec![self.samples.len().to_string()];
         parts.extend((!self.has_counts()).then(|| "no counts".into()));
+        parts.extend(job.bursts().nth(self.index).filter(|it| it.is_narrowed).map(|_| "narrowed".into()));
         parts.extend((!self.is_beside_ingest).then(|| "no ingest".into()));
         let faults = job.options.faults.iter().filter(|fault| fault.burst == self.index);
         parts.extend(faults.map(|fault| format!("{:?} {}", fault.harm, fault.who).to_lowercase()));

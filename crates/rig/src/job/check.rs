@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_harness::client::{Hit, Reply, Search};
+use tidewrack_harness::client::{Hit, Reply};
 use tidewrack_harness::corpus::{Deletion, Size, Spans};
 use tidewrack_harness::feed::{Clock, Sent};
 use tidewrack_harness::generate::Model;
 use tidewrack_harness::live::FROM;
+use tidewrack_harness::narrowing::Question;
 use tidewrack_harness::oracle::{self, Answered, History};
 use tidewrack_harness::volley::Shot;
 use tokio::time::sleep;
@@ -54,7 +55,7 @@ impl Lane {
 /// A search, and the part of its answer that is on top. It was open between these times at most, by the lane's clock.
 #[derive(Debug, Serialize, Deserialize)]
 struct Asked {
-    query: String,
+    question: Question,
     count: bool,
     hits: Vec<Hit>,
     total: Option<u64>,
@@ -98,11 +99,8 @@ impl Piece {
             let (sent, acknowledged) = (instant(sent), acknowledged.map(instant));
             Sent { ends: from..until, size: Size::default(), due: sent, sent, acknowledged, refusals: 0 }
         }));
-        let exchanges = Vec::from_iter(self.answers.iter().map(|Asked { query, count, hits, total, .. }| {
-            (
-                Search { count: *count, ..Search::new(query) },
-                Reply { hits: hits.clone(), total: *total, ..Reply::default() },
-            )
+        let exchanges = Vec::from_iter(self.answers.iter().map(|Asked { question, count, hits, total, .. }| {
+            (question.search(*count), Reply { hits: hits.clone(), total: *total, ..Reply::default() })
         }));
         let answers = Vec::from_iter(exchanges.iter().zip(&*self.answers).map(|((search, reply), asked)| Answered {
             search,
@@ -153,8 +151,8 @@ impl Scan {
                 let Reply { hits, total, .. } =
                     tried.result.as_ref().ok().filter(|_| ask.team == lane.team as usize)?;
                 let (sent, received) = (clock.at(*sent) - error - DRIFT, clock.at(*received) + error + DRIFT);
-                let (query, count) = (ask.search.q.clone(), ask.search.count);
-                Some((index, Asked { query, count, hits: hits.clone(), total: *total, sent, received }))
+                let (question, count) = (Question::of(&ask.search), ask.search.count);
+                Some((index, Asked { question, count, hits: hits.clone(), total: *total, sent, received }))
             };
             let (indexes, answers): (Vec<_>, Vec<_>) = shots.iter().enumerate().filter_map(asked).unzip();
             let parts = if answers.is_empty() { 0 } else { lane.bytes.div_ceil(piece).max(1) };
@@ -215,7 +213,7 @@ impl Scan {
 
 #[test]
 fn the_pieces_of_two_lanes_together_find_a_lost_hit_a_stray_one_and_a_wrong_total() {
-    use tidewrack_harness::client::Tried;
+    use tidewrack_harness::client::{Search, Tried};
     use tidewrack_harness::oracle::{hit_of, key_of};
     use tidewrack_harness::queries::Ask;
 

@@ -64,10 +64,11 @@ pub struct Options {
     /// Bursts before ingest begins, written as for --bursts.
     #[arg(long, value_delimiter = ',', action = Set, help_heading = "Course")]
     pub idle_bursts: Vec<Burst>,
-    /// The seconds of ingest before the first search beside it.
-    #[arg(long, default_value_t = 65, help_heading = "Course")]
+    /// The seconds of ingest before the first search beside it. By 65 a cluster has its writers, but not yet its large merges.
+    #[arg(long, alias = "lead-in", default_value_t = 65, help_heading = "Course")]
     pub quiet: u64,
-    /// The bursts beside ingest, separated by commas, each as SEARCHES or SEARCHES:no-counts.
+    /// The bursts beside ingest, separated by commas, each as its number of searches. That may be followed by `:no-counts`,
+    /// and by `:narrowed`, which narrows a third of them.
     #[arg(long, value_delimiter = ',', action = Set, num_args = 0.., default_value = "600,600,600", help_heading = "Course")]
     pub bursts: Vec<Burst>,
     /// The seconds from the end of a burst and of its faults to the start of the next.
@@ -115,16 +116,21 @@ pub struct Options {
 pub struct Burst {
     pub searches: usize,
     pub has_counts: bool,
+    pub is_narrowed: bool,
 }
 
 impl FromStr for Burst {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Burst, String> {
-        let number = text.strip_suffix(":no-counts");
-        let searches = number.unwrap_or(text).parse::<NonZero<usize>>();
-        let searches = searches.map_err(|_| "expected a burst such as 600 or 600:no-counts")?.get();
-        Ok(Burst { searches, has_counts: number.is_none() })
+        let strip =
+            |text: &str, end| text.strip_suffix(end).map_or((text.to_owned(), false), |it| (it.to_owned(), true));
+        let (text, is_narrowed) = strip(text, ":narrowed");
+        let (number, lacks_counts) = strip(&text, ":no-counts");
+        let searches = number.parse::<NonZero<usize>>();
+        let searches =
+            searches.map_err(|_| "expected a burst such as 600, 600:narrowed or 600:no-counts:narrowed")?.get();
+        Ok(Burst { searches, has_counts: !lacks_counts, is_narrowed })
     }
 }
 

@@ -1,4 +1,4 @@
-//! What each MB of ingest costs: in CPU, in what real links and disks charge for, and in stored bytes.
+//! What each MB of ingest costs: in CPU, in what real links and disks charge for, in stored bytes and in dollars.
 
 use std::collections::BTreeMap;
 
@@ -19,9 +19,24 @@ const CPU: &str = "cpu";
 const UPKEEP: &str = "upkeep";
 const TO_STORE: &str = "to_store";
 const FROM_STORE: &str = "from_store";
+const STORE_READS: &str = "store_reads";
+const STORE_WRITES: &str = "store_writes";
+const BETWEEN_ZONES: &str = "cross_zone_bytes_total";
+
+/// The main job's MB in 30 days, and those that it keeps.
+const MONTH_MB: f64 = 1_500.0 * 30.0 * 86_400.0;
+const KEPT_MB: f64 = 400e6;
+/// Each line of the bill: its label, its total, the dollars for one of that, and for how many MB. The prices are AWS's:
+/// $0.02 a GiB between zones, $0.40 and $5 for a million reads and writes, and $23 a month for a TB.
+const BILL: [(&str, &str, f64, f64); 4] = [
+    ("  between zones", BETWEEN_ZONES, 0.02 / (1u64 << 30) as f64, MONTH_MB),
+    ("  reads of the store", STORE_READS, 0.4e-6, MONTH_MB),
+    ("  its other requests", STORE_WRITES, 5e-6, MONTH_MB),
+    ("  storing 400 TB of input", STORED, 23e-12, KEPT_MB),
+];
 
 /// Each row's label, its total, and what turns that into the label's unit. Names that end in `_total` are nodes' counters.
-const ROWS: [(&str, &str, f64); 12] = [
+const ROWS: [(&str, &str, f64); 15] = [
     ("CPU-ms", CPU, 1e3),
     ("  after sending had ended", CPU_FINISHING, 1e3),
     ("  in seals and merges", UPKEEP, 1e3),
@@ -29,7 +44,10 @@ const ROWS: [(&str, &str, f64); 12] = [
     ("messages between nodes", "peer_messages_total", 1.0),
     ("  in so many writes", "peer_writes_total", 1.0),
     ("  of KB", "peer_bytes_total", 1e-3),
+    ("  of KB between zones", BETWEEN_ZONES, 1e-3),
     ("fsyncs", "fsyncs_total", 1.0),
+    ("reads of the store", STORE_READS, 1.0),
+    ("its other requests", STORE_WRITES, 1.0),
     ("KB to the store", TO_STORE, 1e-3),
     ("  from merges", "merged_bytes_total", 1e-3),
     ("KB from the store", FROM_STORE, 1e-3),
@@ -63,6 +81,8 @@ impl Meter {
     pub fn since(&self, earlier: &Meter) -> Spent {
         let local = [
             (CPU, self.cpu_seconds - earlier.cpu_seconds),
+            (STORE_READS, (self.store.get - earlier.store.get) as f64),
+            (STORE_WRITES, (self.store.put - earlier.store.put) as f64),
             (TO_STORE, (self.store.bytes_written - earlier.store.bytes_written) as f64),
             (FROM_STORE, (self.store.bytes_read - earlier.store.bytes_read) as f64),
         ];
@@ -89,7 +109,9 @@ impl Costs {
             ("acknowledged at p99, ms", Some(p99(&whole))),
             ("  in the worst 10 s but the first", periods.values().skip(1).map(p99).reduce(f64::max)),
         ];
-        Costs(each_mb.into_iter().chain(others).collect())
+        let bill = BILL.map(|(label, name, price, mb)| (label, total(name).map(|total| price * total / sent * mb)));
+        let sum = ("$ a month at 1.5 GB/s, for these:", bill.iter().filter_map(|line| line.1).reduce(|a, b| a + b));
+        Costs(each_mb.into_iter().chain(others).chain([sum]).chain(bill).collect())
     }
 }
 

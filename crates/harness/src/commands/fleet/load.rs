@@ -15,7 +15,7 @@ use crate::client::{Client, Search, Team};
 use crate::corpus::{Deletion, Spans};
 use crate::feed::{self, Feed, Manifest, NEEDLE_FIELD, Senders, Sent, Shape, Source};
 use crate::figures::Sample;
-use crate::generate::Model;
+use crate::generate::{Model, parse_span_size};
 use crate::live::{self, Deleter, FROM};
 use crate::queries::Ask;
 use crate::rng::Rng;
@@ -52,6 +52,9 @@ pub struct Traffic {
     /// The share of model calls that send the conversation again.
     #[arg(long, default_value_t = 1.0)]
     repetition: f64,
+    /// The mean size of a span, from 2KB on.
+    #[arg(long, value_parser = parse_span_size, default_value = "50KB")]
+    span_size: u64,
 }
 
 impl Traffic {
@@ -72,7 +75,8 @@ impl Traffic {
     /// A lane that has sent nothing yet.
     fn spans(&self, seed: u64, lane: &Lane) -> Spans {
         let agents = self.agents(lane.share * lane.lane.1 as f64) as u32;
-        let model = Model { seed, repetition: self.repetition, agents, replaced: self.replaced };
+        let Traffic { repetition, span_size, replaced, .. } = *self;
+        let model = Model { seed, repetition, agents, span_size, replaced };
         Spans { lane: lane.lane, ends: FROM..FROM, ..Spans::new(model, lane.team as u32) }
     }
 

@@ -1,4 +1,4 @@
-//! `shapes`: what ingest costs for many teams and for one, each with collectors and with agents.
+//! `shapes`: what ingest costs for many teams and for one, each with collectors and with agents, and in small spans.
 //!
 //! A gain in one shape often vanishes in another, or with TLS, or once merges are counted. So each shape is a run of `fleet`
 //! on a new cluster, with real links, that ends only when its merges have.
@@ -23,13 +23,19 @@ enum Shape {
     OneCollectors,
     /// One team, whose agents send their own traces.
     OneAgents,
+    /// One team, through collectors, in spans of 4 KB.
+    SmallSpans,
 }
 
 /// Options of `shapes`.
 #[derive(Debug, clap::Args)]
 pub struct ShapesOptions {
     /// The shapes to run, separated by commas.
-    #[arg(long, value_delimiter = ',', default_value = "many-collectors,many-agents,one-collectors,one-agents")]
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "many-collectors,many-agents,one-collectors,one-agents,small-spans"
+    )]
     only: Vec<Shape>,
     /// Options of `fleet`, such as `--binary` and `--seconds`.
     #[arg(last = true)]
@@ -50,6 +56,7 @@ impl Shape {
             Shape::ManyAgents => ("45 teams, agents", ["--teams=45", "--senders=agents"]),
             Shape::OneCollectors => ("one team, collectors", ["--teams=1", "--senders=collectors"]),
             Shape::OneAgents => ("one team, agents", ["--teams=1", "--senders=agents"]),
+            Shape::SmallSpans => ("one team, 4 KB spans", ["--teams=1", "--span-size=4KB"]),
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Where the time went, as Markdown.
 
+mod added;
 mod costs;
+mod kinds;
 mod machines;
 mod searches;
 mod series;
@@ -194,6 +196,9 @@ pub fn render(view: &View, record: &Record) -> (String, Vec<String>) {
     searches::times(&mut body, view, record);
     machines::time_spent(&mut body, view, record);
     searches::slowest(&mut body, view, record);
+    added::table(&mut body, view, record);
+    kinds::costs(&mut body, view, record);
+    kinds::nodes_called(&mut body, record);
     costs::totals(&mut body, view, record);
     ingest(&mut body, view, record, &mut problems);
     machines::stores(&mut body, view, record, &mut remarks);

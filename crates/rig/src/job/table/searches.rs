@@ -36,13 +36,19 @@ fn row(view: &View, name: &str, bursts: &[&Fired]) -> String {
     format!("{name} | {} | {} | {}", cells(times, 0), cells(counted, 0), cells(ended, 1))
 }
 
+/// The bursts, by their titles.
+pub fn alike<'a>(view: &View, record: &'a Record) -> BTreeMap<String, Vec<&'a Fired>> {
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    record.bursts.iter().for_each(|burst| alike.entry(burst.title(view.job)).or_default().push(burst));
+    alike
+}
+
 pub fn times(page: &mut Page, view: &View, record: &Record) {
-    let (mut rows, mut alike) = (Vec::new(), BTreeMap::<_, Vec<&Fired>>::new());
+    let mut rows = Vec::new();
     for burst in &record.bursts {
         rows.push(row(view, &format!("{}: {}", burst.name(), burst.title(view.job)), &[burst]));
-        alike.entry(burst.title(view.job)).or_default().push(burst);
     }
-    for (title, bursts) in alike.iter().filter(|(_, bursts)| bursts.len() > 1) {
+    for (title, bursts) in alike(view, record).iter().filter(|(_, bursts)| bursts.len() > 1) {
         rows.push(row(view, &format!("**{} bursts of {title}**", bursts.len()), bursts));
     }
     let late = record.bursts.iter().flat_map(|burst| &burst.samples).map(|it| it.late_ms).fold(0.0, f64::max);
