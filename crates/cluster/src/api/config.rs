@@ -44,8 +44,10 @@ pub struct Config {
     pub ledger_log_bytes: usize,
     /// Has the ids of deleted traces archived at once, so many to an object. Only tests set it: otherwise that takes millions.
     pub leaf_ids: Option<usize>,
-    /// The most bytes of directories that one job merges. Only tests change it, to have short merges done in parts.
+    /// The most bytes of directories or volumes that one job merges. Only tests change it, to have short merges done in parts.
     pub directory_part: u64,
+    /// Only tests change it, to get volumes of a few segments.
+    pub shelving: Shelving,
     /// URLs of hosts, beside the bucket's own, to which the node may sign requests with its keys to the bucket for a backup.
     pub backup_hosts: Vec<String>,
     /// The folder for the temporary files of long counts.
@@ -73,9 +75,32 @@ impl Config {
             ledger_log_bytes: raft::LOG_BYTES,
             leaf_ids: None,
             directory_part: 1 << 30,
+            shelving: Shelving::USUAL,
             backup_hosts: Vec::new(),
             scratch: std::env::temp_dir(),
         }
+    }
+}
+
+/// Which teams get volumes, and how many columns those have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shelving {
+    /// A team with fewer full segments gets none.
+    pub least_segments: usize,
+    /// The columns of a small team's volumes.
+    pub narrowest: usize,
+    /// The same for a large team.
+    pub widest: usize,
+}
+
+impl Shelving {
+    /// The defaults.
+    pub const USUAL: Self = Self { least_segments: 32, narrowest: 16, widest: tidewrack_index::volume::MOST_COLUMNS };
+}
+
+impl Default for Shelving {
+    fn default() -> Self {
+        Self::USUAL
     }
 }
 

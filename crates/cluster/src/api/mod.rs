@@ -19,7 +19,7 @@ pub(crate) use across::{Access, NamedTeam};
 pub use across::{AcrossKeyStatus, Covered};
 pub use aggregate::{Aggregate, Aggregated, AggregatedRow, By, Measure, Statistic};
 pub use arrival::Arrival;
-pub use config::{Config, Host, Roles};
+pub use config::{Config, Host, Roles, Shelving};
 pub use found::{Handled, Listed, ListedSpan, Reason, Selection};
 pub use limits::{Limit, TeamLimits};
 pub use nodes::Nodes;

@@ -300,7 +300,7 @@ impl Copier<'_> {
                 sleep(BETWEEN_ROUNDS).await;
             }
             // The listed one may be replaced before it is read.
-            let newest = match self.charter.last_whole_checkpoint(self.from, group).await {
+            let mut newest = match self.charter.last_whole_checkpoint(self.from, group).await {
                 // Running nodes mend it.
                 Ok(Some((_, Age::Outdated))) if !self.without_damaged || round < TRIES => {
                     obstacle =
@@ -322,6 +322,7 @@ impl Copier<'_> {
                     continue;
                 }
             };
+            newest.teams.iter_mut().for_each(|(view, _)| view.leave_out_volumes());
             if epoch::of(newest.durable) > epoch::of(durable) {
                 // If the run fails, a restore must not give out the numbers in the names of the objects that it leaves.
                 epochs::carry_over(self.from, self.to).await?;

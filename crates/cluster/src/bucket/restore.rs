@@ -317,7 +317,7 @@ pub(super) fn outdated_groups(groups: &BTreeSet<u32>) -> String {
     groups.iter().map(line).collect()
 }
 
-/// A line for each loss that the damage means. A directory is none, since the nodes make it again.
+/// A line for each loss that the damage means. A directory or a volume is none, since the nodes make it again.
 pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128>) -> String {
     let mut lines = String::new();
     for (group, _) in checkpoints.iter().enumerate().filter(|(_, checkpoint)| checkpoint.is_none()) {
@@ -358,7 +358,7 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
     let objects = view.objects().filter(|object| damaged.contains(&object.id));
     let objects =
-        Vec::from_iter(objects.map(|part| view.layout.directory_with(part.id).map_or(part, |whole| whole.object).id));
+        Vec::from_iter(objects.map(|part| view.layout.objects_with(part.id).next().unwrap_or(part).id));
     let mut lost = BTreeSet::new();
     for bounds in objects.iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| sealed.bounds()) {
         // It may have the marked copy, the replacement, or a later copy that has replaced that in turn.

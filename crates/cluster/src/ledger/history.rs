@@ -3,8 +3,8 @@
 //! Settings change as often as each tick, and only their newest value matters. So the history notes when they last
 //! changed, and keeps no copy. Keys may be many, so they change one at a time, and are sent whole only if that can't be helped.
 //!
-//! A busy team's changes are kept for seconds, and a burst mostly finds older copies than that. So the ids of the segments and
-//! directories that were swapped are kept for far longer, and such a copy is sent only those records, and not a megabyte of others.
+//! A busy team's changes are kept for seconds, and a burst mostly finds older copies than that. So the ids of the segments,
+//! directories and volumes that were swapped are kept for far longer, and such a copy is sent only those records, and not a megabyte of others.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -28,7 +28,7 @@ pub enum Update {
         view: View,
         /// If so, it comes without keys.
         has_same_keys: bool,
-        /// If there are these, it comes without any other segments and directories, which are all the same.
+        /// If there are these, it comes without any other segments, directories and volumes, which are all the same.
         swapped: Option<BTreeSet<u128>>,
     },
     Changes {
@@ -51,6 +51,7 @@ impl Update {
                     newest.layout.segments = replacing(&view.layout.segments, &swapped, &newest.layout.segments);
                     newest.layout.directories =
                         replacing(&view.layout.directories, &swapped, &newest.layout.directories);
+                    newest.layout.volumes = replacing(&view.layout.volumes, &swapped, &newest.layout.volumes);
                 }
                 *view = Arc::new(newest);
             }
@@ -97,7 +98,7 @@ fn replacing<T>(old: &Records<T>, ids: &BTreeSet<u128>, new: &Records<T>) -> Rec
 struct Since {
     /// The history has every later change.
     changes: u64,
-    /// It has the id of every segment and directory that was swapped later.
+    /// It has the id of every segment, directory and volume that was swapped later.
     swapped: u64,
     /// It has the present settings, apart from their keys.
     settings: u64,
@@ -138,7 +139,8 @@ impl History {
         if let Change::Swap(swap) = &change {
             let segments = swap.new_segments.iter().map(|sealed| sealed.id());
             let directories = swap.new_directories.iter().map(|listing| listing.directory.object.id);
-            let ids = swap.objects.iter().copied().chain(segments).chain(directories);
+            let volumes = swap.new_volumes.iter().map(|shelved| shelved.id());
+            let ids = swap.objects.iter().copied().chain(segments).chain(directories).chain(volumes);
             self.swapped.extend(ids.map(|id| (version, id)));
         }
         let kept = if change.marks() > MARKS_KEPT.1 { 0 } else { CHANGES_KEPT.0 };
@@ -207,6 +209,7 @@ impl History {
                 if let Some(swapped) = &swapped {
                     (view.layout.segments, view.layout.directories) =
                         (only(&view.layout.segments, swapped), only(&view.layout.directories, swapped));
+                    view.layout.volumes = only(&view.layout.volumes, swapped);
                 }
                 Update::Rest { view, has_same_keys, swapped }
             }

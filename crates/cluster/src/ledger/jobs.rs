@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tidewrack_index::Mark;
 
 use super::{
-    Change, Done, Extent, Inputs, Job, Listing, Outputs, Refusal, Sealed, Swap, VOID,
+    Change, Done, Extent, Inputs, Job, Layout, Listing, LongMerge, Outputs, Refusal, Sealed, Swap, VOID,
     account::Account,
     archive::Leaf,
     epoch::Epoch,
@@ -44,6 +44,11 @@ impl Account {
                 self.view.merges.get(merge).is_some_and(|merge| merge.unwritten().any(|other| other == *part))
             }
             Inputs::Join(merge) => self.view.merges.get(merge).is_some_and(|merge| merge.unwritten().next().is_none()),
+            Inputs::Column(id) => {
+                let layout = &self.view.layout;
+                layout.segments.contains_key(id) && !layout.volumes.values().any(|it| it.segments.contains(id))
+            }
+            Inputs::Volumes(ids) => ids.iter().all(|id| self.view.layout.volumes.contains_key(id)),
         }
     }
 
@@ -58,13 +63,14 @@ impl Account {
         if !self.is_current(&inputs) {
             return Err(Refusal::Gone);
         }
-        let (mut swap, mut archived) = (Swap::default(), None);
+        let (mut swap, mut archived, mut shelf) = (Swap::default(), None, None);
         match inputs {
             Inputs::Extent(extent) => swap.extent = Some(extent),
-            Inputs::DeletedIds | Inputs::Found => {}
+            Inputs::DeletedIds | Inputs::Found | Inputs::Column(_) => {}
             Inputs::Segments(_) if matches!(outputs, Outputs::Directory(_)) => {}
             Inputs::Directories(_) if matches!(outputs, Outputs::Plan(_)) => {}
-            Inputs::Segments(ids) | Inputs::Directories(ids) => swap.objects = ids,
+            Inputs::Volumes(ids) if matches!(outputs, Outputs::Plan(_)) => shelf = Some(self.view.free_shelf(&ids)),
+            Inputs::Segments(ids) | Inputs::Directories(ids) | Inputs::Volumes(ids) => swap.objects = ids,
             Inputs::Part { merge, part } => {
                 let Outputs::Part(written) = &outputs else { return Err(Refusal::Gone) };
                 swap.new_part = Some((merge, part, written.clone()));
@@ -87,7 +93,8 @@ impl Account {
                 }
             }
             Outputs::Directory(listing) => swap.new_directories.extend(listing),
-            Outputs::Plan(merge) => swap.new_merge = Some(merge),
+            Outputs::Plan(merge) => swap.new_merge = Some(Arc::new(LongMerge { shelf, ..Arc::unwrap_or_clone(merge) })),
+            Outputs::Volume(shelved) => swap.new_volumes.extend(shelved),
             Outputs::Part(_) => {}
             Outputs::Segments { segments, applied, marked_through, purged_through } => {
                 // Marks that came while the job ran stay, and now name copies in its outputs.
@@ -111,28 +118,29 @@ impl Account {
         Ok(Done::Plain)
     }
 
-    /// Swaps, and with that drops the directories that are left without a segment.
+    /// Swaps, and with that drops the directories and volumes that are left without a segment.
     pub(super) fn swap(&mut self, mut swap: Swap) {
         let (leaving, busy): (BTreeSet<_>, _) = (swap.objects.iter().copied().collect(), self.view.busy());
         let stays = |segment: &u128| self.view.layout.segments.contains_key(segment) && !leaving.contains(segment);
+        let Layout { directories, volumes, .. } = &self.view.layout;
+        let all = directories.iter().map(|(id, listing)| (id, &listing.segments));
+        let all = all.chain(volumes.iter().map(|(id, shelved)| (id, &shelved.segments)));
         let useless =
-            self.view.layout.directories.iter().filter(|(id, listing)| {
-                !leaving.contains(id) && !busy.contains(id) && !listing.segments.iter().any(stays)
-            });
+            all.filter(|(id, segments)| !leaving.contains(id) && !busy.contains(id) && !segments.iter().any(stays));
         swap.objects.extend(useless.map(|(&id, _)| id));
-        let directories = swap.objects.iter().filter_map(|id| self.view.layout.directories.get(id));
-        let parts = directories.flat_map(|listing| listing.directory.objects().skip(1)).map(|part| part.id);
+        let wholes = swap.objects.iter().filter(|id| directories.contains_key(id) || volumes.contains_key(id));
+        let parts = wholes.flat_map(|&id| self.view.layout.objects_with(id).skip(1)).map(|part| part.id);
         self.retired.extend(swap.objects.iter().copied().chain(parts).chain(self.view.left_by_merges(&swap)));
         self.change(Change::Swap(Arc::new(swap)));
     }
 
-    /// A damaged directory or long merge is dropped, as it can be made again. Any other object stays, since it may come back.
+    /// A damaged directory, volume or long merge is dropped, as it can be made again. Any other object stays, since it may come back.
     pub fn damaged(&mut self, objects: &[u128]) -> Done {
         let segments = objects.iter().filter_map(|id| self.view.layout.segments.get(id));
         let leaves = self.view.leaves.iter().filter(|leaf| objects.contains(&leaf.object.id));
         let found = objects.iter().filter_map(|id| self.view.found.get(id));
         let dropped =
-            |&id| self.view.layout.directory_with(id).map(|it| it.object).or_else(|| self.view.written_part(id));
+            |&id| self.view.layout.objects_with(id).next().or_else(|| self.view.written_part(id));
         self.swap(Swap {
             new_found: found
                 .map(|found| Arc::new(FoundObject { damaged: true, ..FoundObject::clone(found) }))

@@ -47,6 +47,7 @@ pub mod v1;
 #[path = "../earlier/ledger/v4/mod.rs"]
 pub mod v4;
 mod view;
+mod volumes;
 
 #[cfg(test)]
 mod released;
@@ -60,11 +61,12 @@ pub use group::{Checkpoint, Ledger, RETIRED_MS};
 pub use history::Update;
 pub use holdings::Holdings;
 pub use leftovers::Leftovers;
-pub use long_merges::{Columns, LongMerge};
+pub use long_merges::{Columns, LongMerge, MergePart};
 pub use records::*;
 pub use rescued::Sender;
 pub use successions::Heirs;
 pub use view::*;
+pub use volumes::Shelved;
 
 /// A team's number. Its remainder by the number of groups is the team's group.
 pub type TeamId = u32;

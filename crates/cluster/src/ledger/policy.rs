@@ -1,9 +1,11 @@
-//! Which segments and directories to merge. It is a pure function of a team's view.
+//! Which segments, directories and volumes to merge. It is a pure function of a team's view.
 
 mod directories;
+mod long_merges;
 mod rewrites;
 #[cfg(test)]
 mod tests;
+mod volumes;
 
 use std::{
     cmp::Reverse,
@@ -13,16 +15,19 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Segment, directory::Directory, merge_memory};
+use tidewrack_index::{Segment, directory::Directory, merge_memory, volume::{self, Volume}};
 use tidewrack_mesh::Addr;
 
 pub use self::directories::{forget_keepers, is_keepable, live_columns};
 pub use self::rewrites::MOST_DEAD;
 use self::{
-    directories::{directory_merges, long_merge_jobs},
+    directories::directory_merges,
+    long_merges::long_merge_jobs,
     rewrites::rewrites,
+    volumes::volume_jobs,
 };
 use super::{Inputs, Sealed, View};
+use crate::Shelving;
 
 /// The distinct text of the largest segment. Positions within one are 32 bits.
 const MAX_TEXT: u64 = 3 << 30;
@@ -43,6 +48,8 @@ const TOP_LEAST_INPUTS: usize = 4;
 pub struct Caps {
     pub spans: u32,
     pub memory: usize,
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub shelving: Shelving,
 }
 
 impl Caps {
@@ -76,7 +83,7 @@ pub fn merges(view: &View, caps: &Caps) -> Vec<Inputs> {
     merges_keeping_apart(view, caps, &BTreeSet::new())
 }
 
-/// The same, if some segments may only be rewritten by themselves.
+/// The same, if some segments may only be rewritten by themselves, and get no column.
 pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) -> Vec<Inputs> {
     let mut busy = view.busy();
     let mut free: Vec<&Sealed> = view.layout.segments.values().map(|sealed| &**sealed).collect();
@@ -97,7 +104,10 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
     due.extend(urgent);
     due.extend(runs.into_iter().map(Inputs::Segments));
     free.retain(|sealed| !busy.contains(&sealed.id()));
-    due.extend(rewrites(view, &free).into_iter().map(|id| Inputs::Segments(vec![id])));
+    let rewritten = rewrites(view, &free);
+    busy.extend(&rewritten);
+    due.extend(rewritten.into_iter().map(|id| Inputs::Segments(vec![id])));
+    due.extend(volume_jobs(view, caps, [&busy, apart]));
     due.extend(further);
     // They come last, so that the small segments which they become don't pile up.
     outdated.sort_by_key(|sealed| Reverse(sealed.segment.last_saved));
@@ -172,27 +182,35 @@ pub fn keepers<'a>(view: &'a View, inputs: &Inputs) -> Vec<&'a Addr> {
 
 /// The least [`Caps::memory`] of a node that can do a merge.
 pub fn memory(view: &View, inputs: &Inputs) -> usize {
-    let ids = inputs.ids().into_iter();
-    if let Inputs::Directories(_) = inputs {
-        Directory::merge_memory(&Vec::from_iter(
-            ids.filter_map(|id| Some(live_columns(view, view.layout.directories.get(&id)?))),
-        ))
-    } else if let Inputs::Part { merge, .. } | Inputs::Join(merge) = inputs {
-        let columns = view.merges.get(merge).and_then(|merge| view.columns_of(&merge.inputs));
-        Directory::merge_memory(&columns.unwrap_or_default().inputs)
-    } else {
-        merge_memory(&Vec::from_iter(ids.filter_map(|id| Some(view.layout.segments.get(&id)?.segment.clone()))))
-    }
+    let of_columns = |inputs: &[(u128, Vec<bool>)]| {
+        let of_volumes = || view.volumes_of(inputs).map(|columns| volume::Part::memory(&columns.inputs));
+        view.columns_of(inputs).map(|columns| Directory::merge_memory(&columns.inputs)).or_else(of_volumes)
+    };
+    let segment = |id: &u128| view.layout.segments.get(id).map(|sealed| &sealed.segment);
+    let memory = match inputs {
+        Inputs::Directories(ids) | Inputs::Volumes(ids) => view.live_inputs(ids).and_then(|inputs| of_columns(&inputs)),
+        Inputs::Part { merge, .. } | Inputs::Join(merge) => view.merges.get(merge).and_then(|it| of_columns(&it.inputs)),
+        Inputs::Column(id) => segment(id).map(Volume::column_memory),
+        _ => Some(merge_memory(&Vec::from_iter(inputs.ids().iter().filter_map(segment).cloned()))),
+    };
+    memory.unwrap_or(0)
 }
 
 /// The stored length of a merge's inputs.
 pub fn stored(view: &View, inputs: &Inputs) -> u64 {
     let of_segment = |id| view.layout.segments.get(id).map(|sealed| sealed.segment.object.len);
     let of_directory = |id| view.layout.directories.get(id).map(|listing| listing.directory.stored());
-    if let Inputs::Part { merge, .. } = inputs
-        && let Some(merge) = view.merges.get(merge)
-    {
-        return merge.inputs.iter().filter_map(|(id, _)| of_directory(id)).sum::<u64>() / merge.parts.len() as u64;
+    let of_volume = |id| view.layout.volumes.get(id).map(|shelved| shelved.volume.stored());
+    match inputs {
+        Inputs::Part { merge, .. } => view.merges.get(merge).map_or(0, |merge| {
+            let all = merge.inputs.iter().filter_map(|(id, _)| of_directory(id).or_else(|| of_volume(id)));
+            all.sum::<u64>() / merge.parts.len() as u64
+        }),
+        Inputs::Segments(ids) | Inputs::Directories(ids) => {
+            ids.iter().filter_map(|id| of_segment(id).or_else(|| of_directory(id))).sum()
+        }
+        Inputs::Column(id) => of_segment(id).unwrap_or(0),
+        // A job that claims volumes only plans.
+        Inputs::Extent(_) | Inputs::DeletedIds | Inputs::Found | Inputs::Join(_) | Inputs::Volumes(_) => 0,
     }
-    inputs.ids().iter().filter_map(|id| of_segment(id).or_else(|| of_directory(id))).sum()
 }

@@ -359,9 +359,11 @@ pub enum Outputs {
         /// Whether they take the place of format 4's strays.
         has_strays: bool,
     },
-    /// The directories stay, and further jobs merge them.
+    /// The directories or volumes stay, and further jobs merge them.
     Plan(Arc<super::LongMerge>),
-    Part(tidewrack_index::directory::Part),
+    Part(super::MergePart),
+    /// It replaces volumes, or is a segment's column. Format 7.
+    Volume(Option<Arc<super::Shelved>>),
 }
 
 /// What a command did.

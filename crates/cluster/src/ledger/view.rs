@@ -21,7 +21,7 @@ use tidewrack_spans::TraceId;
 use self::stored::Stored;
 pub use self::{extents::Extents, fresh::Fresh, layout::Layout};
 use super::{
-    LongMerge, TeamId,
+    LongMerge, MergePart, Shelved, TeamId,
     archive::Leaf,
     epoch::{self, Epoch},
     found::FoundObject,
@@ -174,13 +174,17 @@ pub enum Inputs {
     DeletedIds,
     /// The objects of the [lost and found](super::found) that are untidy, or else format 4's strays.
     Found,
-    /// One part of a [`LongMerge`], which has claimed its directories.
+    /// One part of a [`LongMerge`], which has claimed its inputs.
     Part {
         merge: u64,
         part: u32,
     },
-    /// All parts of one, and its directories.
+    /// All parts of one, and its inputs.
     Join(u64),
+    /// The column that a segment lacks. The segment is not claimed, so its erasure never waits for this. Format 7.
+    Column(u128),
+    /// Format 7.
+    Volumes(Vec<u128>),
 }
 
 /// A seal or merge in progress. Only a listed job can commit, and its objects are named after it.
@@ -311,7 +315,9 @@ pub struct Swap {
     pub new_found: Vec<Arc<FoundObject>>,
     pub new_merge: Option<Arc<LongMerge>>,
     /// After its merge's number and its own.
-    pub new_part: Option<(u64, u32, tidewrack_index::directory::Part)>,
+    pub new_part: Option<(u64, u32, MergePart)>,
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub new_volumes: Vec<Arc<Shelved>>,
 }
 
 impl View {
@@ -431,19 +437,20 @@ impl View {
         sealed.is_some_and(|it| it.segment.last_time() < self.settings.cutoff_for(it.segment.last_saved))
     }
 
-    /// Those, and the directories.
+    /// Those, and the directories and volumes.
     pub fn objects(&self) -> impl Iterator<Item = Object> + '_ {
         let directories = self.layout.directories.values().flat_map(|listing| listing.directory.objects());
-        self.irreplaceable().map(|(object, _)| object).chain(directories)
+        let volumes = self.layout.volumes.values().flat_map(|shelved| shelved.volume.objects());
+        self.irreplaceable().map(|(object, _)| object).chain(directories).chain(volumes)
     }
 
     /// Its object with this id.
     pub fn object(&self, id: u128) -> Option<Object> {
-        let directory = || self.layout.directory_with(id)?.objects().find(|object| object.id == id);
+        let derived = || self.layout.objects_with(id).find(|object| object.id == id);
         let leaf = || self.leaves.iter().map(|leaf| leaf.object).find(|object| object.id == id);
         let found = || self.found.get(&id).map(|found| found.object);
         let segment = self.layout.segments.get(&id).map(|sealed| sealed.segment.object);
-        segment.or_else(directory).or_else(leaf).or_else(found).or_else(|| self.written_part(id))
+        segment.or_else(derived).or_else(leaf).or_else(found).or_else(|| self.written_part(id))
     }
 
     /// The objects that are known to be missing or corrupt.
@@ -451,7 +458,7 @@ impl View {
         self.irreplaceable().filter(|&(_, is_damaged)| is_damaged).map(|(object, _)| object.id)
     }
 
-    /// The extents, segments and directories that jobs and long merges are replacing.
+    /// The extents, segments, directories and volumes that jobs and long merges are replacing.
     pub fn busy(&self) -> BTreeSet<u128> {
         let merging = self.merges.values().flat_map(|merge| &merge.inputs).map(|(id, _)| *id);
         self.jobs.values().flat_map(|job| job.inputs.ids()).chain(merging).collect()
@@ -463,12 +470,13 @@ impl Inputs {
     pub fn ids(&self) -> Vec<u128> {
         match self {
             Self::Extent(extent) => vec![u128::from(*extent)],
-            Self::Segments(ids) | Self::Directories(ids) => ids.clone(),
+            Self::Segments(ids) | Self::Directories(ids) | Self::Volumes(ids) => ids.clone(),
             // No extent or object has these numbers.
             Self::DeletedIds => vec![0],
             Self::Found => vec![u128::MAX],
             Self::Part { merge, part } => vec![!super::object_id(0, *merge, *part)],
             Self::Join(merge) => vec![!super::object_id(0, *merge, u32::MAX)],
+            Self::Column(segment) => vec![!segment],
         }
     }
 }

@@ -41,7 +41,7 @@ impl Uploaded {
             Outputs::Segments { segments, .. } => segments.iter().map(|(segment, _)| segment.object.id).collect(),
             Outputs::Leaves { leaves, .. } => leaves.iter().map(|leaf| leaf.object.id).collect(),
             Outputs::Found { found, .. } => found.iter().filter(|it| !it.damaged).map(|it| it.object.id).collect(),
-            Outputs::Directory(_) | Outputs::Plan(_) | Outputs::Part(_) => Vec::new(),
+            Outputs::Directory(_) | Outputs::Plan(_) | Outputs::Part(_) | Outputs::Volume(_) => Vec::new(),
         })
     }
 

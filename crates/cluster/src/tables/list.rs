@@ -1,9 +1,9 @@
 //! What each node should hold for a team. That follows from the team's objects and the lasting members, and from nothing else.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Essentials, Object, directory::Directory};
+use tidewrack_index::{Essentials, Object, directory::Directory, volume::Volume};
 use tidewrack_mesh::Addr;
 
 use crate::{
@@ -23,6 +23,8 @@ pub enum Wanted {
     Kept(Object, u64),
     /// The [tables](Directory::tables) of a directory without a keeper, for a coordinator.
     Guides(Object, Vec<Range<u64>>),
+    /// A volume's index, and where its opening starts. Format 7.
+    Volume(Object, u64),
 }
 
 impl Wanted {
@@ -30,10 +32,14 @@ impl Wanted {
         Self::Kept(directory.object, directory.words_end())
     }
 
+    pub fn volume(volume: &Volume) -> Self {
+        Self::Volume(volume.index, volume.opening().start)
+    }
+
     pub fn object(&self) -> Object {
         match self {
             Self::Segment(essentials) => essentials.object,
-            Self::Kept(object, _) | Self::Guides(object, _) => *object,
+            Self::Kept(object, _) | Self::Guides(object, _) | Self::Volume(object, _) => *object,
         }
     }
 }
@@ -93,14 +99,19 @@ impl Holders {
         let share = |nodes: &[Addr]| catalog.shared_by(placement, nodes).only(|node| !self.gone.contains(node));
         let [present, next] = &self.searchers;
         let (present, next): (Searchers, _) = (share(present), (present != next).then(|| share(next)));
-        let mut newest = vec![0; catalog.listings.len()];
+        let mut add_owned = |placed, wanted, newest| {
+            let (owners, heirs) = (present.owners(placed), next.as_ref().map(|next| next.owners(placed)));
+            add([&owners, heirs.as_ref().unwrap_or(&owners)], wanted, newest);
+        };
+        let (mut newest, mut volumes) = (vec![0; catalog.listings.len()], BTreeSet::new());
         for (at, outline) in catalog.segments.outlines().iter().enumerate() {
             let sealed = &catalog.segments[at];
-            let (segment, owners) = (&sealed.segment, present.owners((&sealed.segment).into()));
+            let (segment, placed) = (&sealed.segment, catalog.placed(at as u32));
             if !sealed.damaged {
-                let heirs = next.as_ref().map(|next| next.owners(segment.into()));
-                let wanted = Wanted::Segment(segment.essentials());
-                add([&owners, heirs.as_ref().unwrap_or(&owners)], wanted, segment.last_start);
+                add_owned(placed, Wanted::Segment(segment.essentials()), segment.last_start);
+            }
+            if let Some((volume, _)) = outline.volume.filter(|&(volume, _)| volumes.insert(volume)) {
+                add_owned(placed.volume(), Wanted::volume(&catalog.volumes[volume as usize].volume), segment.last_start);
             }
             if let Some((directory, _)) = outline.column {
                 newest[directory as usize] = segment.last_start.max(newest[directory as usize]);

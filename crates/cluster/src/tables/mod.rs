@@ -128,6 +128,9 @@ impl Tables {
                 let opening = engine.prefetch_whole(team, stored, essentials.opening()).await;
                 opening.map(|opening| essentials.tables(&opening).unwrap_or_default())
             }
+            Wanted::Volume(index, opening) if is_opening => {
+                engine.prefetch_whole(team, stored, opening..index.len).await.map(|_| Vec::new())
+            }
             _ => try_join_all(ranges.into_iter().map(|it| engine.prefetch(team, stored, it))).await.map(|_| Vec::new()),
         };
         // The searches that need a damaged or missing object report it.

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Essentials, Object};
+use tidewrack_index::{Essentials, Object, volume::Volume};
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -25,9 +25,9 @@ use crate::{
         fault::Outcome,
         peer::{Call, Service},
     },
-    ledger::{Outputs, policy::is_keepable},
+    ledger::{Outputs, Shelved, policy::is_keepable},
     members::Members,
-    views::Catalog,
+    views::{Catalog, Placed},
 };
 
 /// How long a job's outputs wait for their owners: a second, and one more for so many bytes.
@@ -38,7 +38,7 @@ const PATIENCE: (Duration, u64) = (Duration::from_secs(1), 10 << 20);
 #[derive(Serialize, Deserialize)]
 pub struct Warm(Vec<Output>, Haste);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Output {
     object: Object,
     needed: Range<u64>,
@@ -49,6 +49,9 @@ struct Output {
     is_directory: bool,
     #[serde(with = "tidewrack_index::stored::since_5")]
     footer: u32,
+    /// Whether it is a volume's index, which has an opening too.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    is_volume: bool,
 }
 
 /// Only release 0.4.0 and earlier send the first two, for objects that are not new.
@@ -62,11 +65,17 @@ enum Haste {
 impl Output {
     fn segment(Essentials { object, opening, footer, most }: Essentials) -> Self {
         let needed = object.len.saturating_sub(most)..object.len;
-        Self { object, needed, opening, spare: 0..0, is_directory: false, footer }
+        Self { object, needed, opening, spare: 0..0, is_directory: false, footer, is_volume: false }
+    }
+
+    fn volume(volume: &Volume) -> Self {
+        let (object, opening) = (volume.index, volume.index.len - volume.opening().start);
+        Self { is_volume: true, ..Self::segment(Essentials { object, opening, footer: 0, most: object.len }) }
     }
 
     fn directory(object: Object, words_end: u64) -> Self {
-        Self { object, needed: 0..words_end, opening: 0, spare: words_end..object.len, is_directory: true, footer: 0 }
+        let (needed, spare) = (0..words_end, words_end..object.len);
+        Self { object, needed, opening: 0, spare, is_directory: true, footer: 0, is_volume: false }
     }
 
     fn bytes(&self) -> u64 {
@@ -77,6 +86,7 @@ impl Output {
         let Self { object, opening, footer, .. } = *self;
         let wanted = match self.is_directory {
             true => Wanted::Kept(object, self.needed.end),
+            false if self.is_volume => Wanted::Volume(object, object.len.saturating_sub(opening)),
             false => Wanted::Segment(Essentials { object, opening, footer, most: self.bytes().max(opening) }),
         };
         Entry { wanted, newest: u64::MAX, tenure: Tenure::Staying }
@@ -120,21 +130,35 @@ impl Tables {
     }
 }
 
-/// Tells the owners of new segments, and this node of the directories that it will keep, and waits for them a while.
+/// Its index, and the segments that move to its shelf.
+fn of_volume(catalog: &Catalog, shelved: &Shelved) -> Vec<(Placed, Output)> {
+    let segments = shelved.segments.iter().filter_map(|&id| catalog.segments.find(id));
+    let mut outputs = Vec::from_iter(segments.map(|at| {
+        (catalog.placed(at).on(shelved.shelf), Output::segment(catalog.segments[at as usize].segment.essentials()))
+    }));
+    let index = outputs.first().map(|(placed, _)| (placed.volume(), Output::volume(&shelved.volume)));
+    outputs.retain(|_| shelved.shelf.is_some());
+    outputs.into_iter().chain(index).collect()
+}
+
+/// Tells the owners of new segments and volumes, and this node of the directories that it will keep, and waits for them a while.
 pub async fn announce(members: &Members, cx: &Context, catalog: &Catalog, outputs: &Outputs) {
-    let (segments, directories): (Vec<_>, Vec<_>) = match outputs {
-        Outputs::Segments { segments, .. } => segments.iter().map(|(segment, filter)| (segment, filter)).unzip(),
+    let (owned, directories): (Vec<_>, Vec<_>) = match outputs {
+        Outputs::Segments { segments, .. } => {
+            segments.iter().map(|(it, filter)| ((it.into(), Output::segment(it.essentials())), filter)).unzip()
+        }
+        Outputs::Volume(shelved) => (shelved.iter().flat_map(|it| of_volume(catalog, it)).collect(), Vec::new()),
         Outputs::Leaves { .. } | Outputs::Found { .. } | Outputs::Plan(_) | Outputs::Part(_) => return,
         Outputs::Directory(listing) => (Vec::new(), listing.iter().map(|listing| &listing.directory).collect()),
     };
     let (placement, mut lists) = (members.placement(), BTreeMap::<_, Vec<_>>::new());
     let homes = [placement.searchers(catalog.team)].into_iter().chain(placement.next_searchers(catalog.team));
     let homes = Vec::from_iter(homes.map(|nodes| catalog.shared_by(&placement, &nodes)));
-    for segment in segments {
+    for (placed, output) in owned {
         // An owner that can't be asked hears of it from its list.
-        let owners = BTreeSet::from_iter(homes.iter().flat_map(|searchers| searchers.owners(segment.into())));
+        let owners = BTreeSet::from_iter(homes.iter().flat_map(|searchers| searchers.owners(placed)));
         for owner in owners.into_iter().filter(|owner| members.fit(&placement, owner)) {
-            lists.entry(owner).or_default().push(Output::segment(segment.essentials()));
+            lists.entry(owner).or_default().push(output.clone());
         }
     }
     for directory in directories.into_iter().filter(|directory| is_keepable(directory)) {

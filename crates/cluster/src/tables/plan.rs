@@ -20,11 +20,11 @@ const SLACK: u64 = 16;
 /// The kinds of parts, worthiest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
-    /// A segment's footer, without which every search of it takes a round more.
+    /// A segment's footer, or a volume's, without which every search of it takes a round more.
     Opening,
     /// Those of a kept directory. They are a small part of it, and rule out the most.
     Words,
-    /// A segment's row map and origins, or what stands in for those.
+    /// A segment's row map and origins, or what stands in for those. The rest of a volume's index.
     Tables,
     /// They spare a look into a directory bytes and requests, but no round.
     Guides,
@@ -67,6 +67,7 @@ impl Part {
                 let tables = Self { kind: Kind::Tables, ranges: None, bytes: it.most - it.opening, state: State::Cut };
                 vec![one(Kind::Opening, it.opening()), tables]
             }
+            Wanted::Volume(index, opening) => vec![one(Kind::Opening, *opening..index.len), one(Kind::Tables, 0..*opening)],
             Wanted::Kept(object, words) => vec![one(Kind::Words, 0..*words), one(Kind::Runs, *words..object.len)],
             Wanted::Guides(_, ranges) => vec![Self::new(Kind::Guides, ranges.clone())],
         }

@@ -1,4 +1,4 @@
-//! A team's segments and directories, arranged for planning. It is made once for each layout, not for each search.
+//! A team's segments, directories and volumes, arranged for planning. It is made once for each layout, not for each search.
 
 mod outlines;
 
@@ -16,7 +16,7 @@ use tokio::time::Instant;
 pub use self::outlines::Outlines;
 use super::{Searchers, owners::Placed};
 use crate::{
-    ledger::{Listing, TeamId, View},
+    ledger::{Listing, Shelved, TeamId, View},
     members::{Members, Placement},
 };
 
@@ -26,6 +26,7 @@ const HEALTH_KEPT: Duration = Duration::from_millis(20);
 pub struct Catalog {
     pub segments: Outlines,
     pub listings: Vec<Arc<Listing>>,
+    pub volumes: Vec<Arc<Shelved>>,
     /// Each node that keeps some of the directories, with those.
     pub keepers: Vec<(Addr, Arc<[Directory]>)>,
     /// For each directory that is kept, the index of its keeper and its own there.
@@ -80,18 +81,21 @@ impl Catalog {
             own.iter().enumerate().for_each(|(place, &at)| kept[at] = Some((keepers.len(), place)));
             keepers.push((node.clone(), own.iter().map(|&at| listings[at].directory.clone()).collect()));
         }
-        Self { segments, listings, keepers, kept, team: view.team, chosen: Mutex::default() }
+        let volumes = view.layout.volumes.values().cloned().collect();
+        Self { segments, listings, volumes, keepers, kept, team: view.team, chosen: Mutex::default() }
     }
 
     /// How some nodes would share the team's segments.
     pub fn shared_by(&self, placement: &Placement, nodes: &[Addr]) -> Searchers {
         let nodes = nodes.iter().map(|node| (node.clone(), placement.zone(node)));
-        Searchers::new(nodes, self.placed())
+        Searchers::new(nodes, (0..self.segments.len() as u32).map(|segment| self.placed(segment)))
     }
 
-    /// What decides each segment's owners.
-    fn placed(&self) -> impl Iterator<Item = Placed> + Clone {
-        self.segments.outlines().iter().map(|it| Placed { object: it.object, last_start: it.bounds.starts.1 })
+    /// What decides a segment's owners.
+    pub fn placed(&self, segment: u32) -> Placed {
+        let outline = &self.segments.outlines()[segment as usize];
+        let shelf = outline.volume.and_then(|(volume, _)| self.volumes[volume as usize].shelf);
+        Placed { object: outline.object, last_start: outline.bounds.starts.1, shelf }
     }
 
     /// The nodes that share the team's segments. Only the fit ones may be asked.

@@ -14,7 +14,7 @@ pub use catalog::{Catalog, Outlines};
 pub use controls::KnownControls;
 pub use expiry::{Expiry, LAG};
 pub use keys::{ACROSS, hash};
-pub use owners::Searchers;
+pub use owners::{Placed, Searchers};
 use parking_lot::Mutex;
 use tidewrack_engine::Charge;
 use tokio::time::{Instant, sleep, timeout};

@@ -2,14 +2,16 @@
 //!
 //! A search of a segment costs a node that lacks its tables a round more, and a count there reads tens of times the bytes. So
 //! weights only choose among a segment's owners, and another node stands in only when none of those may be asked.
+//!
+//! A count through a volume needs the tables of all its segments, so those have one first owner, which their shelf chooses.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use tidewrack_index::{Object, Segment};
 use tidewrack_mesh::Addr;
 
 use crate::{
-    ledger::{assignment::FULL_WEIGHT, object_maker},
+    ledger::{TeamId, assignment::FULL_WEIGHT, object_maker},
     members::{Placement, mix, takes},
 };
 
@@ -31,11 +33,28 @@ const SLICES: (usize, u64) = (16, 16);
 pub struct Placed {
     pub(super) object: Object,
     pub(super) last_start: u64,
+    pub(super) shelf: Option<u32>,
 }
 
 impl From<&Segment> for Placed {
     fn from(segment: &Segment) -> Self {
-        Self { object: segment.object, last_start: segment.last_start }
+        Self { object: segment.object, last_start: segment.last_start, shelf: None }
+    }
+}
+
+impl Placed {
+    /// The same once it is in a volume.
+    pub fn on(self, shelf: Option<u32>) -> Self {
+        Self { shelf, ..self }
+    }
+
+    /// What decides the owners of its volume. A single column has those of its segment, and any other has one.
+    pub fn volume(self) -> Self {
+        if self.shelf.is_some() { Self { object: Object { len: 0, ..self.object }, last_start: 0, ..self } } else { self }
+    }
+
+    fn team(&self) -> TeamId {
+        object_maker(self.object.id).0
     }
 }
 
@@ -56,6 +75,8 @@ pub struct Searchers {
     /// A segment is hot if it reaches past this time, and is no longer than this. So is one that is not listed yet.
     hot: (u64, u64),
     hot_owners: usize,
+    /// The searcher of each shelf, up to the last that is in use.
+    seats: Arc<[usize]>,
 }
 
 impl Searchers {
@@ -68,6 +89,8 @@ impl Searchers {
             Searcher { hash: Placement::hash(&node), node, zone, weight: FULL_WEIGHT }
         }));
         let stored: u64 = segments.clone().map(|segment| segment.object.len).sum();
+        let last_shelf = segments.clone().filter_map(|segment| Some((segment.shelf?, segment.team()))).max();
+        let seats = last_shelf.into_iter().flat_map(|(last, team)| seats(&nodes, team).take(last as usize + 1)).collect();
         let hot_owners = (nodes.len() / SEARCHERS_PER_COPY).max(2);
         let (room, mut taken) = (stored / HOT_PART / (hot_owners as u64 - 1), 0);
         let first_cold = segments.filter(|segment| segment.object.len <= room).enumerate().find(|(at, segment)| {
@@ -75,7 +98,7 @@ impl Searchers {
             *at == HOT_SEGMENTS || taken > room
         });
         let hot = (first_cold.map_or(0, |(_, segment)| segment.last_start), room);
-        Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes, hot, hot_owners }
+        Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes, hot, hot_owners, seats }
     }
 
     /// The same with new weights.
@@ -92,7 +115,7 @@ impl Searchers {
 
     /// Most searches of the team read its newest and its largest segments, so a single owner would limit them however
     /// large the cluster is, and its loss would find all of them cold.
-    fn count(&self, Placed { object, last_start }: Placed) -> usize {
+    fn count(&self, Placed { object, last_start, .. }: Placed) -> usize {
         let is_hot = last_start > self.hot.0 && object.len <= self.hot.1;
         ((object.len / self.share) as usize).max(if is_hot { self.hot_owners } else { 1 })
     }
@@ -106,24 +129,34 @@ impl Searchers {
         }
     }
 
+    fn seat(&self, segment: Placed) -> Option<&Searcher> {
+        let shelf = segment.shelf? as usize;
+        let seat = self.seats.get(shelf).copied().or_else(|| seats(&self.nodes, segment.team()).nth(shelf))?;
+        Some(&self.nodes[seat])
+    }
+
     /// The owners that may be asked, in as many zones as there are. A stand-in is cold, and comes only if none is left.
     fn usable(&self, segment: Placed) -> Vec<&Searcher> {
-        let key = self.key(segment.object);
-        if self.count(segment) == 1
-            && let Some(first) = self.nodes.iter().min_by_key(|searcher| searcher.rank(key))
+        let (count, seat) = (self.count(segment), self.seat(segment));
+        let key = match segment.shelf {
+            Some(shelf) if count == 1 => shelf_key(segment.team(), shelf),
+            _ => self.key(segment.object),
+        };
+        if count == 1
+            && let Some(first) = seat.or_else(|| self.nodes.iter().min_by_key(|searcher| searcher.rank(key)))
             && first.weight > 0
         {
             return vec![first];
         }
         let mut ranked = Vec::from_iter(&self.nodes);
-        ranked.sort_by_cached_key(|searcher| searcher.rank(key));
+        ranked.sort_by_cached_key(|searcher| (seat.is_none_or(|seat| seat.node != searcher.node), searcher.rank(key)));
         let mut taken = vec![0; ranked.len()];
         let mut ranked = Vec::from_iter(ranked.into_iter().map(|searcher| {
             taken[searcher.zone] += 1;
             (taken[searcher.zone], searcher)
         }));
         ranked.sort_by_key(|&(place_in_zone, _)| place_in_zone);
-        let (mut owners, count) = (Vec::new(), self.count(segment));
+        let mut owners = Vec::new();
         for (at, (_, searcher)) in ranked.into_iter().enumerate() {
             if searcher.weight > 0 && (at < count || owners.is_empty()) {
                 owners.push(searcher);
@@ -145,6 +178,24 @@ impl Searchers {
     }
 }
 
+fn shelf_key(team: TeamId, shelf: u32) -> u64 {
+    mix(shelf.into(), team.into())
+}
+
+/// The searcher of each of a team's shelves. A volume is too large to be dealt out by chance, so each shelf takes its first choice
+/// among the searchers that have fewest. No shelf depends on which others are in use, and a change of searchers moves few.
+fn seats(nodes: &[Searcher], team: TeamId) -> impl Iterator<Item = usize> {
+    let mut free = Vec::new();
+    (0..).map_while(move |shelf| {
+        if free.is_empty() {
+            free.extend(0..nodes.len());
+        }
+        let key = shelf_key(team, shelf);
+        let first = (0..free.len()).min_by_key(|&at| nodes[free[at]].rank(key))?;
+        Some(free.swap_remove(first))
+    })
+}
+
 impl Searcher {
     fn rank(&self, key: u64) -> Reverse<u64> {
         Reverse(mix(self.hash, key))
@@ -158,7 +209,7 @@ mod tests {
     use super::*;
 
     fn segment(gib: u64, last_start: u64) -> Placed {
-        Placed { object: Object { id: 7 + u128::from(last_start), len: gib << 30 }, last_start }
+        Placed { object: Object { id: 7 + u128::from(last_start), len: gib << 30 }, last_start, shelf: None }
     }
 
     /// A node's zone is the first letter of its name. The team's segments end at the times 1 to `segments`.
@@ -198,10 +249,35 @@ mod tests {
     fn a_wide_teams_seals_of_one_time_share_their_owners_and_its_large_segments_do_not() {
         for (nodes, len, expected) in [(60, 40 << 20, 2..4), (60, 400 << 20, 15..25), (12, 40 << 20, 8..13)] {
             let all = searchers(nodes, 5_000);
-            let seal = |job| Placed { object: Object { id: crate::ledger::object_id(1, job, 7), len }, last_start: 1 };
+            let seal = |job| Placed { object: Object { id: crate::ledger::object_id(1, job, 7), len }, last_start: 1, shelf: None };
             let asked = BTreeSet::from_iter((0..48).step_by(2).map(|job| all.owner(seal(job), 0)));
             assert!(expected.contains(&asked.len()), "{} of {nodes}", asked.len());
         }
+    }
+
+    /// The searcher of each of so many shelves, among nodes with these numbers.
+    fn shelved(nodes: impl Iterator<Item = usize>, shelves: u32) -> Vec<Addr> {
+        let segments = (1..=64 * shelves).rev().map(|time| segment(1, time.into()).on(Some((time - 1) / 64)));
+        let all = Searchers::new(nodes.map(|node| (format!("{node}:1").into(), node % 3)), segments.clone());
+        let stand_ins = |first: &Addr| all.only(|node| node != first);
+        for segment in segments {
+            let owners = all.owners(segment);
+            assert_eq!(all.owners(segment.volume()), owners[..1]);
+            if owners.len() == 1 {
+                assert_eq!(stand_ins(owners[0]).owners(segment), stand_ins(owners[0]).owners(segment.volume()));
+            }
+        }
+        (0..shelves).map(|shelf| all.owners(segment(1, 0).on(Some(shelf)))[0].clone()).collect()
+    }
+
+    #[test]
+    fn shelves_are_dealt_evenly_and_stay_when_others_come_and_most_when_a_searcher_does() {
+        let before = shelved(0..40, 100);
+        let loads = BTreeSet::from_iter(before.iter().map(|node| before.iter().filter(|it| *it == node).count()));
+        assert_eq!((loads, BTreeSet::from_iter(&before).len()), ([2, 3].into(), 40));
+        assert_eq!(shelved((0..40).rev(), 70), before[..70]);
+        let moved = shelved(1..41, 100).iter().zip(&before).filter(|(now, before)| now != before).count();
+        assert!(moved <= 20, "{moved}");
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Does one seal or merge: claims the inputs, uploads under fresh names, and swaps.
 
-mod directories;
+mod columns;
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
 
@@ -170,6 +170,8 @@ impl RunningJob {
                 }
                 Inputs::Found => found::tidy(&worker.cx, view, &self.work, self.uploader(job)).boxed().await,
                 Inputs::Directories(ids) => self.merge_directories(job, view, ids).await,
+                Inputs::Column(id) => self.make_column(job, view, *id).boxed().await,
+                Inputs::Volumes(ids) => self.plan_volume(job, view, ids).boxed().await,
                 Inputs::Part { merge, part } => self.write_part(job, view, *merge, *part).boxed().await,
                 Inputs::Join(merge) => self.join_parts(job, view, *merge).boxed().await,
             }

@@ -18,8 +18,6 @@ const LEVELS: [u64; 4] = [8 << 30, 32 << 30, 128 << 30, 512 << 30];
 const MAX_DIRECTORY_INPUTS: usize = 64;
 /// A merge's inputs and its output are all stored until it ends.
 const MAX_DIRECTORY_BYTES: u64 = 1 << 40;
-/// How many nodes may work on one long merge.
-const PARTS_AT_ONCE: usize = 8;
 
 /// Whether a directory is small enough to have a [keeper](Listing::keeper).
 pub fn is_keepable(directory: &Directory) -> bool {
@@ -94,20 +92,6 @@ pub(super) fn directory_merges(view: &View, caps: &Caps, busy: &BTreeSet<u128>) 
     due
 }
 
-/// The next jobs of the long merges: one for each that stands still, and further ones for nodes that have nothing else to do.
-pub(super) fn long_merge_jobs(view: &View, busy: &BTreeSet<u128>) -> [Vec<Inputs>; 2] {
-    let (mut urgent, mut further) = (Vec::new(), Vec::new());
-    for (&merge, plan) in view.merges.iter() {
-        let mut jobs = Vec::from_iter(plan.unwritten().map(|part| Inputs::Part { merge, part }));
-        jobs.extend(jobs.is_empty().then_some(Inputs::Join(merge)));
-        let running = jobs.extract_if(.., |job| job.ids().iter().any(|id| busy.contains(id))).count();
-        let mut jobs = jobs.into_iter().take(PARTS_AT_ONCE.saturating_sub(running));
-        urgent.extend(jobs.by_ref().take(usize::from(running == 0)));
-        further.extend(jobs);
-    }
-    [urgent, further]
-}
-
 /// How many of the smallest directories to merge: `wanted`, and more while the next is no larger than those together.
 fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize {
     let (mut inputs, mut bytes) = (Vec::new(), 0);
@@ -125,5 +109,5 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
 
 /// A directory, and which of its columns still have a segment.
 pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
-    (listing.directory.clone(), listing.segments.iter().map(|id| view.layout.segments.contains_key(id)).collect())
+    (listing.directory.clone(), view.layout.live(&listing.segments))
 }

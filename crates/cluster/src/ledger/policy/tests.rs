@@ -12,7 +12,7 @@ use crate::{
 
 /// The spans of a segment of 11 GB, which here are the cap that binds.
 const FULL: u32 = 225_000;
-const CAPS: Caps = Caps { spans: FULL, memory: 900 << 20 };
+const CAPS: Caps = Caps { spans: FULL, memory: 900 << 20, shelving: Shelving::USUAL };
 const TEXT_PER_SPAN: u64 = 8_800;
 const FILTER_PER_SPAN: u64 = 890;
 

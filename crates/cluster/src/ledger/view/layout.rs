@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidewrack_index::directory::Directory;
+use tidewrack_index::{Object, directory::Directory};
 
-use super::{Listing, Sealed, Swap};
+use super::{Listing, Sealed, Shelved, Swap};
 
-/// A team's segments and directories, by their objects' ids. Cloning it is cheap.
+/// A team's segments, directories and volumes, by their objects' ids. Cloning it is cheap.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Layout {
     /// The view's version at the last swap.
     pub version: u64,
     pub segments: Arc<BTreeMap<u128, Arc<Sealed>>>,
     pub directories: Arc<BTreeMap<u128, Arc<Listing>>>,
+    pub volumes: Arc<BTreeMap<u128, Arc<Shelved>>>,
 }
 
 impl Layout {
@@ -25,6 +26,23 @@ impl Layout {
         }
         segments.extend(swap.new_segments.iter().map(|sealed| (sealed.id(), sealed.clone())));
         directories.extend(swap.new_directories.iter().map(|listing| (listing.directory.object.id, listing.clone())));
+        if !swap.new_volumes.is_empty() || swap.objects.iter().any(|id| self.volumes.contains_key(id)) {
+            let volumes = Arc::make_mut(&mut self.volumes);
+            swap.objects.iter().for_each(|id| drop(volumes.remove(id)));
+            volumes.extend(swap.new_volumes.iter().map(|shelved| (shelved.id(), shelved.clone())));
+        }
+    }
+
+    /// Which columns of a directory or a volume still have their segments.
+    pub fn live(&self, segments: &[u128]) -> Vec<bool> {
+        segments.iter().map(|id| self.segments.contains_key(id)).collect()
+    }
+
+    /// All objects of the directory or the volume that this one is a part of. The first one's id names that.
+    pub fn objects_with(&self, id: u128) -> impl Iterator<Item = Object> + '_ {
+        let directory = self.directory_with(id);
+        let volume = directory.is_none().then(|| self.volume_with(id)).flatten();
+        directory.into_iter().flat_map(Directory::objects).chain(volume.into_iter().flat_map(|it| it.volume.objects()))
     }
 
     /// The directory that this object is a part of.

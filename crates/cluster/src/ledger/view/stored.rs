@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::{SpanKey, TraceId};
 
-use super::{Extents, Fresh, Job, Layout, Listing, Sealed, Settings, View};
+use super::{Extents, Fresh, Job, Layout, Listing, Sealed, Settings, Shelved, View};
 use crate::ledger::{LongMerge, TeamId, archive::Leaf, found::FoundObject, paged::Paged};
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub(super) struct Stored {
     found: Arc<BTreeMap<u128, Arc<FoundObject>>>,
     #[serde(with = "tidewrack_index::stored::since_5")]
     merges: Arc<BTreeMap<u64, Arc<LongMerge>>>,
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    volumes: Arc<BTreeMap<u128, Arc<Shelved>>>,
 }
 
 impl From<View> for Stored {
@@ -57,6 +59,7 @@ impl From<View> for Stored {
             leaves: view.leaves,
             found: view.found,
             merges: view.merges,
+            volumes: view.layout.volumes,
         }
     }
 }
@@ -72,7 +75,7 @@ impl From<Stored> for View {
             ingested_bytes: stored.ingested_bytes,
             settings: stored.settings,
             fresh: Fresh { extents: stored.extents, marks: stored.marks },
-            layout: Layout { version: stored.layout, segments: stored.segments, directories: stored.directories },
+            layout: Layout { version: stored.layout, segments: stored.segments, directories: stored.directories, volumes: stored.volumes },
             jobs: stored.jobs,
             purging: stored.purging,
             staging: stored.staging,

@@ -29,8 +29,7 @@ impl Attempt {
         let (searchers, mut parts) = (self.searchers(), BTreeMap::<_, Vec<u32>>::new());
         let turn = self.turn_for(question);
         for source in sources {
-            let segment = &self.current.catalog().segments[source as usize].segment;
-            parts.entry(searchers.owner(segment.into(), turn)).or_default().push(source);
+            parts.entry(searchers.owner(self.current.catalog().placed(source), turn)).or_default().push(source);
         }
         Vec::from_iter(parts.into_values()).into_iter()
     }
@@ -55,9 +54,9 @@ impl Attempt {
             (Vec::new(), BTreeMap::<Addr, Vec<_>>::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
             match &target.stored {
-                Stored::Segment(segment) => {
+                Stored::Segment(_) => {
                     let itself = Some(&self.reading.cx.me).filter(|me| !tried.contains(me));
-                    let owner = searchers.owner(segment.into(), turn).or(itself);
+                    let owner = searchers.owner(self.current.catalog().placed(target.tag), turn).or(itself);
                     let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
                 }

@@ -23,25 +23,34 @@ struct Rest {
 /// What a leader has seen of one team's merges of segments.
 #[derive(Default)]
 pub struct Failures {
-    begun: BTreeSet<Vec<u128>>,
-    /// By segment: its failures with others, and by itself.
+    begun: BTreeSet<Inputs>,
+    /// By segment: its failures with others or to get a column, and by itself.
     together: BTreeMap<u128, Rest>,
     alone: BTreeMap<u128, Rest>,
 }
 
+fn segments(inputs: &Inputs) -> &[u128] {
+    match inputs {
+        Inputs::Segments(ids) => ids,
+        Inputs::Column(id) => std::slice::from_ref(id),
+        _ => &[],
+    }
+}
+
 impl Failures {
     pub fn note_begun(&mut self, inputs: Inputs) {
-        if let Inputs::Segments(ids) = inputs {
-            self.begun.insert(ids);
+        if !segments(&inputs).is_empty() {
+            self.begun.insert(inputs);
         }
     }
 
-    /// A merge has failed if its job is gone and its inputs are not.
+    /// A merge has failed if its job is gone and its inputs are not. A segment that has got its column loses nothing by a rest.
     pub fn update(&mut self, view: &View) {
-        let is_running = |ids: &Vec<u128>| view.jobs.values().any(|job| job.inputs.ids() == *ids);
-        for ids in self.begun.extract_if(.., |ids| !is_running(ids)) {
-            let (rests, now) = (if ids.len() > 1 { &mut self.together } else { &mut self.alone }, Instant::now());
-            for id in ids {
+        let is_running = |inputs: &Inputs| view.jobs.values().any(|job| job.inputs == *inputs);
+        for inputs in self.begun.extract_if(.., |inputs| !is_running(inputs)) {
+            let is_alone = matches!(&inputs, Inputs::Segments(ids) if ids.len() == 1);
+            let (rests, now) = (if is_alone { &mut self.alone } else { &mut self.together }, Instant::now());
+            for &id in segments(&inputs) {
                 let before = rests.get(&id).map_or(0, |rest| rest.failures);
                 rests.insert(id, Rest { failures: before + 1, until: now + REST.1.min(REST.0 * (1 << before.min(8))) });
             }
@@ -49,7 +58,7 @@ impl Failures {
         for rests in [&mut self.together, &mut self.alone] {
             rests.retain(|id, rest| {
                 view.layout.segments.contains_key(id)
-                    && (rest.until.elapsed() < REST.1 || self.begun.iter().any(|ids| ids.contains(id)))
+                    && (rest.until.elapsed() < REST.1 || self.begun.iter().any(|inputs| segments(inputs).contains(id)))
             });
         }
     }
@@ -58,7 +67,7 @@ impl Failures {
         self.begun.is_empty() && self.together.is_empty() && self.alone.is_empty()
     }
 
-    /// The segments that are not to be merged with others for now.
+    /// The segments that are not to be merged with others for now, or to get a column.
     pub fn apart(&self) -> BTreeSet<u128> {
         self.together.iter().filter(|(_, rest)| rest.until > Instant::now()).map(|(&id, _)| id).collect()
     }

@@ -12,7 +12,7 @@ use std::{
 
 use tidewrack_index::Object;
 
-use crate::ledger::{Bounds, Listing, Sealed, View};
+use crate::ledger::{Bounds, Listing, Sealed, Shelved, View};
 
 /// One segment.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -24,7 +24,9 @@ pub struct Outline {
     pub spans: u32,
     pub text_bytes: u64,
     /// The directory that lists it, counted in the view's order, and its column there.
-    pub column: Option<(u32, u32)>,
+    pub column: Column,
+    /// The same for its volume.
+    pub volume: Column,
 }
 
 impl Outline {
@@ -38,6 +40,7 @@ impl Outline {
             spans: segment.spans,
             text_bytes: segment.text_bytes,
             column: None,
+            volume: None,
         }
     }
 
@@ -52,37 +55,26 @@ pub struct Outlines {
     outlines: Vec<Outline>,
     records: Arc<BTreeMap<u128, Arc<Sealed>>>,
     listings: Arc<BTreeMap<u128, Arc<Listing>>>,
+    volumes: Arc<BTreeMap<u128, Arc<Shelved>>>,
 }
 
 impl Outlines {
     /// Those of any other view. It is the quicker, the more records the two share.
     pub fn updated(&self, view: &View) -> Self {
         let (gone, new) = difference(&self.records, &view.layout.segments);
-        let now = Vec::from_iter(view.layout.directories.iter());
-        let renumbered = Vec::from_iter(self.listings.iter().map(|(id, listing)| {
-            let at = now.binary_search_by_key(&id, |&(id, _)| id).ok()?;
-            Arc::ptr_eq(now[at].1, listing).then_some(at as u32)
-        }));
+        let (listings, volumes) = (view.layout.directories.clone(), view.layout.volumes.clone());
+        let (in_directory, in_volume) = (renumbering(&self.listings, &listings), renumbering(&self.volumes, &volumes));
         let mut new = Vec::from_iter(new.into_iter().map(Outline::of));
         new.sort_unstable_by_key(Outline::rank);
         let (mut new, mut outlines) = (new.into_iter().peekable(), Vec::with_capacity(view.layout.segments.len()));
         for old in self.outlines.iter().filter(|old| gone.binary_search(&old.object.id).is_err()) {
             outlines.extend(std::iter::from_fn(|| new.next_if(|new| new.rank() < old.rank())));
-            let column = old.column.and_then(|(directory, column)| Some((renumbered[directory as usize]?, column)));
-            outlines.push(Outline { column, ..*old });
+            outlines.push(Outline { column: in_directory(old.column), volume: in_volume(old.volume), ..*old });
         }
         outlines.extend(new);
-
-        let unlisted = outlines.iter_mut().filter(|outline| outline.column.is_none());
-        let mut unlisted = BTreeMap::from_iter(unlisted.map(|outline| (outline.object.id, outline)));
-        // New segments are in new directories, which come last.
-        for (directory, (_, listing)) in now.iter().enumerate().rev() {
-            let ids = if unlisted.is_empty() { &[][..] } else { &listing.segments };
-            for (id, column) in ids.iter().zip(0..) {
-                unlisted.remove(id).into_iter().for_each(|outline| outline.column = Some((directory as u32, column)));
-            }
-        }
-        Self { outlines, records: view.layout.segments.clone(), listings: view.layout.directories.clone() }
+        find_columns(outlines.iter_mut().map(|it| (it.object.id, &mut it.column)), &listings, |it| &it.segments);
+        find_columns(outlines.iter_mut().map(|it| (it.object.id, &mut it.volume)), &volumes, |it| &it.segments);
+        Self { outlines, records: view.layout.segments.clone(), listings, volumes }
     }
 
     pub fn len(&self) -> usize {
@@ -118,6 +110,35 @@ impl Index<usize> for Outlines {
 
     fn index(&self, at: usize) -> &Arc<Sealed> {
         &self.records[&self.outlines[at].object.id]
+    }
+}
+
+/// The number of a directory or a volume, and of a column there.
+type Column = Option<(u32, u32)>;
+
+/// Carries columns over to a later view, where that has the same record.
+fn renumbering<T>(old: &BTreeMap<u128, Arc<T>>, new: &BTreeMap<u128, Arc<T>>) -> impl Fn(Column) -> Column + use<T> {
+    let new = Vec::from_iter(new);
+    let numbers = Vec::from_iter(old.iter().map(|(id, record)| {
+        let at = new.binary_search_by_key(&id, |&(id, _)| id).ok()?;
+        Arc::ptr_eq(new[at].1, record).then_some(at as u32)
+    }));
+    move |column| column.and_then(|(whole, column)| Some((numbers[whole as usize]?, column)))
+}
+
+/// Fills in the columns that are not known.
+fn find_columns<'a, T>(
+    columns: impl Iterator<Item = (u128, &'a mut Column)>,
+    wholes: &BTreeMap<u128, Arc<T>>,
+    segments: fn(&T) -> &Vec<u128>,
+) {
+    let mut unknown = BTreeMap::from_iter(columns.filter(|(_, column)| column.is_none() && !wholes.is_empty()));
+    // New segments are in new ones, which come last.
+    for (at, whole) in wholes.values().enumerate().rev() {
+        let ids = if unknown.is_empty() { &[][..] } else { segments(whole) };
+        for (id, column) in ids.iter().zip(0..) {
+            unknown.remove(id).into_iter().for_each(|known| *known = Some((at as u32, column)));
+        }
     }
 }
 
