@@ -1,6 +1,6 @@
 //! Which spans a request sees, and the extents and segments that hold them. It does no I/O, and never changes.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive, sync::Arc};
 
 use tidewrack_index::{Filter, Hit, Mark, Segment};
 use tidewrack_mesh::Addr;
@@ -242,6 +242,22 @@ impl Snapshot {
         let marks =
             self.current.view.fresh.marks_within(self.bounds(source)).filter(|mark| mark.replaced <= self.sequence);
         self.target_with(source, marks.collect(), &[])
+    }
+
+    /// One for each volume of these segments.
+    pub fn volume_targets(&self, segments: &[u32]) -> Vec<Arc<Target>> {
+        let (catalog, mut by_volume) = (self.current.catalog(), BTreeMap::<u32, Vec<_>>::new());
+        for &segment in segments {
+            if let Some((volume, column)) = catalog.segments.outlines()[segment as usize].volume {
+                by_volume.entry(volume).or_default().push((column, self.target(segment)));
+            }
+        }
+        let target = |(volume, columns): (u32, Vec<(u32, Arc<Target>)>)| {
+            let (tag, volume) = (columns[0].1.tag, catalog.volumes[volume as usize].volume.clone());
+            let stored = Stored::Volume { volume, columns };
+            Arc::new(Target { tag, stored, marks: Vec::new(), retain_from: 0, places: Vec::new(), span_bytes: 0 })
+        };
+        by_volume.into_iter().map(target).collect()
     }
 
     /// A target that may take replaced copies for standing ones. That is no matter if it names its hits.

@@ -146,6 +146,15 @@ impl<'a> Directories<'a> {
 
     /// Those of the segments that may match.
     pub async fn candidates(&self, segments: &[u32]) -> Outcome<Vec<u32>> {
+        self.sift(segments, true).await
+    }
+
+    /// The same by a first look alone.
+    pub async fn first_candidates(&self, segments: &[u32]) -> Outcome<Vec<u32>> {
+        self.sift(segments, false).await
+    }
+
+    async fn sift(&self, segments: &[u32], may_look_again: bool) -> Outcome<Vec<u32>> {
         let (outlines, mut listed) = (self.attempt.current.catalog().segments.outlines(), BTreeMap::<_, Vec<_>>::new());
         for &segment in segments {
             let (directory, column) = outlines[segment as usize].column.unzip();
@@ -158,7 +167,7 @@ impl<'a> Directories<'a> {
             segments.retain(|&(_, column)| is_passed(passes, column));
             let cost = |&(segment, _): &(u32, u32)| visit_cost(outlines[segment as usize].text_bytes);
             let stake = segments.iter().map(cost).sum();
-            if self.lookup.is_worth_again(stake) {
+            if may_look_again && self.lookup.is_worth_again(stake) {
                 let passes = self.look_again(directory, stake).await?;
                 segments.retain(|&(_, column)| is_passed(&passes, column));
             }

@@ -4,7 +4,7 @@ mod call;
 mod hedge;
 mod owners;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt, TryStreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewrack_engine::{Share, Stage, Stats};
@@ -36,6 +36,20 @@ impl Attempt {
     /// The same for a question that several calls share.
     pub async fn scatter_question(&self, question: &Arc<Question>, sources: &[u32]) -> Outcome<Response> {
         self.read.lock().extend(sources.iter().filter(|&&source| source < self.segments()));
+        self.scatter_as(question, sources, |sources| sources.iter().map(|&source| self.target(source)).collect()).await
+    }
+
+    /// Asks the volumes of these segments how few and how many matches each may have. Those that can't be read say nothing.
+    pub async fn ask_volumes(&self, question: &Arc<Question>, segments: &[u32]) -> Outcome<Vec<(u32, RangeInclusive<u64>)>> {
+        Ok(self.scatter_as(question, segments, |segments| self.volume_targets(segments)).await?.bounds)
+    }
+
+    async fn scatter_as(
+        &self,
+        question: &Arc<Question>,
+        sources: &[u32],
+        targets: impl Fn(&[u32]) -> Vec<Arc<Target>>,
+    ) -> Outcome<Response> {
         let groups = self.by_marks(sources);
         let ask = async |&(sources, marks): &(&[u32], usize)| {
             let _room = match marks {
@@ -43,7 +57,7 @@ impl Attempt {
                 // The request's other questions may wait for this one's room. Its own waits are counted by its searchers.
                 _ => Some((self.work.reserve_from(Share::Marks, marks * size_of::<Mark>()).await?, self.work.served())),
             };
-            self.gather(question, sources.iter().map(|&source| self.target(source)).collect()).await
+            self.gather(question, targets(sources)).await
         };
         if let [only] = &groups[..] {
             return ask(only).await;

@@ -54,9 +54,11 @@ impl Attempt {
             (Vec::new(), BTreeMap::<Addr, Vec<_>>::new(), BTreeMap::<Addr, Vec<_>>::new());
         for target in targets {
             match &target.stored {
-                Stored::Segment(_) => {
+                Stored::Segment(_) | Stored::Volume { .. } => {
+                    let placed = self.current.catalog().placed(target.tag);
+                    let placed = if target.columns().is_empty() { placed } else { placed.volume() };
                     let itself = Some(&self.reading.cx.me).filter(|me| !tried.contains(me));
-                    let owner = searchers.owner(self.current.catalog().placed(target.tag), turn).or(itself);
+                    let owner = searchers.owner(placed, turn).or(itself);
                     let owner = owner.ok_or_else(|| Fault::elsewhere("no searcher is left to try"))?;
                     segments.entry(owner.clone()).or_default().push(target);
                 }

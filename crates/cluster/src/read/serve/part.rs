@@ -17,14 +17,15 @@ use super::{
     pace::Pace,
 };
 use crate::{
+    Error,
     base::{
-        fault::Outcome,
+        fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered_where},
     },
     read::{
         Reading,
         wire::{
-            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, is_plain, keep_long_hits, places,
+            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, VolumeVisit, is_plain, keep_long_hits, places,
         },
     },
     tails::Lender,
@@ -122,7 +123,7 @@ impl Part {
     /// Waits until the source at this place in the order may begin.
     async fn prepare(self: &Arc<Self>, question: Arc<Question>, target: &Arc<Target>, at: usize) -> Ready {
         let pass = match (&self.entrance, &target.stored) {
-            (Some((entrance, first)), Stored::Segment(_)) => {
+            (Some((entrance, first)), Stored::Segment(_) | Stored::Volume { .. }) => {
                 let _first = first.lock().await;
                 let most = INFLATION.saturating_mul(target.stored_bytes() as usize).max(SMALLEST);
                 let pass = entrance.pass(self.memory.load(Relaxed).min(most)).await;
@@ -148,7 +149,7 @@ impl Part {
                 self.reading.replica.pin_tail(&self.work, *id, batches.count()).await?,
                 batches.saved(),
             ))),
-            Stored::Segment(_) => None,
+            Stored::Segment(_) | Stored::Volume { .. } => None,
         };
         let operation = |io: Arc<Reader>| {
             let (part, question, target, tail) = (self.clone(), question.clone(), target.clone(), tail.clone());
@@ -161,6 +162,9 @@ impl Part {
                         pinned.lend(lender, on(Source::Tail { tail: lender, saved })).await?
                     }
                     (Stored::Segment(segment), _) => on(Source::Segment(segment)).await?,
+                    (Stored::Volume { volume, columns }, _) => {
+                        question.operation.on_volume(VolumeVisit { volume, columns, io: &io, snapshot, deleted }).await?
+                    }
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 };
                 keep_long_hits(&part.work, &response);
@@ -169,6 +173,12 @@ impl Part {
             };
             self.pace.clone().measure(self.work.clone(), at, operation)
         };
-        metered_where(!self.is_light, &self.work, USUAL_MEMORY, operation).await
+        match metered_where(!self.is_light, &self.work, USUAL_MEMORY, operation).await {
+            // The segments of a volume that is gone, damaged or too large for this node can answer for themselves.
+            Err(Fault::Moved(_) | Fault::Corrupt(_) | Fault::Final(Error::Invalid(_))) if !target.columns().is_empty() => {
+                Ok(Response::default())
+            }
+            outcome => outcome,
+        }
     }
 }

@@ -8,7 +8,7 @@ use tidewrack_spans::TraceId;
 
 use super::{
     operators::{Cost, Operation},
-    target::{Stored, Target, places},
+    target::{Target, places},
 };
 use crate::ledger::TeamId;
 
@@ -35,9 +35,6 @@ impl Ask {
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.targets.iter().filter_map(|target| match &target.stored {
-            Stored::Segment(segment) => Some(segment),
-            Stored::Extent { .. } => None,
-        })
+        self.targets.iter().flat_map(|target| target.segments())
     }
 }

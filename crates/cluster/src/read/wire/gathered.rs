@@ -83,6 +83,7 @@ pub fn memory(response: &Response) -> usize {
         + response.facets.memory()
         + response.fields.memory()
         + snippets_memory(snippets)
+        + size_of_val(&*response.bounds)
 }
 
 #[cfg(test)]

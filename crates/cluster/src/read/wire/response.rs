@@ -1,6 +1,6 @@
 //! What a searcher answers. All operators share one reply, of which each fills its own members.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Stats;
@@ -32,6 +32,9 @@ pub struct Response {
     pub sifted: Vec<Option<Vec<bool>>>,
     /// What other nodes spent on them.
     pub remote: Stats,
+    /// The fewest and the most matches of each segment that a volume was asked about, unless that could not be read.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub bounds: Vec<(u32, RangeInclusive<u64>)>,
 }
 
 impl Response {
@@ -44,6 +47,7 @@ impl Response {
         self.spans.extend(other.spans);
         self.fields.add(other.fields);
         self.remote.add(other.remote);
+        self.bounds.extend(other.bounds);
     }
 }
 

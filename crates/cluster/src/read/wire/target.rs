@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Filter, Mark, Place, Segment};
+use tidewrack_index::{Filter, Mark, Place, Segment, Visible, volume::Volume};
+use tidewrack_spans::TraceId;
 
 use crate::ledger::{Extent, VOID};
 
@@ -33,9 +34,24 @@ impl Target {
         Some((segment, &self.marks, start, snapshot.min(last_change)))
     }
 
-    /// The size of its stored object. A tail has none.
+    pub fn visible(&self, snapshot: u64, deleted: &Arc<[TraceId]>) -> Visible {
+        Visible { snapshot, marks: self.marks.clone(), deleted: deleted.clone() }
+    }
+
+    /// Its segment, or those of its volume that are asked about.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        let all = [self].into_iter().chain(self.columns().iter().map(|(_, target)| &**target));
+        all.filter_map(|target| if let Stored::Segment(segment) = &target.stored { Some(segment) } else { None })
+    }
+
+    /// Only a volume has any.
+    pub fn columns(&self) -> &[(u32, Arc<Target>)] {
+        if let Stored::Volume { columns, .. } = &self.stored { columns } else { &[] }
+    }
+
+    /// The size of those segments.
     pub fn stored_bytes(&self) -> u64 {
-        if let Stored::Segment(segment) = &self.stored { segment.object.len } else { 0 }
+        self.segments().map(|segment| segment.object.len).sum()
     }
 }
 
@@ -49,6 +65,8 @@ pub fn places(targets: &[Arc<Target>]) -> usize {
 pub enum Stored {
     Extent { id: u64, batches: Batches },
     Segment(Segment),
+    /// Some of a volume's segments, each after the number of its column. It has the first one's tag. Format 7.
+    Volume { volume: Volume, columns: Vec<(u32, Arc<Target>)> },
 }
 
 /// The batches of an extent that a snapshot has.

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     ledger::TeamId,
-    read::wire::{Page, Question, Set, Target, for_each_set},
+    read::wire::{Page, Question, Set, Stored, Target, for_each_set},
 };
 
 /// A search as one request has put it.
@@ -35,7 +35,7 @@ pub struct Asked {
     pub is_reported: AtomicBool,
 }
 
-/// The same of one segment.
+/// The same of one segment, or of some in a volume.
 #[derive(Clone)]
 pub struct Basis {
     pub asked: Arc<Asked>,
@@ -97,13 +97,15 @@ pub enum Likeness {
 impl Basis {
     /// A tail has none, since it grows.
     pub fn new(asked: &Arc<Asked>, (snapshot, search): (u64, &Search), target: &Target) -> Option<Self> {
-        let shown @ (segment, ..) = target.shown(snapshot, &search.filter)?;
-        Some(Self {
-            asked: asked.clone(),
-            object: segment.object.id,
-            shown: xxh3_128(&encoded(&shown)),
-            until: search.until,
-        })
+        let (object, shown) = match &target.stored {
+            Stored::Extent { .. } => return None,
+            Stored::Segment(segment) => (segment.object, encoded(&target.shown(snapshot, &search.filter))),
+            Stored::Volume { volume, columns } => {
+                let each = columns.iter().map(|(_, target)| target.shown(snapshot, &search.filter));
+                (volume.index, encoded(&Vec::from_iter(each)))
+            }
+        };
+        Some(Self { asked: asked.clone(), object: object.id, shown: xxh3_128(&shown), until: search.until })
     }
 
     /// Whether a result on this basis serves another of the same name and segment, as far as their sets of traces [agree](Asked::compare).
@@ -118,7 +120,7 @@ pub mod tests {
     use tidewrack_spans::TraceId;
 
     use super::*;
-    use crate::read::wire::{Count, Stored};
+    use crate::read::wire::Count;
 
     fn traces(numbers: &[u8]) -> Set {
         numbers.iter().map(|&number| TraceId([number; 16])).collect()

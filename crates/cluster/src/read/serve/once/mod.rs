@@ -94,7 +94,7 @@ impl<'a> Once<'a> {
         loop {
             if let Some(earlier) = earlier {
                 // If the other search fails, those who waited for it begin one between them.
-                may_join = self.holds(earlier.asked(), &prepare).await?;
+                may_join = self.holds(earlier.asked(), target, &prepare).await?;
                 if may_join && let Some(finished) = self.finished(earlier).await {
                     return self.take_over(&finished, target);
                 }
@@ -111,12 +111,14 @@ impl<'a> Once<'a> {
     async fn holds<F: Future<Output = Ready>>(
         &self,
         earlier: &Arc<Asked>,
+        target: &Target,
         prepare: impl Fn(Arc<Question>) -> F,
     ) -> Outcome<bool> {
         Ok(match self.likeness(earlier) {
             Likeness::Same => true,
-            Likeness::Unless(doubt) => prepare(doubt).await.await?.hits.is_empty(),
-            Likeness::Other => false,
+            Likeness::Unless(doubt) if target.columns().is_empty() => prepare(doubt).await.await?.hits.is_empty(),
+            // Counting in a volume again costs less than asking each of its segments.
+            Likeness::Unless(_) | Likeness::Other => false,
         })
     }
 
@@ -128,6 +130,7 @@ impl<'a> Once<'a> {
         let mut response: Response = postcard::from_bytes(&finished.response).map_err(Fault::elsewhere)?;
         // Sources have other numbers in another view.
         response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
+        response.bounds.iter_mut().zip(target.columns()).for_each(|((tag, _), (_, segment))| *tag = segment.tag);
         Ok(response)
     }
 

@@ -7,6 +7,7 @@ mod cost;
 mod fetch;
 mod first_wave;
 mod search;
+mod volumes;
 
 use std::{ops::Deref, sync::Arc};
 
@@ -20,6 +21,7 @@ pub use self::{
     fetch::{FieldNames, Snippets, Spans, ValuesOf},
     first_wave::{FirstWave, OfTails},
     search::{Count, Page, PageOfEach},
+    volumes::VolumeVisit,
 };
 use super::{response::Response, target::Target};
 use crate::base::objects::Reader;
@@ -40,6 +42,11 @@ pub trait Operator: Send + Sync {
 
     fn on<'a>(&'a self, visit: Visit<'a>) -> BoxFuture<'a, index::Result<Response>>;
 
+    /// What a volume can tell of its segments.
+    fn on_volume<'a>(&'a self, _: VolumeVisit<'a>) -> BoxFuture<'a, index::Result<Response>> {
+        Box::pin(async { Ok(Response::default()) })
+    }
+
     fn reply(response: Response) -> Self::Reply
     where
         Self: Sized;
@@ -56,7 +63,7 @@ pub struct Visit<'a> {
 
 impl Visit<'_> {
     fn visible(&self) -> Visible {
-        Visible { snapshot: self.snapshot, marks: self.target.marks.clone(), deleted: self.deleted.clone() }
+        self.target.visible(self.snapshot, self.deleted)
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_index::{self as index, Facets, Search};
 use tidewrack_spans::query::Query;
 
-use super::{Cost, Kind, Operator, Visit, is_plain};
+use super::{Cost, Kind, Operator, Visit, VolumeVisit, is_plain};
 use crate::read::wire::{Hits, Response, shared_traces};
 
 /// The first hits of all the sources together.
@@ -71,6 +71,10 @@ impl Operator for Count {
 
     fn on<'a>(&'a self, visit: Visit<'a>) -> BoxFuture<'a, index::Result<Response>> {
         search(&self.0, visit)
+    }
+
+    fn on_volume<'a>(&'a self, visit: VolumeVisit<'a>) -> BoxFuture<'a, index::Result<Response>> {
+        visit.count(&self.0).boxed()
     }
 
     fn reply(response: Response) -> (u64, Facets) {
