@@ -336,6 +336,12 @@ pub struct TeamStatus {
     pub retention: Option<Duration>,
     /// What it may use.
     pub limits: TeamLimits,
+    /// Those of its segments that have a column in a volume.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub segments_in_volumes: u64,
+    /// The part of `stored_bytes` that its volumes take.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub volume_bytes: u64,
 }
 
 /// An API key, without its secret.

@@ -357,8 +357,7 @@ pub(crate) fn losses(checkpoints: &[Option<Checkpoint>], damaged: &BTreeSet<u128
 /// Takes objects out of a view. Marks that may involve their copies are repaired as after any other loss.
 fn leave_out(view: &mut View, damaged: &BTreeSet<u128>) {
     let objects = view.objects().filter(|object| damaged.contains(&object.id));
-    let objects =
-        Vec::from_iter(objects.map(|part| view.layout.objects_with(part.id).next().unwrap_or(part).id));
+    let objects = Vec::from_iter(objects.map(|part| view.layout.objects_with(part.id).next().unwrap_or(part).id));
     let mut lost = BTreeSet::new();
     for bounds in objects.iter().filter_map(|id| view.layout.segments.get(id)).map(|sealed| sealed.bounds()) {
         // It may have the marked copy, the replacement, or a later copy that has replaced that in turn.

@@ -567,5 +567,7 @@ fn status(view: &View, caps: &Caps) -> TeamStatus {
         damaged_objects: view.damaged().map(|id| format!("{id:032x}")).collect(),
         lost_and_found: view.found.values().map(|found| found.left() as u64).sum(),
         retention: view.settings.retention,
+        segments_in_volumes: view.layout.shelved().count() as u64,
+        volume_bytes: view.layout.volumes.values().map(|shelved| shelved.volume.stored()).sum(),
     }
 }

@@ -139,8 +139,7 @@ impl Account {
         let segments = objects.iter().filter_map(|id| self.view.layout.segments.get(id));
         let leaves = self.view.leaves.iter().filter(|leaf| objects.contains(&leaf.object.id));
         let found = objects.iter().filter_map(|id| self.view.found.get(id));
-        let dropped =
-            |&id| self.view.layout.objects_with(id).next().or_else(|| self.view.written_part(id));
+        let dropped = |&id| self.view.layout.objects_with(id).next().or_else(|| self.view.written_part(id));
         self.swap(Swap {
             new_found: found
                 .map(|found| Arc::new(FoundObject { damaged: true, ..FoundObject::clone(found) }))

@@ -15,17 +15,17 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidewrack_index::{Segment, directory::Directory, merge_memory, volume::{self, Volume}};
+use tidewrack_index::{
+    Segment,
+    directory::Directory,
+    merge_memory,
+    volume::{self, Volume},
+};
 use tidewrack_mesh::Addr;
 
-pub use self::directories::{forget_keepers, is_keepable, live_columns};
+pub use self::directories::{forget_keepers, is_keepable};
 pub use self::rewrites::MOST_DEAD;
-use self::{
-    directories::directory_merges,
-    long_merges::long_merge_jobs,
-    rewrites::rewrites,
-    volumes::volume_jobs,
-};
+use self::{directories::directory_merges, long_merges::long_merge_jobs, rewrites::rewrites, volumes::volume_jobs};
 use super::{Inputs, Sealed, View};
 use crate::Shelving;
 
@@ -189,7 +189,9 @@ pub fn memory(view: &View, inputs: &Inputs) -> usize {
     let segment = |id: &u128| view.layout.segments.get(id).map(|sealed| &sealed.segment);
     let memory = match inputs {
         Inputs::Directories(ids) | Inputs::Volumes(ids) => view.live_inputs(ids).and_then(|inputs| of_columns(&inputs)),
-        Inputs::Part { merge, .. } | Inputs::Join(merge) => view.merges.get(merge).and_then(|it| of_columns(&it.inputs)),
+        Inputs::Part { merge, .. } | Inputs::Join(merge) => {
+            view.merges.get(merge).and_then(|it| of_columns(&it.inputs))
+        }
         Inputs::Column(id) => segment(id).map(Volume::column_memory),
         _ => Some(merge_memory(&Vec::from_iter(inputs.ids().iter().filter_map(segment).cloned()))),
     };

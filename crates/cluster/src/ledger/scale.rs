@@ -75,7 +75,9 @@ fn the_records_of_400_tb_fit_in_one_group() {
     })
     .unwrap();
     timed("largest team's catalog", || Catalog::after(None, &largest));
-    timed("largest team's merge plan", || policy::merges(&largest, &Caps { spans: 1_000_000, memory: 500 << 20, shelving: Default::default() }));
+    timed("largest team's merge plan", || {
+        policy::merges(&largest, &Caps { spans: 1_000_000, memory: 500 << 20, shelving: Default::default() })
+    });
     println!("{segments} segments, each with a directory of its own: {checkpoint} bytes");
     assert!(segments > 99_000 && checkpoint < 50 << 20);
 }

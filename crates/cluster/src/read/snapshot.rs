@@ -1,6 +1,10 @@
 //! Which spans a request sees, and the extents and segments that hold them. It does no I/O, and never changes.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use tidewrack_index::{Filter, Hit, Mark, Segment};
 use tidewrack_mesh::Addr;

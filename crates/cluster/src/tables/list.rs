@@ -1,6 +1,9 @@
 //! What each node should hold for a team. That follows from the team's objects and the lasting members, and from nothing else.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Essentials, Object, directory::Directory, volume::Volume};
@@ -111,7 +114,11 @@ impl Holders {
                 add_owned(placed, Wanted::Segment(segment.essentials()), segment.last_start);
             }
             if let Some((volume, _)) = outline.volume.filter(|&(volume, _)| volumes.insert(volume)) {
-                add_owned(placed.volume(), Wanted::volume(&catalog.volumes[volume as usize].volume), segment.last_start);
+                add_owned(
+                    placed.volume(),
+                    Wanted::volume(&catalog.volumes[volume as usize].volume),
+                    segment.last_start,
+                );
             }
             if let Some((directory, _)) = outline.column {
                 newest[directory as usize] = segment.last_start.max(newest[directory as usize]);

@@ -67,7 +67,9 @@ impl Part {
                 let tables = Self { kind: Kind::Tables, ranges: None, bytes: it.most - it.opening, state: State::Cut };
                 vec![one(Kind::Opening, it.opening()), tables]
             }
-            Wanted::Volume(index, opening) => vec![one(Kind::Opening, *opening..index.len), one(Kind::Tables, 0..*opening)],
+            Wanted::Volume(index, opening) => {
+                vec![one(Kind::Opening, *opening..index.len), one(Kind::Tables, 0..*opening)]
+            }
             Wanted::Kept(object, words) => vec![one(Kind::Words, 0..*words), one(Kind::Runs, *words..object.len)],
             Wanted::Guides(_, ranges) => vec![Self::new(Kind::Guides, ranges.clone())],
         }

@@ -50,7 +50,11 @@ impl Placed {
 
     /// What decides the owners of its volume. A single column has those of its segment, and any other has one.
     pub fn volume(self) -> Self {
-        if self.shelf.is_some() { Self { object: Object { len: 0, ..self.object }, last_start: 0, ..self } } else { self }
+        if self.shelf.is_some() {
+            Self { object: Object { len: 0, ..self.object }, last_start: 0, ..self }
+        } else {
+            self
+        }
     }
 
     fn team(&self) -> TeamId {
@@ -90,7 +94,8 @@ impl Searchers {
         }));
         let stored: u64 = segments.clone().map(|segment| segment.object.len).sum();
         let last_shelf = segments.clone().filter_map(|segment| Some((segment.shelf?, segment.team()))).max();
-        let seats = last_shelf.into_iter().flat_map(|(last, team)| seats(&nodes, team).take(last as usize + 1)).collect();
+        let seats =
+            last_shelf.into_iter().flat_map(|(last, team)| seats(&nodes, team).take(last as usize + 1)).collect();
         let hot_owners = (nodes.len() / SEARCHERS_PER_COPY).max(2);
         let (room, mut taken) = (stored / HOT_PART / (hot_owners as u64 - 1), 0);
         let first_cold = segments.filter(|segment| segment.object.len <= room).enumerate().find(|(at, segment)| {
@@ -249,7 +254,11 @@ mod tests {
     fn a_wide_teams_seals_of_one_time_share_their_owners_and_its_large_segments_do_not() {
         for (nodes, len, expected) in [(60, 40 << 20, 2..4), (60, 400 << 20, 15..25), (12, 40 << 20, 8..13)] {
             let all = searchers(nodes, 5_000);
-            let seal = |job| Placed { object: Object { id: crate::ledger::object_id(1, job, 7), len }, last_start: 1, shelf: None };
+            let seal = |job| Placed {
+                object: Object { id: crate::ledger::object_id(1, job, 7), len },
+                last_start: 1,
+                shelf: None,
+            };
             let asked = BTreeSet::from_iter((0..48).step_by(2).map(|job| all.owner(seal(job), 0)));
             assert!(expected.contains(&asked.len()), "{} of {nodes}", asked.len());
         }

@@ -71,7 +71,11 @@ impl Worker {
             views: views.clone(),
             replica: replica.clone(),
             checkers: checkers.clone(),
-            caps: policy::Caps { spans: config.segment_max_spans.max(1), memory: Self::merge_memory(engine), shelving: config.shelving },
+            caps: policy::Caps {
+                spans: config.segment_max_spans.max(1),
+                memory: Self::merge_memory(engine),
+                shelving: config.shelving,
+            },
             running: Mutex::default(),
             failed: Mutex::default(),
             written: Default::default(),

@@ -8,7 +8,7 @@ use tidewrack_spans::{
 };
 
 use super::{
-    KEYS_PER_ROUND, SHORT_RUNS,
+    KEYS_PER_ROUND, LONG, SHORT_RUNS,
     key::{self, Key},
     telling::{Run, Words},
 };
@@ -63,6 +63,14 @@ impl Lookup {
     /// The same, without the keys that only a second look takes. Those are most of a passage's.
     pub fn for_one_look(query: &Query, trace: Option<TraceId>) -> Option<Lookup> {
         Self::with_keys(query, trace, 0)
+    }
+
+    /// Whether a query has an id or a passage, which few segments are likely to pass.
+    pub fn is_telling(query: &Query) -> bool {
+        query
+            .phrases()
+            .iter()
+            .any(|phrase| phrase.tokens.len() > *LONG.end() || Words::new(&phrase.tokens).has_long_id())
     }
 
     fn with_keys(query: &Query, trace: Option<TraceId>, further: usize) -> Option<Lookup> {

@@ -13,6 +13,7 @@
 
 mod guide;
 mod key;
+mod pending;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -22,7 +23,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::transpose::Part;
+pub use self::{pending::Asked, transpose::Part};
 use crate::{Error, Object};
 
 /// The most columns of a volume.

@@ -544,8 +544,14 @@ pub struct TeamReport {
     pub spans: u64,
     /// Its segments.
     pub segments: u64,
-    /// The size of its segments and directories.
+    /// Those of them that a volume can count.
+    #[serde(default)]
+    pub segments_in_volumes: u64,
+    /// The size of its segments, directories and volumes.
     pub stored_bytes: u64,
+    /// The size of its volumes alone.
+    #[serde(default)]
+    pub volume_bytes: u64,
     /// The protobuf of all its saved requests, resent spans included. It never falls with deletion or retention.
     pub ingested_bytes: u64,
     /// Saved protobuf that is not yet sealed.

@@ -108,6 +108,6 @@ fn smallest(view: &View, pool: &[&Listing], wanted: usize, caps: &Caps) -> usize
 }
 
 /// A directory, and which of its columns still have a segment.
-pub fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
+fn live_columns(view: &View, listing: &Listing) -> (Directory, Vec<bool>) {
     (listing.directory.clone(), view.layout.live(&listing.segments))
 }

@@ -75,7 +75,12 @@ impl From<Stored> for View {
             ingested_bytes: stored.ingested_bytes,
             settings: stored.settings,
             fresh: Fresh { extents: stored.extents, marks: stored.marks },
-            layout: Layout { version: stored.layout, segments: stored.segments, directories: stored.directories, volumes: stored.volumes },
+            layout: Layout {
+                version: stored.layout,
+                segments: stored.segments,
+                directories: stored.directories,
+                volumes: stored.volumes,
+            },
             jobs: stored.jobs,
             purging: stored.purging,
             staging: stored.staging,

@@ -6,7 +6,10 @@ use futures::FutureExt;
 use tidewrack_index::{Breakdown, Facets, Search, directory::Lookup, volume::Volume};
 
 use super::Plan;
-use crate::{base::fault::Outcome, read::wire::{Count, Operator, Question}};
+use crate::{
+    base::fault::Outcome,
+    read::wire::{Count, Operator, Question},
+};
 
 impl Plan<'_> {
     /// The number of matching spans, and their facets. Every candidate is read, in its volume if that can count it.

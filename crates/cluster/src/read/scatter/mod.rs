@@ -40,7 +40,11 @@ impl Attempt {
     }
 
     /// Asks the volumes of these segments how few and how many matches each may have. Those that can't be read say nothing.
-    pub async fn ask_volumes(&self, question: &Arc<Question>, segments: &[u32]) -> Outcome<Vec<(u32, RangeInclusive<u64>)>> {
+    pub async fn ask_volumes(
+        &self,
+        question: &Arc<Question>,
+        segments: &[u32],
+    ) -> Outcome<Vec<(u32, RangeInclusive<u64>)>> {
         Ok(self.scatter_as(question, segments, |segments| self.volume_targets(segments)).await?.bounds)
     }
 

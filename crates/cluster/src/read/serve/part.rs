@@ -25,7 +25,8 @@ use crate::{
     read::{
         Reading,
         wire::{
-            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, VolumeVisit, is_plain, keep_long_hits, places,
+            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, VolumeVisit, is_plain,
+            keep_long_hits, places,
         },
     },
     tails::Lender,
@@ -163,7 +164,10 @@ impl Part {
                     }
                     (Stored::Segment(segment), _) => on(Source::Segment(segment)).await?,
                     (Stored::Volume { volume, columns }, _) => {
-                        question.operation.on_volume(VolumeVisit { volume, columns, io: &io, snapshot, deleted }).await?
+                        question
+                            .operation
+                            .on_volume(VolumeVisit { volume, columns, io: &io, snapshot, deleted })
+                            .await?
                     }
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 };
@@ -175,7 +179,9 @@ impl Part {
         };
         match metered_where(!self.is_light, &self.work, USUAL_MEMORY, operation).await {
             // The segments of a volume that is gone, damaged or too large for this node can answer for themselves.
-            Err(Fault::Moved(_) | Fault::Corrupt(_) | Fault::Final(Error::Invalid(_))) if !target.columns().is_empty() => {
+            Err(Fault::Moved(_) | Fault::Corrupt(_) | Fault::Final(Error::Invalid(_)))
+                if !target.columns().is_empty() =>
+            {
                 Ok(Response::default())
             }
             outcome => outcome,

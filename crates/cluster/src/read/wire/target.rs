@@ -63,10 +63,16 @@ pub fn places(targets: &[Arc<Target>]) -> usize {
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "most are segments")]
 pub enum Stored {
-    Extent { id: u64, batches: Batches },
+    Extent {
+        id: u64,
+        batches: Batches,
+    },
     Segment(Segment),
     /// Some of a volume's segments, each after the number of its column. It has the first one's tag. Format 7.
-    Volume { volume: Volume, columns: Vec<(u32, Arc<Target>)> },
+    Volume {
+        volume: Volume,
+        columns: Vec<(u32, Arc<Target>)>,
+    },
 }
 
 /// The batches of an extent that a snapshot has.

@@ -87,6 +87,7 @@ fn view(old: &old::View) -> View {
             version: old.layout,
             segments: Arc::new(old.segments.iter().map(|(&id, old)| (id, Arc::new(sealed(old)))).collect()),
             directories: Arc::default(),
+            volumes: Arc::default(),
         },
         purging: Arc::new(old.purging.clone()),
         staging: Default::default(),
