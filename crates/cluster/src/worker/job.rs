@@ -290,6 +290,8 @@ impl RunningJob {
             ahead_after: (self.worker.cx.wall_clock)().saturating_add(AHEAD.as_nanos() as u64),
             max_spans: self.worker.caps.spans,
             memory: self.worker.caps.memory,
+            has_parts: tidewrack_format::current() >= 7,
+            secret: Some(self.worker.cx.random.bytes()),
             ..Keep::default()
         };
         let others = view.fresh.extents.bounded().filter(|(id, ..)| is_other(**id)).map(|(.., bounds)| bounds.saved);
