@@ -12,14 +12,16 @@
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
+mod input;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/index/shelf.rs"]
 mod shelf;
 
 use std::collections::BTreeMap;
-use std::io::{BufRead, BufReader, Read};
+use std::io::BufReader;
 use std::time::Duration;
 
+use input::next_request;
 use shelf::{Cost, Shelf, cpu_time};
 use tidewrack_index::directory::Directory;
 use tidewrack_index::{
@@ -68,18 +70,6 @@ fn peak_of<T>(work: impl FnOnce() -> (T, Cost)) -> String {
     let before = HEAP.current_usage();
     let step = work().1.longest_step;
     format!("peaks at {:.0} MB, longest step {step:.1?}", (HEAP.peak_usage() - before) as f64 / MB)
-}
-
-fn next_request(input: &mut BufReader<impl Read>) -> Option<Vec<u8>> {
-    let mut request = Vec::new();
-    if *input.fill_buf().unwrap().first()? == b'{' {
-        input.read_until(b'\n', &mut request).unwrap();
-        return Some(otlp::json_to_protobuf(&request).unwrap());
-    }
-    let mut len = [0; 4];
-    input.read_exact(&mut len).unwrap();
-    input.take(u32::from_be_bytes(len).into()).read_to_end(&mut request).unwrap();
-    Some(request)
 }
 
 fn timed<T>(

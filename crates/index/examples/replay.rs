@@ -6,17 +6,18 @@
 //! replay search FILE [SETTING] < FOLDER/searches.jsonl
 //! ```
 //!
-//! `build` merges OTLP requests, each after its 4-byte big-endian length, into one segment. `search` repeats the searches
+//! `build` merges OTLP requests, as JSON Lines or each after its 4-byte big-endian length, into one segment. `search` repeats the searches
 //! with their snippets, and checks their totals.
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
+mod input;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/index/shelf.rs"]
 mod shelf;
 
 use std::collections::BTreeMap;
-use std::io::{BufReader, Read};
+use std::io::BufReader;
 use std::ops::Range;
 
 use shelf::{Cost, Shelf, cpu_time};
@@ -30,13 +31,12 @@ fn build(file: &str, option: Option<&str>) {
     let gram_bytes = option.filter(|_| !is_interim).map(|bytes| bytes.parse().unwrap());
     let keep = Keep { gram_bytes, is_interim, ..Keep::default() };
     let (shelf, mut input) = (Shelf::default(), BufReader::new(std::io::stdin().lock()));
-    let (mut tail, mut sealed, mut len) = (Tail::new(), Vec::new(), [0; 4]);
+    let (mut tail, mut sealed) = (Tail::new(), Vec::new());
     let mut more = true;
     while more {
-        more = input.read_exact(&mut len).is_ok();
-        if more {
-            let mut request = vec![0; u32::from_be_bytes(len) as usize];
-            input.read_exact(&mut request).unwrap();
+        let request = input::next_request(&mut input);
+        more = request.is_some();
+        if let Some(request) = request {
             shelf.run(tail.append(&otlp::parse(request.into()).unwrap().spans));
             shelf.run(tail.index());
         }

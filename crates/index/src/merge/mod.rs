@@ -19,8 +19,8 @@ mod fields;
 mod filter;
 mod grams;
 mod heritage;
+mod map;
 mod remap;
-mod row_map;
 mod sets;
 mod tables;
 mod terms;
@@ -37,11 +37,12 @@ pub use self::filter::{filter, filter_memory};
 use self::grams::Collector;
 use self::heritage::Heritage;
 use self::sets::SetBuilder;
+use self::tables::Slots;
 use self::terms::Grams;
 use crate::budget::Claim;
 use crate::directory::{Detail, Inheritance, Keys};
 use crate::keep::Keeper;
-use crate::segment::{Fingerprint, HolderWriter, Part, RowWriter, SegmentReader, SegmentWriter, Tables};
+use crate::segment::{Fingerprint, HolderWriter, Part, RowWriter, SegmentReader, SegmentWriter, SlotOrder, Tables};
 use crate::term::{CONTEXT, MAX_POSITIONS};
 use crate::threshold::Threshold;
 use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
@@ -127,7 +128,7 @@ impl Shares {
             + text_pass.max(tables_pass).max(Inheritance::MEMORY.min(sum(|input| input.text_bytes)))
             + grams
             + remap::PIECE_MEMORY * pieces
-            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY) * rows;
+            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
         let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()) + input.dead.memory() as u64);
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
@@ -171,7 +172,7 @@ fn holders_len(inputs: &[Segment]) -> usize {
 /// About how long the hot tables before the holders will be. Rows of different inputs share less in one block.
 fn held_len(inputs: &[Segment]) -> usize {
     let len =
-        |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 42 * u64::from(input.spans);
+        |input: &Segment| input.layout.hot_len.saturating_sub(input.layout.hottest_len) + 50 * u64::from(input.spans);
     inputs.iter().map(len).sum::<u64>() as usize + holders_len(inputs)
 }
 
@@ -206,7 +207,10 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys), keep);
     writer.tables.parts.extend(keep.secret.filter(|_| keep.has_parts).map(|secret| (Part::Secret, secret.to_vec())));
-    let copied = CopiedGrams::new(&readers, keep);
+    // Sets of rows can't be copied beside a new map of slots.
+    let gains_slots =
+        keep.has_parts && shares.gram_bytes > 0 && !inputs.iter().all(|input| input.parts.has(Part::Slots));
+    let copied = CopiedGrams::new(&readers, keep).filter(|_| !gains_slots);
     let is_copy = copied.is_some();
     let budget = if is_copy { 0 } else { keep.gram_bytes.unwrap_or(shares.gram_bytes) };
     let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
@@ -218,9 +222,11 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     if grams.is_none() {
         terms::merge(&readers, (&remaps, positions), Grams::Copied(copied), &mut writer).await?;
     }
-    if is_copy {
-        copy::sets(&readers, &keeper, &mut writer).await?;
-    }
+    let slots = match (is_copy, keep.has_parts && grams.is_some()) {
+        (true, _) => copy::sets(&readers, &keeper, &mut writer).await?,
+        (false, true) => Slots::Sorted,
+        (false, false) => Slots::None,
+    };
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
     if grams.is_some() {
@@ -228,7 +234,7 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     let has_map = grams.is_some() || (is_copy && shares.gram_bytes > 0);
     let room = has_map.then(|| sets::Room::new(positions.into(), holders_len(inputs)));
-    let rest = tables::write(&readers, census.inputs, &remaps, (rows, room), &keeper, &mut writer).await?;
+    let rest = tables::write(&readers, census.inputs, &remaps, (rows, room, slots), &keeper, &mut writer).await?;
     if let Some(grams) = grams {
         let held = writer.take_held();
         let sets = room.and_then(|room| SetBuilder::new(&rest, room, grams.room()));

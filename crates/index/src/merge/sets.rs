@@ -1,15 +1,16 @@
 //! Makes the sets of rows of frequent terms, as their lists go by in the terms pass.
 //!
-//! A term marks the cells of the [`RowMap`] that it is in, and a row has the terms of the cells that it holds. Terms go through
+//! A term marks the cells of the [`Map`] that it is in, and a row has the terms of the cells that it holds. Terms go through
 //! the map a batch at a time, each in one bit of a mask.
 
-use super::row_map::RowMap;
+use super::map::Map;
 use super::tables::Rest;
 use crate::budget::Pace;
-use crate::codec::compress;
 use crate::prefetch::prefetch;
-use crate::segment::SegmentWriter;
-use crate::segment::row_map::GROUP_CELLS;
+use crate::search::Bits;
+use crate::segment::row_map::{GROUP_CELLS, Group};
+use crate::segment::slots::map::Cells;
+use crate::segment::{SegmentWriter, encode_set};
 use crate::term::Term;
 use crate::threshold::Threshold;
 use crate::{Output, Result};
@@ -24,7 +25,6 @@ const ROWS_PER_POSITION: usize = 64;
 const MOST_SETS: usize = 1 << 18;
 /// The search for a position's cell starts from that of every so many positions.
 const STRIDE: u32 = 256;
-pub(super) const LEVEL: i32 = 1;
 /// In the map of more strides than this, each step misses the CPU's cache.
 const LARGE_MAP: Threshold = Threshold::new(1 << 18, 0);
 
@@ -46,7 +46,7 @@ impl Room {
 
     /// All that the map and the sets need, apart from the finished sets.
     pub fn memory(&self, rows: usize) -> usize {
-        let for_rows = (2 * RowMap::OWNER_MEMORY.max(size_of::<Mask>()) + 16) * rows;
+        let for_rows = (2 * Map::OWNER_MEMORY.max(size_of::<Mask>()) + 16) * rows;
         (self.positions / u64::from(STRIDE) + 1) as usize * size_of::<u32>() + for_rows + self.both
     }
 }
@@ -59,12 +59,12 @@ struct Set {
 
 pub(super) struct SetBuilder<'a> {
     rest: &'a Rest,
-    map: &'a RowMap,
+    map: &'a Map,
     /// For every [`STRIDE`] positions, the first cell that ends after the first of them.
     first_cells: Vec<u32>,
     /// For each term that a batch can have, a bit for each cell.
     marks: Vec<Vec<u64>>,
-    /// Of the rows, and after them of the origins.
+    /// Of the rows or slots, and after them of the origins.
     owners: Vec<Mask>,
     batch: Vec<Term>,
     /// The latest term, and its positions until they are enough for a set.
@@ -131,7 +131,7 @@ impl<'a> SetBuilder<'a> {
 
     /// Gives each owner the terms of its cells, and clears the marks.
     async fn hand_out(&mut self) -> Result<()> {
-        let (mut pace, mut groups) = (Pace::default(), self.map.groups());
+        let (mut pace, mut groups, mut open) = (Pace::default(), self.map.groups.iter(), Cells::new(0, &[]));
         for word in 0..self.map.ends.len().div_ceil(64) {
             let mut cells = [Mask::default(); 64];
             for (lane, marks) in self.marks[..self.batch.len()].chunks_mut(64).enumerate() {
@@ -139,49 +139,35 @@ impl<'a> SetBuilder<'a> {
                     std::array::from_fn(|at| marks.get_mut(at).map_or(0, |own| std::mem::take(&mut own[word])));
                 cells.iter_mut().zip(transposed(square)).for_each(|(cell, terms)| cell[lane] = terms);
             }
-            for (cells, group) in cells.as_chunks::<GROUP_CELLS>().0.iter().zip(&mut groups) {
-                let (group, len) = group?;
-                group.shares(|mut held, share| {
-                    let mut terms = Mask::default();
-                    while held != 0 {
-                        terms = union(terms, &cells[held.trailing_zeros() as usize]);
-                        held &= held - 1;
-                    }
-                    if terms != Mask::default() {
-                        share
-                            .owners()
-                            .for_each(|at| self.owners[at as usize] = union(terms, &self.owners[at as usize]));
-                    }
-                })?;
-                pace.spent(1000 + 5 * len).await;
-            }
+            let nanos = match self.rest.order {
+                Some(_) => give_to_slots(&cells, (&mut open, &mut groups), &mut self.owners)?,
+                None => give_to_rows(&cells, &mut groups, &mut self.owners)?,
+            };
+            pace.spent(2000 + nanos).await;
         }
         Ok(())
     }
 
     async fn end_batch(&mut self) -> Result<()> {
         self.hand_out().await?;
-        let (Rest { origins, replaced, .. }, mut pace) = (self.rest, Pace::default());
+        let (Rest { origins, replaced, order, .. }, mut pace) = (self.rest, Pace::default());
         let (rows, of_origins) = self.owners.split_at_mut(origins.len());
         let set_len = rows.len().div_ceil(64) * size_of::<u64>();
-        let (mut bitmaps, mut block) = (vec![0; 64 * set_len], Vec::new());
+        let (mut sets, mut block) = (vec![Bits::with_size(rows.len() as u32); 64], Vec::new());
         for (lane, terms) in self.batch.chunks(64).enumerate() {
             for (word, (rows, origins)) in rows.chunks(64).zip(origins.chunks(64)).enumerate() {
                 let mut square = [0; 64];
                 for (bits, (row, &origin)) in square.iter_mut().zip(rows.iter().zip(origins)) {
                     *bits = row[lane] | of_origins[origin as usize][lane];
                 }
-                for (bitmap, bits) in bitmaps.chunks_exact_mut(set_len).zip(transposed(square)) {
-                    bitmap.as_chunks_mut().0[word] = bits.to_le_bytes();
-                }
+                sets.iter_mut().zip(transposed(square)).for_each(|(set, bits)| set.0[word] = bits);
                 pace.spent(600).await;
             }
-            for (term, bitmap) in terms.iter().zip(bitmaps.chunks_exact(set_len)) {
+            for (term, set) in terms.iter().zip(&sets) {
                 block.clear();
-                compress(bitmap, LEVEL, &mut block);
+                encode_set(set, order.is_some(), &mut block);
                 if let Some(room) = self.room.checked_sub(block.len() + 2 * size_of::<Set>()) {
-                    let words = bitmap.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).enumerate();
-                    let rows = words.map(|(index, word)| (word & !replaced.word(index)).count_ones()).sum();
+                    let rows = set.count_outside(replaced) as u32;
                     self.sets.push(Set { term: *term, rows, block: block[..].into() });
                     self.room = room;
                 }
@@ -204,8 +190,54 @@ impl<'a> SetBuilder<'a> {
     }
 }
 
+/// Gives the terms of the next cells of a map of slots to their owners. Returns about how many nanoseconds that took.
+fn give_to_slots<'a>(
+    cells: &[Mask],
+    (open, groups): (&mut Cells<'a>, &mut impl Iterator<Item = (u32, &'a [u8])>),
+    owners: &mut [Mask],
+) -> Result<usize> {
+    let mut nanos = 0;
+    for terms in cells {
+        while open.next_cell()?.is_none() {
+            let Some((first, group)) = groups.next() else { return Ok(nanos) };
+            *open = Cells::new(first, group);
+        }
+        open.shares(|share| match *terms == Mask::default() {
+            true => Ok(()),
+            false => share.runs(owners.len() as u32, |run| {
+                nanos += 10 + run.len();
+                owners[run.start as usize..run.end as usize].iter_mut().for_each(|own| *own = union(*terms, own));
+            }),
+        })?;
+    }
+    Ok(nanos)
+}
+
+/// The same for a map of rows.
+fn give_to_rows<'a>(
+    cells: &[Mask],
+    groups: &mut impl Iterator<Item = (u32, &'a [u8])>,
+    owners: &mut [Mask],
+) -> Result<usize> {
+    let mut nanos = 0;
+    for (cells, (_, group)) in cells.as_chunks::<GROUP_CELLS>().0.iter().zip(groups) {
+        Group::read(group)?.shares(|mut held, share| {
+            let mut terms = Mask::default();
+            while held != 0 {
+                terms = union(terms, &cells[held.trailing_zeros() as usize]);
+                held &= held - 1;
+            }
+            if terms != Mask::default() {
+                share.owners().for_each(|at| owners[at as usize] = union(terms, &owners[at as usize]));
+            }
+        })?;
+        nanos += 5 * group.len();
+    }
+    Ok(nanos)
+}
+
 /// Marks the cells of some positions.
-fn mark(map: &RowMap, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
+fn mark(map: &Map, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
     // So many ends are compared at once, which mostly leaves no branch to mispredict.
     const NEAR: usize = 4;
     // In a large map, many are fetched before any is used.

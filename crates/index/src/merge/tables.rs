@@ -11,8 +11,8 @@ use tidewrack_spans::SpanKey;
 use super::census::Kept;
 use super::feed::{Feed, Inputs, RecipeFeed};
 use super::fields::FieldMap;
+use super::map::Map;
 use super::remap::Remap;
-use super::row_map::RowMap;
 use super::sets::Room;
 use crate::budget::Claim;
 use crate::codec::corrupt;
@@ -20,7 +20,9 @@ use crate::keep::Keeper;
 use crate::recipe::{Run, SKELETON, write_recipe};
 use crate::row::Row;
 use crate::search::Bits;
-use crate::segment::{Calls, FarServices, HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, Table};
+use crate::segment::{
+    Calls, FarServices, HolderWriter, RecipeWriter, RowBlock, RowWriter, SegmentWriter, SlotOrder, Table,
+};
 use crate::{Io, Output, Result};
 
 const NONE: u32 = u32::MAX;
@@ -50,12 +52,22 @@ impl Input<'_> {
 /// What is left to write after the recipes.
 pub(super) struct Rest {
     pub holders: HolderWriter,
-    /// The origin of each row, and the first and last row of each origin.
+    pub order: Option<SlotOrder>,
+    /// The origin of each slot, and the slots that are replaced. Without slots, these are of rows.
     pub origins: Vec<u32>,
-    pub origin_rows: Vec<(u32, u32)>,
     pub replaced: Bits,
-    pub map: Option<RowMap>,
+    /// The first and last row of each origin.
+    pub origin_rows: Vec<(u32, u32)>,
+    pub map: Option<Map>,
     pub fields: FieldMap,
+}
+
+/// The slots that the output's rows get.
+pub(super) enum Slots {
+    None,
+    Sorted,
+    /// That of each row.
+    Given(Vec<u32>),
 }
 
 /// Writes the origins, rows and recipes of so many kept `rows`, and their map if it is given `room`.
@@ -63,7 +75,7 @@ pub(super) async fn write<I: Io>(
     opened: &Inputs<'_, I>,
     kept: Vec<Kept>,
     remaps: &[Remap],
-    (rows, room): (u32, Option<Room>),
+    (rows, room, slots): (u32, Option<Room>, Slots),
     keeper: &Keeper,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<Rest> {
@@ -132,17 +144,30 @@ pub(super) async fn write<I: Io>(
         }
     }
     recipes.flush(&mut writer.tables);
-    let (of_rows, replaced) = (row_writer.origins().to_vec(), row_writer.replaced().clone());
+    let order = match slots {
+        Slots::None => None,
+        Slots::Sorted => Some(row_writer.number_slots(None).await),
+        Slots::Given(slots) => Some(row_writer.number_slots(Some(slots)).await),
+    };
+    let (of_rows, mut replaced) = (row_writer.origins(), Bits::with_size(rows));
+    let of_slots = order
+        .as_ref()
+        .map_or_else(|| of_rows.to_vec(), |it| it.rows.iter().map(|&row| of_rows[row as usize]).collect());
+    let slot_of = |row: u32| order.as_ref().map_or(row, |order| order.slots[row as usize]);
+    row_writer.replaced().each_in(0..rows, |row| _ = replaced.insert(slot_of(row)));
     holders.sort().await;
     let mut map = None;
     if let Some(room) = room {
-        map = RowMap::new(&holders, (rows + origins) as usize, room.positions as u32, room.map).await?;
+        map = Map::new(&holders, order.as_ref(), ((rows + origins) as usize, room.positions as u32), room.map).await?;
     }
     if let Some(map) = &map {
-        map.write(writer).await?;
+        map.groups.write(writer).await?;
     }
     let origin_rows = row_writer.finish(writer, origins).await?;
-    Ok(Rest { holders, origins: of_rows, origin_rows, replaced, map, fields })
+    if let Some(order) = &order {
+        order.write(map.as_ref().map_or(&[], |map| &map.classes), writer).await?;
+    }
+    Ok(Rest { holders, order, origins: of_slots, origin_rows, replaced, map, fields })
 }
 
 /// One input's rows.

@@ -2,7 +2,8 @@
 
 use std::ops::{BitAnd, BitOr, Not, Range};
 
-use crate::Order;
+use crate::codec::decompress;
+use crate::{Order, Result};
 
 /// How many words of 64 bits a query is evaluated for at once, when it is for all.
 pub(super) const WIDE: usize = 16;
@@ -58,6 +59,70 @@ impl Bits {
     /// The set that is stored as little-endian words.
     pub fn of_bytes(bytes: &[u8]) -> Bits {
         Bits(bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect())
+    }
+
+    /// The set of numbers below `size` whose bytes a zstd frame holds.
+    pub fn of_compressed(frame: &[u8], size: u32) -> Result<Bits> {
+        let mut raw = Vec::new();
+        decompress(frame, size.div_ceil(64) as usize * size_of::<u64>(), &mut raw)?;
+        Ok(Bits::of_bytes(&raw))
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.iter().flat_map(|word| word.to_le_bytes()).collect()
+    }
+
+    /// The numbers below `size` that it lacks.
+    pub fn others(&self, size: u32) -> Bits {
+        let mut others = Bits(vec![u64::MAX; size.div_ceil(64) as usize]);
+        others.subtract(self);
+        others.cut(size);
+        others
+    }
+
+    /// Drops the numbers from `size` on.
+    pub fn cut(&mut self, size: u32) {
+        self.0.truncate(size.div_ceil(64) as usize);
+        self.0.get_mut(size as usize / 64).into_iter().for_each(|word| *word &= !(u64::MAX << (size % 64)));
+    }
+
+    /// The first number of a range that is a member, or that is not.
+    #[inline]
+    pub fn first_in(&self, Range { start, end }: Range<u32>, is_member: bool) -> Option<u32> {
+        if start >= end {
+            return None;
+        }
+        let flip = if is_member { 0 } else { u64::MAX };
+        let (mut index, mut word) =
+            (start as usize / 64, (self.word(start as usize / 64) ^ flip) & u64::MAX << (start % 64));
+        while word == 0 && 64 * (index + 1) < end as usize {
+            index += 1;
+            word = self.word(index) ^ flip;
+        }
+        Some(64 * index as u32 + word.trailing_zeros()).filter(|&first| first < end)
+    }
+
+    /// The first run of such numbers in a range.
+    #[inline]
+    pub fn first_run_in(&self, range: Range<u32>, is_member: bool) -> Option<Range<u32>> {
+        let start = self.first_in(range.clone(), is_member)?;
+        Some(start..self.first_in(start..range.end, !is_member).unwrap_or(range.end))
+    }
+
+    /// Its members, in order.
+    pub fn runs(&self) -> impl Iterator<Item = Range<u32>> {
+        let from = |first| self.first_run_in(first..64 * self.0.len() as u32, true);
+        std::iter::successors(from(0), move |run| from(run.end))
+    }
+
+    /// The words from this one on.
+    #[inline]
+    pub(super) fn wide(&self, word: usize) -> Wide {
+        match self.0.get(word..).and_then(<[u64]>::first_chunk) {
+            Some(words) => Wide(*words),
+            None if self.0.is_empty() => Wide::default(),
+            None => Wide(std::array::from_fn(|at| self.word(word.wrapping_add(at)))),
+        }
     }
 
     /// The numbers of some ranges that are below `size`.
@@ -158,6 +223,11 @@ impl Bits {
 
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// How many of its members another set lacks.
+    pub fn count_outside(&self, other: &Bits) -> usize {
+        self.0.iter().enumerate().map(|(at, word)| (word & !other.word(at)).count_ones() as usize).sum()
     }
 
     /// The members from `first` on, ascending.

@@ -5,13 +5,44 @@
 
 use std::ops::Range;
 
-use super::Reader;
 use super::plan::{Leaf, Plan};
+use super::subjects::RowSet;
+use super::{Bits, Reader, stretch_of};
 use crate::Result;
-use crate::budget::Claim;
+use crate::budget::{Claim, Pace};
 
 /// A wider query would take too long for one step.
 const MOST_LEAVES: usize = 16;
+
+/// Reads some sets in one round, with what it takes to find their rows `within`.
+async fn read<R: Reader>(
+    reader: &R,
+    sets: &[u32],
+    within: &Range<u32>,
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<Bits>> {
+    match reader.slotted().filter(|_| !sets.is_empty()) {
+        Some(slotted) => Ok(futures::try_join!(reader.sets(sets, claim), Box::pin(slotted.ready(within)))?.0),
+        None => reader.sets(sets, claim).await,
+    }
+}
+
+/// The rows of some sets, at least those `within`. They are added to `claim`.
+pub(super) async fn rows<R: Reader>(
+    reader: &R,
+    sets: &[u32],
+    within: &Range<u32>,
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<Bits>> {
+    let (mut sets, mut pace) = (read(reader, sets, within, claim).await?, Pace::default());
+    if let Some(slotted) = reader.slotted() {
+        for set in &mut sets {
+            *set = Box::pin(slotted.rows_of(set, within.clone())).await?;
+            pace.spent(reader.rows() as usize / 16 + 2 * within.len()).await;
+        }
+    }
+    Ok(sets)
+}
 
 /// Cuts a scope down to the rows that the sets leave, if those are at most `few`.
 pub(super) async fn narrow(reader: &impl Reader, plan: &Plan, scope: &mut Vec<Range<u32>>, few: u64) -> Result<()> {
@@ -25,9 +56,15 @@ pub(super) async fn narrow(reader: &impl Reader, plan: &Plan, scope: &mut Vec<Ra
     if sets.len() < 2 || plan.leaves.len() > MOST_LEAVES || plan.phrases().all(|(_, phrase)| phrase.set.is_none()) {
         return Ok(());
     }
-    let mut claim = Claim::new(reader.io(), reader.rows() as usize / 8)?;
-    let sets = reader.sets(&sets, &mut claim).await?;
-    let left = plan.left_by(scope, |leaf| sets.get(leaves.binary_search(&leaf).ok()?));
+    let (mut claim, within) = (Claim::new(reader.io(), reader.rows() as usize / 2)?, stretch_of(scope));
+    let sets = read(reader, &sets, &within, &mut claim).await?;
+    let all = Vec::from_iter(Some(0..reader.rows()));
+    let mut members = plan.left_by(&all, |leaf| sets.get(leaves.binary_search(&leaf).ok()?)).to_source();
+    if let Some(slotted) = reader.slotted() {
+        members = slotted.rows_of(&members, within).await?;
+    }
+    let mut left = RowSet::of_ranges(scope);
+    left.keep(|word| members.word(word));
     if left.count() as u64 <= few {
         *scope = left.ranges();
     }

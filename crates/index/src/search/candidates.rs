@@ -9,7 +9,7 @@ use super::plan::PhrasePlan;
 use super::probes::Probe;
 use super::schedule::{FEW_CANDIDATES, Schedule, candidate_bytes};
 use super::snippets::surroundings;
-use super::{Blocks, Effort, Evidence, Reader, union};
+use super::{Blocks, Effort, Evidence, Reader, Selection, union};
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
 use crate::recipe::Run;
@@ -117,9 +117,14 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The anchors, if each is a match for whoever holds it, in any field.
+    /// The fields that it may match in.
+    pub fn fields(&self) -> Option<&'a Selection> {
+        self.phrase.fields.as_ref()
+    }
+
+    /// The anchors, if each is a match for whoever the map says holds it.
     pub fn plain_matches(&self) -> Option<&'a [u32]> {
-        (self.exact && self.phrase.is_one_window() && self.phrase.fields.is_none()).then_some(self.whole)
+        (self.exact && self.phrase.is_one_window() && !self.phrase.needs_runs_for_fields()).then_some(self.whole)
     }
 
     /// The anchors around which no token that was looked up disagrees.
@@ -139,7 +144,7 @@ impl<'a> Judge<'a> {
 
     /// Whether an owner's run may say more of a whole candidate than the row map does.
     pub fn runs_decide_whole(&self) -> bool {
-        self.plain_matches().is_none() && (self.exact || self.phrase.fields.is_some()) && !self.whole.is_empty()
+        self.plain_matches().is_none() && (self.exact || self.phrase.needs_runs_for_fields()) && !self.whole.is_empty()
     }
 
     /// The anchors of which it may, in no order.

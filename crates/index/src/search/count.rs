@@ -2,7 +2,7 @@
 
 use super::findings::Possible;
 use super::plan::Plan;
-use super::{Bits, Findings, Gate, Reader, Subject, verify};
+use super::{Bits, Findings, Gate, Reader, Subject, by_slots, rare_part, verify};
 use crate::budget::Claim;
 use crate::recipe::Owner;
 use crate::threshold::Threshold;
@@ -18,16 +18,24 @@ pub(crate) struct Sifted {
     pub unknown: Bits,
 }
 
-/// The answer to a plain count of one set, if the source has it stored.
-pub(super) async fn stored(
+/// The answer to a plain count, if the source has it stored or can find it in slots.
+pub(super) async fn alone(
     reader: &impl Reader,
     search: &Search,
     gate: &Gate<'_>,
     plan: &Plan,
 ) -> Result<Option<Found>> {
-    let is_plain = search.count && search.limit == 0 && search.facets.is_none();
-    let Some(set) = plan.only_set().filter(|_| is_plain) else { return Ok(None) };
-    Ok(reader.stored_count(set, gate).await?.map(|total| Found { total, ..Found::default() }))
+    if !search.count || search.limit > 0 || search.facets.is_some() {
+        return Ok(None);
+    }
+    let mut total = None;
+    if let Some(set) = plan.only_set() {
+        total = reader.stored_count(set, gate).await?;
+    }
+    if total.is_none() && reader.slotted().is_some() && rare_part(reader, plan, plan.positions()).is_none() {
+        total = Box::pin(by_slots::matches(reader, plan, gate)).await?.map(|slots| slots.count() as u64);
+    }
+    Ok(total.map(|total| Found { total, ..Found::default() }))
 }
 
 /// Counts the matches whose rows need not be read, and leaves only the others `possible`. It adds them to `measured`.

@@ -11,7 +11,7 @@ use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
 use super::snippets::surroundings;
 use super::subjects::{BySubject, RowSet, Subject, Subjects, stretch_of};
-use super::{Bits, Blocks, Effort, Gate, Reader, verify};
+use super::{Bits, Blocks, Effort, Gate, Reader, by_sets, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
@@ -112,9 +112,9 @@ impl<'a, I: Io> Findings<'a, I> {
         }
     }
 
-    /// Notes that some owners match a leaf that is not shown. They are a set of all the source's `rows`, and then its origins.
-    pub fn note_all(&mut self, leaf: usize, owners: &Bits, rows: u32) {
-        self.leaves[leaf].sure.add_owners(owners, rows);
+    /// Notes that some rows and origins match a leaf that is not shown.
+    pub fn note_all(&mut self, leaf: usize, rows: &Bits, origins: &Bits) {
+        self.leaves[leaf].sure.add(rows, origins);
     }
 
     /// The text that [`Findings::gather`] will read next for a judge's candidates, if that is known without their owners.
@@ -343,7 +343,8 @@ impl<'a, I: Io> Findings<'a, I> {
             let first = windows.first().map_or(&[][..], Vec::as_slice);
             Ok((candidates::load_early(reader, &phrases, &schedule, first).await?, schedule, windows))
         };
-        let (sets, (first, schedule, windows)) = futures::try_join!(reader.sets(&sets, &mut claim), first_window)?;
+        let (sets, (first, schedule, windows)) =
+            futures::try_join!(by_sets::rows(reader, &sets, &self.rows, &mut claim), first_window)?;
         for (leaf, set) in of_sets.into_iter().zip(sets) {
             self.leaves[leaf].sure.rows.unite(|word| set.word(word));
         }

@@ -18,6 +18,7 @@ mod by_field;
 mod by_note;
 mod by_row;
 mod by_sets;
+mod by_slots;
 mod candidates;
 mod count;
 mod equality;
@@ -68,7 +69,7 @@ pub(crate) use self::reader::{
     Blocks, Check, Columns, List, Opened, PieceText, Pieces, Postings, Reader, Rows, Text, recipes_in_rows,
 };
 use self::schedule::Schedule;
-use self::selection::Selections;
+pub(crate) use self::selection::{Selection, Selections};
 pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::subjects::{Subject, stretch_of};
 pub(crate) use self::union::Union;
@@ -106,7 +107,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     if plan.plenty() == 0 {
         return Ok(Found::default());
     }
-    if let Some(found) = count::stored(reader, search, gate, plan).await? {
+    if let Some(found) = count::alone(reader, search, gate, plan).await? {
         return Ok(found);
     }
     let mut scope = plan.narrow(reader.scope(gate).await?);
@@ -125,7 +126,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         }
     }
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
-    if let Some(rare) = (listed > 16 * reader.wave() && !scope.is_empty()).then(|| plan.rare_part()).flatten() {
+    if let Some(rare) = rare_part(reader, plan, listed).filter(|_| !scope.is_empty()) {
         // The long lists are then read only where the rows are that the rare part leaves.
         let findings = Box::pin(Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None))).await?;
         let possible = findings.possible(&rare).await;
@@ -173,6 +174,11 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         }
     }
     walk.finish().await
+}
+
+/// The part of a plan that is best answered first, if so many positions would otherwise be read.
+fn rare_part(reader: &impl Reader, plan: &Plan, listed: u64) -> Option<Plan> {
+    (listed > 16 * reader.wave()).then(|| plan.rare_part())?
 }
 
 fn has_short_lists(reader: &impl Reader, plan: &Plan) -> bool {

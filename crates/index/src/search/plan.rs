@@ -83,6 +83,8 @@ pub(super) struct PhrasePlan {
     pub set: Option<u32>,
     /// The lists of all its tokens, if it is too long to be found by one window.
     pub lists: Arc<[List]>,
+    /// Whether the source has a map that knows fields.
+    pub has_classes: bool,
 }
 
 impl PhrasePlan {
@@ -90,7 +92,8 @@ impl PhrasePlan {
     pub fn new(reader: &impl Reader, lists: &[List]) -> Option<PhrasePlan> {
         let (context, are_stored) = (reader.context(), reader.text_blocks() > 0);
         let window = probes::choose(lists, |words| gram(reader, words), context as usize + 1, are_stored)?;
-        Some(PhrasePlan::with_window(lists, window, context))
+        let has_classes = reader.slotted().is_some_and(|slotted| slotted.has_map());
+        Some(PhrasePlan { has_classes, ..PhrasePlan::with_window(lists, window, context) })
     }
 
     pub fn with_window(lists: &[List], window: Window, context: u32) -> PhrasePlan {
@@ -98,8 +101,19 @@ impl PhrasePlan {
         let last = lists.last().filter(|list| list.union.is_some()).cloned();
         let lists = if lists.len() > context as usize + 1 { lists.into() } else { Arc::default() };
         let (before, after, probes) = Default::default();
-        let plan =
-            PhrasePlan { terms, last, before, after, context, probes, fields: None, shown: None, set: None, lists };
+        let plan = PhrasePlan {
+            terms,
+            last,
+            before,
+            after,
+            context,
+            probes,
+            fields: None,
+            shown: None,
+            set: None,
+            lists,
+            has_classes: false,
+        };
         plan.found_by(window)
     }
 
@@ -118,6 +132,16 @@ impl PhrasePlan {
     /// Whether its probes vouch for all its tokens.
     pub fn is_probed_whole(&self) -> bool {
         self.terms.len() <= SHORT_PHRASE && self.probes.iter().all(|probe| probe.list.is_exact)
+    }
+
+    /// Whether its lists and the source's map say which slots hold it.
+    pub fn is_settled_by_map(&self) -> bool {
+        self.has_classes && self.is_one_window() && self.is_probed_whole()
+    }
+
+    /// Whether only an owner's run tells if it holds a position in the right field.
+    pub fn needs_runs_for_fields(&self) -> bool {
+        self.fields.is_some() && !self.has_classes
     }
 
     /// About how many positions are read to find it in the whole stream.

@@ -15,7 +15,7 @@ use crate::{Io, Result};
 
 /// Some fields: a bit for each from the first on.
 #[derive(Debug, Clone, Default)]
-pub(super) struct Selection {
+pub(crate) struct Selection {
     first: u32,
     bits: Arc<Vec<u64>>,
     /// Those of their numbers, sorted.
@@ -76,7 +76,7 @@ impl Needed {
 }
 
 #[derive(Default)]
-pub(super) struct Selections<'q> {
+pub(crate) struct Selections<'q> {
     /// The field of each very name, if the source has it.
     exact: HashMap<&'q str, Option<u32>>,
     /// However many terms name an alias, they share its selection.
@@ -158,7 +158,7 @@ impl<'q> Selections<'q> {
     }
 
     /// The fields whose text it takes to pick these from a span. That is worked out only if some are computed.
-    pub fn needed_for(&self, reader: &impl Reader, all: &[&Fields]) -> Needed {
+    pub(super) fn needed_for(&self, reader: &impl Reader, all: &[&Fields]) -> Needed {
         if !reader.lists_numbers() || !all.iter().any(|fields| fields.is_computed()) {
             return Needed::default();
         }

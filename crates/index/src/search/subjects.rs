@@ -64,11 +64,7 @@ impl RowSet {
     /// The words from this one on.
     #[inline]
     pub fn wide(&self, word: usize) -> Wide {
-        match self.bits.0.get(word.wrapping_sub(self.first_word())..).and_then(<[u64]>::first_chunk) {
-            Some(words) => Wide(*words),
-            None if self.bits.0.is_empty() => Wide::default(),
-            None => Wide(std::array::from_fn(|at| self.word(word + at))),
-        }
+        self.bits.wide(word.wrapping_sub(self.first_word()))
     }
 
     #[inline]
@@ -130,14 +126,7 @@ impl RowSet {
     }
 
     pub fn ranges(&self) -> Vec<Range<u32>> {
-        let mut ranges: Vec<Range<u32>> = Vec::new();
-        for row in self.iter() {
-            match ranges.last_mut() {
-                Some(last) if last.end == row => last.end += 1,
-                _ => ranges.push(row..row + 1),
-            }
-        }
-        ranges
+        self.bits.runs().map(|run| self.base() + run.start..self.base() + run.end).collect()
     }
 
     /// Removes and returns up to `count` rows that come first in `order`.
@@ -189,10 +178,10 @@ impl Subjects {
         }
     }
 
-    /// Adds a set of all of a source's `rows`, which goes on with its origins.
-    pub fn add_owners(&mut self, owners: &Bits, rows: u32) {
-        self.rows.unite(|word| owners.word(word));
-        owners.each_in(rows..u32::MAX, |owner| _ = self.origins.insert(owner - rows));
+    /// Adds sets of all of a source's rows and origins.
+    pub fn add(&mut self, rows: &Bits, origins: &Bits) {
+        self.rows.unite(|word| rows.word(word));
+        self.origins.unite(origins);
     }
 
     pub fn is_empty(&self) -> bool {
@@ -206,8 +195,7 @@ impl Subjects {
 
     /// How many of them another set lacks.
     pub fn count_outside(&self, other: &Subjects) -> usize {
-        let origins = self.origins.0.iter().enumerate().map(|(word, own)| own & !other.origins.word(word));
-        self.rows.count_among(|word| !other.rows.word(word)) + origins.map(u64::count_ones).sum::<u32>() as usize
+        self.rows.count_among(|word| !other.rows.word(word)) + self.origins.count_outside(&other.origins)
     }
 }
 

@@ -31,7 +31,7 @@ const BLOCK_LABELS: Threshold = Threshold::new(8 << 10, 9);
 const LEGEND: (usize, usize) = (4_000, 48 << 10);
 /// A longer name is unlikely to recur, and is not given room there.
 const LONGEST_NAME: usize = 256;
-const UNLISTED: u16 = 0;
+pub(super) const UNLISTED: u16 = 0;
 
 #[derive(Debug, Default)]
 pub(super) struct ColumnWriter {
@@ -47,6 +47,11 @@ impl ColumnWriter {
         let label = if has_long_service { UNLISTED } else { self.label(row).unwrap_or(UNLISTED) };
         self.labels.push(label);
         self.starts.push(row.key.start);
+    }
+
+    /// That of each row.
+    pub fn labels(&self) -> &[u16] {
+        &self.labels
     }
 
     fn label(&mut self, row: &Row) -> Option<u16> {
@@ -124,7 +129,7 @@ impl<I: Io> SegmentReader<'_, I> {
         mut each: impl FnMut(u32, usize) + Send,
     ) -> Result<Legend> {
         let index = self.footer.index(Table::Labels);
-        let (held, last) = (|block| index.keys(block, self.rows()), index.blocks() - 1);
+        let (held, last) = (|block| index.keys(block, self.rows()), index.blocks().saturating_sub(1));
         let blocks = Vec::from_iter((0..last).filter(|&block| rows.has_any_in(held(block))));
         let open = |block, bytes: &Bytes| {
             let (grid, held) = (Grid::<1>::read(bytes, &mut Cursor(bytes))?, held(block));
@@ -144,13 +149,19 @@ impl<I: Io> SegmentReader<'_, I> {
         Legend::read(legend)
     }
 
-    /// Shuts out the admitted rows whose labels a gate does not ask for.
-    pub(super) async fn sift_labels(&self, gate: &Gate<'_>, Sifted { admitted, unknown }: &mut Sifted) -> Result<()> {
+    /// For each label from 1 on, whether a gate asks for it.
+    pub(super) async fn wanted_labels(&self, gate: &Gate<'_>) -> Result<Vec<bool>> {
         let (mut claim, none) = (Claim::empty(self.io), Bits::default());
         let legend = self.visit_labels(&none, &mut claim, |_, _| {}).await?;
-        let is_wanted =
-            legend.labels().map(|label| label.map(|(name, service, status)| gate.admits_label(name, service, status)));
-        let is_wanted = is_wanted.collect::<Result<Vec<bool>>>()?;
+        legend
+            .labels()
+            .map(|label| label.map(|(name, service, status)| gate.admits_label(name, service, status)))
+            .collect()
+    }
+
+    /// Shuts out the admitted rows whose labels a gate does not ask for.
+    pub(super) async fn sift_labels(&self, gate: &Gate<'_>, Sifted { admitted, unknown }: &mut Sifted) -> Result<()> {
+        let (is_wanted, mut claim) = (self.wanted_labels(gate).await?, Claim::empty(self.io));
         let asked = std::mem::replace(admitted, Bits::with_size(self.rows()));
         let sift = |row, label: usize| match is_wanted.get(label.wrapping_sub(1)) {
             Some(true) => _ = admitted.insert(row),

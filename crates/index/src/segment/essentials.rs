@@ -56,8 +56,9 @@ impl Essentials {
     }
 }
 
-/// What is held of a segment whose map stands in for its holders. A page needs the first three, and a count with a filter the last.
-const BESIDE_MAP: [Table; 4] = [Table::RowMap, Table::RowOrigins, Table::Fields, Table::Labels];
+/// What is held of a segment whose map stands in for its holders. A page needs all but the last, which a filter needs.
+const BESIDE_MAP: [Table; 6] =
+    [Table::RowMap, Table::RowOrigins, Table::Slots, Table::SlotRows, Table::Fields, Table::Labels];
 
 impl Footer {
     /// Whether a table is among the [`Essentials`].

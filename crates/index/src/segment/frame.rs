@@ -13,10 +13,10 @@ use wide::i8x16;
 use crate::Result;
 use crate::codec::{Cursor, corrupt};
 
-pub(super) const FRAME: usize = BitPacker4x::BLOCK_LEN;
+pub(crate) const FRAME: usize = BitPacker4x::BLOCK_LEN;
 
 /// Appends the frame of some positions that come after `before`.
-pub(super) fn pack(before: u32, positions: &[u32; FRAME], out: &mut Vec<u8>) {
+pub(crate) fn pack(before: u32, positions: &[u32; FRAME], out: &mut Vec<u8>) {
     let mut deltas = [positions[0].wrapping_sub(before); FRAME];
     for at in 1..FRAME {
         deltas[at] = positions[at].wrapping_sub(positions[at - 1]);
@@ -66,7 +66,7 @@ pub(super) fn pack(before: u32, positions: &[u32; FRAME], out: &mut Vec<u8>) {
 }
 
 /// A frame that is being read. Its buffers serve one frame after another.
-pub(super) struct Frame {
+pub(crate) struct Frame {
     /// The low bits of each delta, until they become the positions.
     values: [u32; FRAME],
     low: u8,

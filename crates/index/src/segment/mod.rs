@@ -14,6 +14,7 @@
 //!        row origins   each row's origin and recipe again, in columns; the hottest tables start here
 //!        labels        each row's name, service and status again         (columns.rs)
 //!        traces        which row blocks hold a trace
+//!        slots, and slot rows: another order of the rows, for a map and sets (slots/)
 //!        holders       runs in order of position, with who holds each    (holders.rs)
 //!        fields        their names                                       (fields.rs)
 //!        footer        the version, and an index of every table's blocks (footer.rs)
@@ -31,7 +32,7 @@ mod dead;
 mod essentials;
 mod fields;
 mod footer;
-mod frame;
+pub(crate) mod frame;
 pub(crate) mod grams;
 mod grid;
 mod holders;
@@ -48,6 +49,7 @@ mod rows;
 mod services;
 mod sets;
 mod sift;
+pub(crate) mod slots;
 mod stretch;
 mod terms;
 mod text;
@@ -72,6 +74,8 @@ pub use self::parts::{Part, Parts};
 pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
 pub(crate) use self::services::FarServices;
+pub(crate) use self::sets::encode_set;
+pub(crate) use self::slots::{SlotOrder, Slotted};
 pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
 pub(crate) use self::text::{NewPiece, StoredPiece, TextBlock, TextWriter};
 pub(crate) use self::writer::{SegmentWriter, Tables};

@@ -2,6 +2,7 @@
 //!
 //! The map knows who holds a position, but not in which field or run. That is all that a plain match needs. For a page of
 //! anything else, its owners are the rows that may match, and their recipes tell the rest. So a searcher need not hold the holders.
+//! A map of slots knows the field too.
 
 use std::ops::Range;
 
@@ -11,7 +12,7 @@ use super::holders::Entry;
 use super::{SegmentReader, Table};
 use crate::budget::{Claim, together};
 use crate::codec::{Cursor, decompress, first_frame};
-use crate::search::{Bits, Evidence, Findings, Judge, Opened, Subject, Text, stretch_of};
+use crate::search::{Bits, Evidence, Findings, Judge, Opened, Selection, Subject, Text, stretch_of};
 use crate::term::coalesce;
 use crate::threshold::Threshold;
 use crate::{Io, Result};
@@ -77,9 +78,7 @@ impl<I: Io> SegmentReader<'_, I> {
             let lacks_holders = || self.lacks(Table::Holders, &self.holder_blocks(std::slice::from_ref(judge)));
             match judge.plain_matches() {
                 Some(_) if !self.footer.is_led_by_map && !lacks_holders()? => judged.push(*judge),
-                Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => {
-                    gathered.push((judge.leaf, matches))
-                }
+                Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => gathered.push(*judge),
                 Some(_) => mapped.push(*judge),
                 None if findings.is_rough => mapped.push(*judge),
                 None if !findings.is_exhaustive && lacks_holders()? && self.map_will_do(judge, findings).await? => {
@@ -88,13 +87,10 @@ impl<I: Io> SegmentReader<'_, I> {
                 None => judged.push(*judge),
             }
         }
-        let (rows, owners) = (self.rows(), self.rows() + self.origins());
-        let _claim = Claim::new(self.io, gathered.len() * owners as usize / 8)?;
-        let gather = async |(leaf, matches)| {
-            let mut found = Bits::with_size(owners);
-            self.visit_shares(matches, |share, _| share.owners().for_each(|owner| _ = found.insert(owner))).await?;
-            Ok((leaf, found))
-        };
+        let _claim = Claim::new(self.io, gathered.len() * (self.rows() + self.origins()) as usize / 8)?;
+        let within = &findings.rows.clone();
+        let gather =
+            async |judge: Judge| Ok((judge.leaf, self.mapped_owners((judge.whole(), judge.fields()), within).await?));
         let rest = async {
             self.ready_owners(judges, (&mapped, &judged), findings).await?;
             for judge in &mapped {
@@ -102,10 +98,41 @@ impl<I: Io> SegmentReader<'_, I> {
             }
             self.judge_holders(&judged, findings).await
         };
-        for (leaf, found) in futures::try_join!(together(self.io, gathered.into_iter().map(gather)), rest)?.0 {
-            findings.note_all(leaf, &found, rows);
+        for (leaf, (rows, origins)) in futures::try_join!(together(self.io, gathered.into_iter().map(gather)), rest)?.0
+        {
+            findings.note_all(leaf, &rows, &origins);
         }
         Ok(())
+    }
+
+    /// The rows and origins that hold one of some sorted positions, in some fields if the map knows those. Rows not `within` may be left out.
+    async fn mapped_owners(
+        &self,
+        (positions, fields): (&[u32], Option<&Selection>),
+        within: &Range<u32>,
+    ) -> Result<(Bits, Bits)> {
+        let mut found = Bits::with_size(self.rows());
+        if let Some(slotted) = self.slotted() {
+            let (origins, ()) = futures::try_join!(
+                slotted.mark_own(positions, fields, &mut found),
+                self.ready_slots(positions, within)
+            )?;
+            return Ok((slotted.rows_of(&found, within.clone()).await?, origins));
+        }
+        let (rows, mut origins) = (self.rows(), Bits::with_size(self.origins()));
+        let mut add = |owner: u32| _ = if owner < rows { found.insert(owner) } else { origins.insert(owner - rows) };
+        self.visit_shares(positions, |share, _| share.owners().for_each(&mut add)).await?;
+        Ok((found, origins))
+    }
+
+    /// A cache that lacks the map of some positions will lack the way from slots to rows too.
+    async fn ready_slots(&self, positions: &[u32], rows: &Range<u32>) -> Result<()> {
+        match self.slotted() {
+            Some(slotted) if self.lacks(Table::RowMap, &self.map_blocks(&positions[..positions.len().min(1)]))? => {
+                slotted.ready(rows).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Whether the map is at hand, and the holders could settle or rule out only a few of the rows that it names.
@@ -116,27 +143,29 @@ impl<I: Io> SegmentReader<'_, I> {
         if doubts.len() > MOST_DOUBTS.0.get() || lacks(&doubts)? || lacks(judge.whole())? {
             return Ok(false);
         }
-        let (mut rows, mut has_origins, stretch) = (0, false, stretch_of(&findings.scope));
-        self.visit_shares(&doubts, |share, _| {
-            for owner in share.owners() {
-                rows += usize::from(stretch.contains(&owner));
-                has_origins |= owner >= self.rows();
-            }
-        })
-        .await?;
-        Ok(rows <= MOST_DOUBTS.1.get() && !has_origins)
+        if doubts.is_empty() {
+            return Ok(true);
+        }
+        let (stretch, _claim) = (stretch_of(&findings.scope), Claim::new(self.io, self.rows() as usize / 4)?);
+        let (rows, origins) = self.mapped_owners((&doubts, judge.fields()), &stretch).await?;
+        Ok(rows.count_in(stretch) <= MOST_DOUBTS.1.get() && origins.is_empty())
     }
 
     /// Notes each owner of a judge's candidates with the first of them that it holds.
     async fn note_from_map(&self, judge: &Judge<'_>, findings: &mut Findings<'_, I>) -> Result<()> {
         let (rows, is_plain) = (self.rows(), judge.plain_matches().is_some());
         let partial = Vec::from_iter(judge.partial_anchors().filter(|_| !is_plain));
+        let (within, evidence) = (findings.rows.clone(), |anchor| {
+            if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } }
+        });
         for anchors in [judge.whole(), &partial] {
+            if let Some(slotted) = self.slotted() {
+                let note = |subject, anchor| findings.note(judge.leaf, [subject], evidence(anchor));
+                slotted.visit_subjects((anchors, judge.fields()), &within, note).await?;
+                continue;
+            }
             self.visit_shares(anchors, |share, held| {
-                let anchor = held.first();
-                let evidence =
-                    if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } };
-                findings.note(judge.leaf, share.owners().map(|owner| subject(owner, rows)), evidence);
+                findings.note(judge.leaf, share.owners().map(|owner| subject(owner, rows)), evidence(held.first()));
             })
             .await?;
         }
@@ -163,6 +192,10 @@ impl<I: Io> SegmentReader<'_, I> {
         futures::try_join!(
             self.fetch(Table::RowMap, &map),
             self.fetch(Table::Holders, &holders),
+            self.ready_slots(
+                mapped.iter().map(Judge::whole).find(|anchors| !anchors.is_empty()).unwrap_or_default(),
+                &findings.rows
+            ),
             self.keep_row_origins(&reaching, &findings.rows),
             self.warm(&text)
         )

@@ -11,6 +11,7 @@
 //! ```
 //!
 //! A *share* lists the owners that hold just the same cells of a group. Owners are numbered as in the holders. Empty cells bridge long gaps.
+//! A segment with slots has the same blocks, with [other groups](super::slots::map).
 
 use std::ops::Range;
 
@@ -18,14 +19,14 @@ use bytes::Bytes;
 
 use super::grid::{Grid, partition_point, write_grid};
 use super::holders::owners_after;
-use super::{SegmentReader, Table, Tables};
+use super::{SegmentReader, SegmentWriter, Table};
 use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
 use crate::threshold::Threshold;
-use crate::{Io, Result};
+use crate::{Io, Output, Result};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
-pub(crate) const BLOCK: Threshold = Threshold::new(4 << 10, 90);
+const BLOCK: Threshold = Threshold::new(4 << 10, 90);
 pub(crate) const LONGEST_GAP: u32 = 7;
 pub(crate) const LONGEST_CELL: u32 = u16::MAX as u32 / (LONGEST_GAP + 1);
 
@@ -118,18 +119,90 @@ impl Share<'_> {
     }
 }
 
-impl Tables {
-    /// Adds a block of groups, each after its first position.
-    pub fn add_groups(&mut self, groups: &[(u32, &[u8])]) {
-        let mut end = 0;
-        let grid = Vec::from_iter(groups.iter().map(|(position, bytes)| {
-            end += bytes.len() as u64;
-            [u64::from(*position), end]
-        }));
-        self.add(Table::RowMap, groups[0].0, [0, 0], |out| {
-            write_grid(&grid, out);
-            groups.iter().for_each(|(_, bytes)| out.extend_from_slice(bytes));
-        });
+/// A map's groups, in memory.
+#[derive(Default)]
+pub(crate) struct Groups {
+    /// The open group goes on to their end.
+    pub bytes: Vec<u8>,
+    /// Each group's first position, and where its bytes start.
+    starts: Vec<(u32, u32)>,
+}
+
+impl Groups {
+    pub fn len(&self) -> usize {
+        self.starts.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.starts.is_empty()
+    }
+
+    pub fn memory(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.starts[..])
+    }
+
+    /// Begins one at this position.
+    pub fn open(&mut self, first: u32) {
+        self.starts.push((first, self.bytes.len() as u32));
+    }
+
+    /// Each one's first position and bytes.
+    pub fn iter(&self) -> impl Iterator<Item = (u32, &[u8])> {
+        let ends = self.starts.iter().skip(1).map(|&(_, start)| start as usize).chain([self.bytes.len()]);
+        self.starts.iter().zip(ends).map(|(&(first, start), end)| (first, &self.bytes[start as usize..end]))
+    }
+
+    /// Writes the table.
+    pub async fn write(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        let (mut groups, mut grid, mut written, mut len) = (self.iter().peekable(), Vec::new(), 0, 0);
+        while let Some((first, bytes)) = groups.next() {
+            len += bytes.len();
+            grid.push([first.into(), len as u64]);
+            if groups.peek().is_none_or(|(_, next)| len + next.len() > BLOCK.get()) {
+                writer.tables.add(Table::RowMap, grid[0][0] as u32, [0, 0], |out| {
+                    write_grid(&grid, out);
+                    out.extend_from_slice(&self.bytes[written..][..len]);
+                });
+                grid.clear();
+                written += len;
+                writer.spent(std::mem::take(&mut len)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A block, opened.
+pub(super) struct Block<'a> {
+    bytes: &'a [u8],
+    grid: Grid<2>,
+    groups: &'a [u8],
+}
+
+impl<'a> Block<'a> {
+    #[inline]
+    pub fn read(bytes: &'a [u8]) -> Result<Block<'a>> {
+        let mut rest = Cursor(bytes);
+        Ok(Block { bytes, grid: Grid::read(bytes, &mut rest)?, groups: rest.0 })
+    }
+
+    #[inline]
+    pub fn groups(&self) -> u32 {
+        self.grid.rows()
+    }
+
+    /// A group's first position.
+    #[inline]
+    pub fn first_of(&self, at: u32) -> u32 {
+        self.grid.get(self.bytes, at, 0) as u32
+    }
+
+    #[inline]
+    pub fn group(&self, at: u32) -> Result<&'a [u8]> {
+        let end_of = |at| self.grid.get(self.bytes, at, 1) as usize;
+        self.groups
+            .get(at.checked_sub(1).map_or(0, end_of)..end_of(at))
+            .ok_or_else(|| corrupt("a group is outside its block"))
     }
 }
 
@@ -150,45 +223,50 @@ impl<I: Io> SegmentReader<'_, I> {
         blocks
     }
 
-    /// Calls `each` with every share that holds one of those. An owner comes once for each group.
-    pub(super) async fn visit_shares(
+    /// Calls `each` with the first position and the bytes of every group that may have some of those, and with them. It returns its nanoseconds.
+    pub(super) async fn visit_groups(
         &self,
         mut positions: &[u32],
-        mut each: impl FnMut(Share, Held) + Send,
+        mut each: impl FnMut(u32, &[u8], &[u32]) -> Result<usize> + Send,
     ) -> Result<()> {
         let (index, blocks) = (self.footer.index(Table::RowMap), self.map_blocks(positions));
         let open = |block, bytes: &Bytes| {
             let mut here =
                 positions.split_off(..before(positions, index.keys(block, u32::MAX).end)).unwrap_or_default();
-            let mut groups = Cursor(bytes);
-            let grid = Grid::<2>::read(bytes, &mut groups)?;
-            let (first_of, end_of) = (|at| grid.get(bytes, at, 0) as u32, |at| grid.get(bytes, at, 1) as usize);
-            let (mut nanos, mut at) = (0, 0);
+            let (block, mut nanos, mut at) = (Block::read(bytes)?, 0, 0);
             while let Some(&position) = here.first() {
-                at = last_from(at..grid.rows(), |at| first_of(at) <= position);
-                let stored = groups.0.get(at.checked_sub(1).map_or(0, end_of)..end_of(at));
-                let stored = stored.ok_or_else(|| corrupt("a group is outside its block"))?;
-                let count = if at + 1 < grid.rows() { before(here, first_of(at + 1)).max(1) } else { here.len() };
-                let group = Group::read(stored)?;
-                let (inside, bounds) = (here.split_off(..count).unwrap_or_default(), group.bounds());
-                let hit = cells_of(&bounds, first_of(at), inside);
-                group.shares(|cells, share| {
-                    if cells & hit != 0 {
-                        let start = bounds[0][(cells & hit).trailing_zeros() as usize % GROUP_CELLS];
-                        each(share, Held(inside, first_of(at).wrapping_add_signed(start)));
-                    }
-                })?;
-                nanos += stored.len() + 10 * count;
+                at = last_from(at..block.groups(), |at| block.first_of(at) <= position);
+                let count =
+                    if at + 1 < block.groups() { before(here, block.first_of(at + 1)).max(1) } else { here.len() };
+                nanos += 10 * count
+                    + each(block.first_of(at), block.group(at)?, here.split_off(..count).unwrap_or_default())?;
             }
             Ok(nanos)
         };
         self.visit_paced(Table::RowMap, &blocks, open).await
     }
+
+    /// Calls `each` with every share that holds one of them, in a map of rows. An owner comes once for each group.
+    pub(super) async fn visit_shares(&self, positions: &[u32], mut each: impl FnMut(Share, Held) + Send) -> Result<()> {
+        let look = |first: u32, stored: &[u8], inside: &[u32]| {
+            let group = Group::read(stored)?;
+            let bounds = group.bounds();
+            let hit = cells_of(&bounds, first, inside);
+            group.shares(|cells, share| {
+                if cells & hit != 0 {
+                    let start = bounds[0][(cells & hit).trailing_zeros() as usize % GROUP_CELLS];
+                    each(share, Held(inside, first.wrapping_add_signed(start)));
+                }
+            })?;
+            Ok(stored.len())
+        };
+        self.visit_groups(positions, look).await
+    }
 }
 
 /// How many sorted positions are before `end`. Mostly they are few.
 #[inline]
-fn before(positions: &[u32], end: u32) -> usize {
+pub(super) fn before(positions: &[u32], end: u32) -> usize {
     const NEAR: usize = 8;
     match positions.first_chunk::<NEAR>() {
         Some(near) if near[NEAR - 1] >= end => near.iter().filter(|&&position| position < end).count(),

@@ -19,7 +19,7 @@ use super::columns::ColumnWriter;
 use super::computed::ComputedWriter;
 use super::grid::{Grid, write_grid};
 use super::services::{Place, ServiceWriter};
-use super::{SegmentReader, SegmentWriter, Table, Tables, replaced};
+use super::{SegmentReader, SegmentWriter, SlotOrder, Table, Tables, replaced};
 use crate::budget;
 use crate::codec::{Cursor, corrupt, put_bytes};
 use crate::names::{NameList, Names};
@@ -67,6 +67,9 @@ pub(crate) struct RowWriter {
     recipes: Vec<u32>,
     /// A trace's hash in the high half and a block in the low.
     trace_blocks: Vec<u64>,
+    /// That of each row's trace.
+    hashes: Vec<u32>,
+    has_slots: bool,
     columns: ColumnWriter,
     computed: ComputedWriter,
     replaced: Bits,
@@ -74,7 +77,7 @@ pub(crate) struct RowWriter {
 
 impl RowWriter {
     /// The memory that it needs for each row.
-    pub const ROW_MEMORY: usize = 2 * (4 + 4 + 8 + 8 + 2) + ComputedWriter::ROW_MEMORY;
+    pub const ROW_MEMORY: usize = 2 * (4 + 4 + 4 + 8 + 8 + 2) + ComputedWriter::ROW_MEMORY;
 
     /// Whether the next row may come with an empty service if it has this origin.
     pub fn knows_service_of(&self, origin: u32) -> bool {
@@ -123,6 +126,7 @@ impl RowWriter {
         }
         self.origins.push(row.origin);
         self.recipes.push(row.recipe);
+        self.hashes.push(trace_hash(&row.key.trace));
 
         let segment = &mut writer.tables.segment;
         segment.spans += 1;
@@ -155,6 +159,16 @@ impl RowWriter {
         &self.replaced
     }
 
+    /// Gives the rows their slots, once all have come: those `given` for each row, or else new ones.
+    pub async fn number_slots(&mut self, given: Option<Vec<u32>>) -> SlotOrder {
+        self.has_slots = true;
+        let slots = match given {
+            Some(slots) => slots,
+            None => SlotOrder::sort(self.columns.labels(), &self.hashes).await,
+        };
+        SlotOrder::new(self.columns.labels(), slots)
+    }
+
     /// Writes the open block, as must be done before any other table begins.
     pub fn end_block(&mut self, tables: &mut Tables) {
         let Some(first) = self.grid.first() else { return };
@@ -181,7 +195,7 @@ impl RowWriter {
         origins: u32,
     ) -> Result<Vec<(u32, u32)>> {
         writer.tables.replaced = replaced::write(&self.replaced);
-        let has_columns = writer.tables.blocks(Table::Rows) > 1;
+        let has_columns = self.has_slots || writer.tables.blocks(Table::Rows) > 1;
         if has_columns {
             self.columns.write_starts(writer).await?;
         }

@@ -1,19 +1,27 @@
 //! The sets table: for each frequent word or gram of a large segment, the rows that hold it in any field.
 //!
 //! ```text
-//! block = zstd(one bit for each row, in little-endian words of 64)
+//! block = zstd(one bit for each row, in little-endian words of 64)       or, in a segment with slots, a set of those (slots/set.rs)
 //! ```
 //!
 //! A set is what a term's list and the holders would give together, so a search that needs no snippet of the term reads
 //! neither. Any term may be without one. The footer has the size of each, so counting one term takes no read at all.
 
 use super::grid::partition_point;
-use super::{SegmentReader, Table, Tables};
+use super::slots::{read_set, write_set};
+use super::{Part, SegmentReader, Table, Tables};
 use crate::budget::{Claim, Pace};
-use crate::codec::decompress;
+use crate::codec::compress;
 use crate::search::{Bits, List};
 use crate::term::Term;
 use crate::{Io, Result};
+
+const LEVEL: i32 = 1;
+
+/// Appends a set's block, for a segment with slots or without.
+pub(crate) fn encode_set(set: &Bits, has_slots: bool, out: &mut Vec<u8>) {
+    if has_slots { write_set(set, out) } else { compress(&set.to_bytes(), LEVEL, out) }
+}
 
 impl Tables {
     /// Adds a set that is compressed already. Sets come in order of term, after all the terms' lists.
@@ -40,6 +48,14 @@ impl<I: Io> SegmentReader<'_, I> {
         self.segment.spans.div_ceil(64) as usize * size_of::<u64>()
     }
 
+    /// The set in a block: of slots if the segment has those, or else of rows.
+    pub fn decode_set(&self, block: &[u8]) -> Result<Bits> {
+        match self.footer.part(Part::Slots) {
+            Some(_) => read_set(block, self.segment.spans),
+            None => Bits::of_compressed(block, self.segment.spans),
+        }
+    }
+
     /// The block that has the set of a phrase, given by its words' lists.
     pub(super) fn find_set(&self, words: &[List]) -> Option<u32> {
         let term = if let [word] = words { word.term } else { self.footer.gram(words)?.0 };
@@ -54,11 +70,9 @@ impl<I: Io> SegmentReader<'_, I> {
         let len = self.set_len();
         let mut stored = Claim::new(self.io, len)?;
         claim.grow(len * blocks.len())?;
-        let (mut sets, mut raw, mut pace) = (Vec::new(), Vec::new(), Pace::default());
+        let (mut sets, mut pace) = (Vec::new(), Pace::default());
         for block in self.blocks(Table::Sets, blocks, &mut stored).await? {
-            raw.clear();
-            decompress(&block, len, &mut raw)?;
-            sets.push(Bits::of_bytes(&raw));
+            sets.push(self.decode_set(&block)?);
             pace.spent(2 * len).await;
         }
         Ok(sets)

@@ -10,7 +10,19 @@ use crate::{Filter, Io, Mark, Result};
 impl<I: Io> SegmentReader<'_, I> {
     /// `None` if every row must be read to tell.
     pub(super) async fn sift_rows(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
-        if !self.can_sift(gate) || (gate.asks_for_labels() && !self.has_columns()) {
+        if gate.asks_for_labels() && !self.has_columns() {
+            return Ok(None);
+        }
+        let mut sifted = self.sift_unlabelled(gate).await?;
+        if let Some(sifted) = sifted.as_mut().filter(|_| gate.asks_for_labels()) {
+            Box::pin(self.sift_labels(gate, sifted)).await?;
+        }
+        Ok(sifted)
+    }
+
+    /// The same, as if the gate asked for no labels.
+    pub(super) async fn sift_unlabelled(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
+        if !self.can_sift(gate) {
             return Ok(None);
         }
         let (index, all, snapshot) = (self.footer.index(Table::Rows), 0..self.rows(), gate.visible.snapshot);
@@ -51,11 +63,7 @@ impl<I: Io> SegmentReader<'_, I> {
             .for_each(|(row, _)| admitted.remove(row));
         unknown.keep(&admitted);
         admitted.subtract(&unknown);
-        let mut sifted = Sifted { admitted, unknown };
-        if gate.asks_for_labels() {
-            Box::pin(self.sift_labels(gate, &mut sifted)).await?;
-        }
-        Ok(Some(sifted))
+        Ok(Some(Sifted { admitted, unknown }))
     }
 
     /// Whether a gate admits just the rows that the sizes of the sets count.

@@ -120,6 +120,29 @@ fn damaged_pairs_never_panic() {
     assert!(failures > 100, "only {failures} uses noticed the damage");
 }
 
+#[test]
+fn damaged_slots_never_panic() {
+    let (shelf, batch, mut rng) = (Shelf::default(), batch(8), Rng::with_seed(4));
+    let segment = with_grams(&shelf, &[sealed(&shelf, batch.clone(), 1)], 1 << 20);
+    let (whole, mut places, mut at) = (shelf.bytes(segment.object), Vec::new(), 0);
+    for (table, len) in shelf.run(segment.table_sizes(&shelf)).unwrap() {
+        let place = at..at + len as usize;
+        at = place.end;
+        places.extend(["sets", "rowmap", "slots", "slotrows", "labels"].contains(&&*table).then_some(place));
+    }
+    // The part ends the footer, before the ranked words.
+    places.push(whole.len() - 4400..whole.len() - 4100);
+    let (keep, mut failures) = (Keep { retain_from: 100, ..Keep::default() }, 0);
+    for place in places.into_iter().cycle().take(180) {
+        shelf.put(segment.object.id, damage(&whole, place, &mut rng).into());
+        shelf.cache_only(None);
+        failures += exercise(&shelf, Source::Segment(&segment), &batch);
+        failures +=
+            usize::from(shelf.run(merge(&shelf, std::slice::from_ref(&segment), &keep, &mut shelf.output())).is_err());
+    }
+    assert!(failures > 30, "only {failures} uses noticed the damage");
+}
+
 /// Takes a record apart, damages its entries or its text, and compresses it again, so that zstd doesn't notice first.
 fn damage_inside(record: &[u8], rng: &mut Rng) -> Vec<u8> {
     let (mut out, mut rest) = (record[..2].to_vec(), &record[2..]);

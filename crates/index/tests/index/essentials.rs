@@ -92,7 +92,7 @@ fn parsed(query: &str) -> Query {
 fn the_map_is_held_in_place_of_the_holders_and_the_record_bounds_both() {
     let Chats { shelf, mapless, mapped, .. } = &*chats();
     let (held, essentials) = (shelf.cache_essentials(mapped), mapped.essentials());
-    let tables = ["rowmap", "roworigins", "labels"].map(|name| table(shelf, mapped, name));
+    let tables = ["rowmap", "roworigins", "slots", "slotrows", "labels"].map(|name| table(shelf, mapped, name));
     assert_eq!(held, [&tables[..], &[essentials.opening()]].concat());
     let len = held.iter().map(|range| range.end - range.start).sum::<u64>();
     assert!(len < essentials.most * 3 / 4 && len < mapped.input_bytes / 400, "{len} of {mapped:?}");

@@ -23,5 +23,6 @@ mod salvage;
 mod samples;
 mod shelf;
 mod sizes;
+mod slots;
 mod tail_pages;
 mod templates;

@@ -10,6 +10,7 @@ pub(crate) use self::postings::{Blocks, List, Postings};
 pub(crate) use self::rows::{Rows, recipes_in_rows};
 pub(crate) use self::text::{Check, PieceText, Pieces, Text};
 use crate::Io;
+use crate::segment::Slotted;
 use crate::term::CONTEXT;
 use crate::threshold::Threshold;
 
@@ -40,6 +41,11 @@ pub(crate) trait Opened: Sync {
 
     /// The length of the position stream.
     fn positions(&self) -> u32;
+
+    /// The source, if it numbers its rows in slots too.
+    fn slotted(&self) -> Option<Slotted<'_, Self::Io>> {
+        None
+    }
 
     /// How many tokens before a run the stream shows as they are in its value.
     fn context(&self) -> u32 {

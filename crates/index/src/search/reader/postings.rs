@@ -93,7 +93,7 @@ pub(crate) trait Postings: Opened {
         async { Ok(None) }
     }
 
-    /// Reads such sets in one round, and adds them to `claim`.
+    /// Reads such sets in one round, and adds them to `claim`. They are of slots if the source [has those](Opened::slotted).
     fn sets(&self, _sets: &[u32], _claim: &mut Claim<'_, Self::Io>) -> impl Future<Output = Result<Vec<Bits>>> + Send {
         async { Ok(Vec::new()) }
     }

@@ -7,7 +7,7 @@ mod text;
 
 use crate::Io;
 use crate::search::Opened;
-use crate::segment::SegmentReader;
+use crate::segment::{SegmentReader, Slotted};
 use crate::term::CONTEXT;
 
 impl<I: Io> Opened for SegmentReader<'_, I> {
@@ -30,6 +30,10 @@ impl<I: Io> Opened for SegmentReader<'_, I> {
 
     fn positions(&self) -> u32 {
         self.segment.layout.positions
+    }
+
+    fn slotted(&self) -> Option<Slotted<'_, I>> {
+        Slotted::of(self)
     }
 
     fn context(&self) -> u32 {

@@ -129,7 +129,7 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
     }
 
     fn may_match_in_leads(&self) -> bool {
-        self.has_row_map()
+        self.has_row_map() && self.slotted().is_none()
     }
 
     fn lacks_holders(&self, zones: &[Range<u32>], are_plain: bool) -> bool {

@@ -1,29 +1,22 @@
-//! Makes the [row map](crate::segment::row_map) of a large segment, in one sweep over its holders.
+//! Makes a [map of rows](crate::segment::row_map), for a cluster that has not reached format 7.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
+use super::Map;
+use crate::Result;
 use crate::budget::Pace;
 use crate::codec::corrupt;
-use crate::segment::row_map::{BLOCK, GROUP_CELLS, Group, LONGEST_CELL, LONGEST_GAP, write_group};
-use crate::segment::{Entry, HolderWriter, SegmentWriter};
+use crate::segment::row_map::{GROUP_CELLS, LONGEST_CELL, LONGEST_GAP, write_group};
+use crate::segment::{Entry, HolderWriter};
 use crate::term::CONTEXT;
-use crate::{Output, Result};
 
 /// A gap of this length between runs is a whole lead: an empty position, and words that every owner of the next piece has
 /// just before it. Whatever ends there is theirs too, so the gap joins the next cell, which often joins the one before.
 const LEAD: u32 = CONTEXT as u32 + 1;
 
-#[derive(Default)]
-pub(super) struct RowMap {
-    /// Where each cell starts and ends.
-    pub starts: Vec<u32>,
-    pub ends: Vec<u32>,
-    bytes: Vec<u8>,
-    /// Where each group's bytes end.
-    group_ends: Vec<u32>,
-}
+pub(super) const OWNER_MEMORY: usize = size_of::<Owner>() + 20;
 
 /// What the sweep knows of one owner.
 #[derive(Clone, Copy, Default)]
@@ -47,7 +40,7 @@ impl Owner {
 
 #[derive(Default)]
 struct Sweep<'a> {
-    map: RowMap,
+    map: Map,
     owners: Vec<Owner>,
     /// The runs that cover the present position, by their ends.
     open: BinaryHeap<Reverse<(u32, Entry<'a>)>>,
@@ -58,78 +51,34 @@ struct Sweep<'a> {
     nanos: usize,
 }
 
-impl RowMap {
-    /// The memory that making it takes for each owner.
-    pub const OWNER_MEMORY: usize = size_of::<Owner>() + 20;
-
-    /// The map of so many rows and origins in a stream of this length. It is `None` if it would take more than `room` bytes, as
-    /// it can if many owners of a long run are listed again for each group.
-    pub async fn new(holders: &HolderWriter, owners: usize, positions: u32, room: usize) -> Result<Option<RowMap>> {
-        let mut sweep = Sweep { owners: vec![Owner::default(); owners], ..Sweep::default() };
-        let (mut entries, mut position, mut pace) = (holders.entries().peekable(), 0, Pace::default());
-        loop {
-            let next_end = sweep.open.peek().map(|open| open.0.0);
-            let Some(next) = entries.peek().map(|entry| entry.start).into_iter().chain(next_end).min() else { break };
-            if next > positions {
-                return Err(corrupt("a run is outside the text"));
-            }
-            if next_end.is_some() {
-                sweep.cover(position..next);
-            }
-            position = next;
-            while let Some(&Reverse((_, entry))) = sweep.open.peek().filter(|open| open.0.0 == position) {
-                sweep.open.pop();
-                sweep.count(&entry, -1);
-            }
-            while let Some(entry) = entries.next_if(|entry| entry.start == position) {
-                sweep.count(&entry, 1);
-                sweep.open.push(Reverse((entry.end(), entry)));
-            }
-            if sweep.map.memory() + size_of::<(u32, Entry)>() * sweep.open.capacity() > room {
-                return Ok(None);
-            }
-            pace.spent(std::mem::take(&mut sweep.nanos)).await;
+pub(super) async fn sweep(holders: &HolderWriter, owners: usize, positions: u32, room: usize) -> Result<Option<Map>> {
+    let mut sweep = Sweep { owners: vec![Owner::default(); owners], ..Sweep::default() };
+    let (mut entries, mut position, mut pace) = (holders.entries().peekable(), 0, Pace::default());
+    loop {
+        let next_end = sweep.open.peek().map(|open| open.0.0);
+        let Some(next) = entries.peek().map(|entry| entry.start).into_iter().chain(next_end).min() else { break };
+        if next > positions {
+            return Err(corrupt("a run is outside the text"));
         }
-        sweep.end_group();
-        Ok(Some(sweep.map))
-    }
-
-    fn push(&mut self, cell: Range<u32>) {
-        self.starts.push(cell.start);
-        self.ends.push(cell.end);
-    }
-
-    pub fn memory(&self) -> usize {
-        self.bytes.len() + size_of::<u32>() * (self.starts.len() + self.ends.len() + self.group_ends.len())
-    }
-
-    /// Each group's first position and bytes.
-    fn stored_groups(&self) -> impl Iterator<Item = (u32, &[u8])> {
-        self.group_ends.iter().enumerate().map(|(group, &end)| {
-            let start = group.checked_sub(1).map_or(0, |before| self.group_ends[before]);
-            (self.starts[GROUP_CELLS * group], &self.bytes[start as usize..end as usize])
-        })
-    }
-
-    /// Each group, with its stored length.
-    pub fn groups(&self) -> impl Iterator<Item = Result<(Group<'_>, usize)>> {
-        self.stored_groups().map(|(_, bytes)| Ok((Group::read(bytes)?, bytes.len())))
-    }
-
-    /// Writes the table.
-    pub async fn write(&self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
-        let (mut groups, mut block, mut len) = (self.stored_groups().peekable(), Vec::new(), 0);
-        while let Some(group) = groups.next() {
-            block.push(group);
-            len += group.1.len();
-            if groups.peek().is_none_or(|(_, next)| len + next.len() > BLOCK.get()) {
-                writer.tables.add_groups(&block);
-                block.clear();
-                writer.spent(std::mem::take(&mut len)).await?;
-            }
+        if next_end.is_some() {
+            sweep.cover(position..next);
         }
-        Ok(())
+        position = next;
+        while let Some(&Reverse((_, entry))) = sweep.open.peek().filter(|open| open.0.0 == position) {
+            sweep.open.pop();
+            sweep.count(&entry, -1);
+        }
+        while let Some(entry) = entries.next_if(|entry| entry.start == position) {
+            sweep.count(&entry, 1);
+            sweep.open.push(Reverse((entry.end(), entry)));
+        }
+        if sweep.map.memory() + size_of::<(u32, Entry)>() * sweep.open.capacity() > room {
+            return Ok(None);
+        }
+        pace.spent(std::mem::take(&mut sweep.nanos)).await;
     }
+    sweep.end_group();
+    Ok(Some(sweep.map))
 }
 
 impl Sweep<'_> {
@@ -184,13 +133,17 @@ impl Sweep<'_> {
     fn end_group(&mut self) {
         let Sweep { map, owners, members, .. } = self;
         let Some(&end) = map.ends.last() else { return };
-        let first = GROUP_CELLS * map.group_ends.len();
+        let first = GROUP_CELLS * map.groups.len();
         (map.ends.len()..first + GROUP_CELLS).for_each(|_| map.push(end..end));
         let mut held = Vec::from_iter(members.iter().map(|&number| (owners[number as usize].cells, number)));
         held.retain(|&(cells, _)| cells != 0);
         held.sort_unstable();
-        write_group(std::array::from_fn(|at| map.starts[first + at]..map.ends[first + at]), &held, &mut map.bytes);
-        map.group_ends.push(map.bytes.len() as u32);
+        map.groups.open(map.starts[first]);
+        write_group(
+            std::array::from_fn(|at| map.starts[first + at]..map.ends[first + at]),
+            &held,
+            &mut map.groups.bytes,
+        );
         self.nanos += 50 * members.len();
         members.retain(|&number| {
             let owner = &mut owners[number as usize];

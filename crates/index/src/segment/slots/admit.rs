@@ -1,0 +1,74 @@
+//! Applies a gate to a set of slots.
+
+use super::Slotted;
+use crate::budget::Claim;
+use crate::row::Row;
+use crate::search::{Bits, Gate, Opened, Rows, Sifted};
+use crate::threshold::Threshold;
+use crate::{Io, Result};
+
+/// The most rows that are read together.
+const BATCH: Threshold = Threshold::new(16 << 10, 3);
+
+impl<I: Io> Slotted<'_, I> {
+    /// What the labels say of the slots that a gate admits.
+    pub async fn sift_labels(self, gate: &Gate<'_>) -> Result<Sifted> {
+        let (is_wanted, none) = (self.reader.wanted_labels(gate).await?, Bits::with_size(self.reader.rows()));
+        let mut sifted = Sifted { admitted: none.clone(), unknown: none };
+        for (slots, label) in self.labels()? {
+            match is_wanted.get((label as usize).wrapping_sub(1)) {
+                Some(true) => sifted.admitted.fill(slots),
+                Some(false) => {}
+                None => sifted.unknown.fill(slots),
+            }
+        }
+        Ok(sifted)
+    }
+
+    /// Keeps the slots that a gate admits. It reads only the rows that the small tables say too little about.
+    pub async fn admit(self, gate: &Gate<'_>, slots: &mut Bits) -> Result<()> {
+        let (reader, all) = (self.reader, self.reader.rows());
+        if slots.is_empty() || (reader.segment.last_replaced == 0 && reader.admits_counted(gate).await?) {
+            return Ok(());
+        }
+        let (mut claim, mut doubted) = (Claim::new(reader.io, all as usize)?, Bits::with_size(all));
+        if gate.asks_for_labels() {
+            let Sifted { admitted, mut unknown } = self.sift_labels(gate).await?;
+            unknown.keep(slots);
+            slots.keep(&admitted);
+            slots.unite(&unknown);
+            self.visit_rows(&unknown, |_, row| _ = doubted.insert(row)).await?;
+        }
+        if slots.is_empty() {
+            return Ok(());
+        }
+        let all_unknown = || Sifted { admitted: Bits::default(), unknown: Bits::default().others(all) };
+        let Sifted { admitted, unknown } = reader.sift_unlabelled(gate).await?.unwrap_or_else(all_unknown);
+        let (open, members) = (admitted.others(all), slots.clone());
+        let mut judge = |slot, row| {
+            if members.has(slot) && open.has(row) {
+                if unknown.has(row) { _ = doubted.insert(row) } else { slots.remove(slot) }
+            }
+        };
+        if members.count() < open.count() {
+            self.visit_rows(&members, judge).await?;
+        } else {
+            self.visit_slots(&open, |row, slot| judge(slot, row)).await?;
+        }
+
+        let mut first = 0;
+        while let rows = doubted.some_from(first, BATCH.get())
+            && let Some(last) = rows.last()
+        {
+            first = last + 1;
+            claim.cover(all as usize + size_of_val(&rows[..]))?;
+            let clear = |number, row: &Row| {
+                if gate.admits(row) {
+                    doubted.remove(number);
+                }
+            };
+            reader.visit_rows(&rows, clear).await?;
+        }
+        self.visit_slots(&doubted, |_, slot| slots.remove(slot)).await
+    }
+}
