@@ -3,7 +3,7 @@
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use fastrand::Rng;
-use tidewrack_index::{Filter, Keep, Order, Search, Segment, Source, with_shrunk_thresholds};
+use tidewrack_index::{Filter, Keep, Order, Search, Segment, Source, merge, with_shrunk_thresholds};
 use tidewrack_spans::query::Query;
 
 use crate::corpus::{draft, json_array, sealed, spans, text};
@@ -91,11 +91,18 @@ fn parsed(query: &str) -> Query {
 #[test]
 fn the_map_is_held_in_place_of_the_holders_and_the_record_bounds_both() {
     let Chats { shelf, mapless, mapped, .. } = &*chats();
-    let (held, essentials) = (shelf.cache_essentials(mapped), mapped.essentials());
-    let tables = ["rowmap", "roworigins", "slots", "slotrows", "labels"].map(|name| table(shelf, mapped, name));
-    assert_eq!(held, [&tables[..], &[essentials.opening()]].concat());
-    let len = held.iter().map(|range| range.end - range.start).sum::<u64>();
-    assert!(len < essentials.most * 3 / 4 && len < mapped.input_bytes / 400, "{len} of {mapped:?}");
+    let keep = Keep { has_parts: false, gram_bytes: Some(1 << 20), ..Keep::default() };
+    let without_slots = shelf.run(merge(shelf, std::slice::from_ref(mapless), &keep, &mut shelf.output()));
+    for (mapped, slots) in [(mapped, &["slots", "slotrows"][..]), (&without_slots.unwrap().segments[0].0, &[])] {
+        let (held, essentials) = (shelf.cache_essentials(mapped), mapped.essentials());
+        let tables = |names: &[&str]| Vec::from_iter(names.iter().map(|name| table(shelf, mapped, name)));
+        let all = [tables(&["rowmap", "roworigins"]), tables(slots), tables(&["labels"]), vec![essentials.opening()]];
+        assert_eq!(held, all.concat());
+        let [len, of_slots] =
+            [held, tables(slots)].map(|it| it.iter().map(|range| range.end - range.start).sum::<u64>());
+        assert!(len < essentials.most * 3 / 4 && len - of_slots < mapped.input_bytes / 400, "{len} of {mapped:?}");
+        assert!(of_slots < 4 * SPANS + 100, "{of_slots}");
+    }
 
     let (held, essentials) = (shelf.cache_essentials(mapless), mapless.essentials());
     assert_eq!(held[0], table(shelf, mapless, "roworigins").start..table(shelf, mapless, "holders").end);

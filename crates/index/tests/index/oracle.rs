@@ -255,11 +255,16 @@ impl Copy {
                 let [first, last] = [head, tail].map(|end| spaced(end, Mode::PLAIN));
                 let is_of = |value: &Text| value.shows(head) && value.shows(tail);
                 let shown = |phrase: &&Phrase| {
+                    // A prefix's last token may go on.
+                    let end = |text: &str| match text.trim_end().rsplit_once(' ') {
+                        Some((whole, _)) if phrase.is_prefix => whole.to_owned(),
+                        _ => text.to_owned(),
+                    };
                     needle(phrase).starts_with(first.trim_end())
-                        && needle(phrase).ends_with(last.trim_start())
+                        && end(&needle(phrase)).ends_with(&end(last.trim_start()))
                         && self.values_with(phrase).any(|value| value.field == snippet.field && is_of(value))
                 };
-                assert!(phrases.iter().any(shown), "a cut snippet of {}", snippet.field);
+                assert!(phrases.iter().any(shown), "{query}: a cut snippet of {}: {:?}", snippet.field, snippet.text);
                 continue;
             }
             let tokens = spaced(&snippet.text, Mode::PLAIN);
