@@ -67,7 +67,7 @@ impl<I: Io> SegmentReader<'_, I> {
     }
 
     /// Whether a gate admits just the rows that the sizes of the sets count.
-    pub(super) async fn admits_counted(&self, gate: &Gate<'_>) -> Result<bool> {
+    pub async fn admits_counted(&self, gate: &Gate<'_>) -> Result<bool> {
         let (segment, deleted) = (self.segment, &gate.visible.deleted);
         Ok(self.can_sift(gate)
             && !gate.asks_for_labels()

@@ -297,7 +297,13 @@ impl<I: Io> Slotted<'_, I> {
 
     /// Adds the slots that hold one of some sorted positions in some fields, or whose origins do.
     pub async fn mark(self, positions: &[u32], fields: Option<&Selection>, slots: &mut Bits) -> Result<()> {
-        let (origins, all) = (self.mark_own(positions, fields, slots).await?, self.reader.rows());
+        let origins = self.mark_own(positions, fields, slots).await?;
+        self.hand_down(&origins, slots).await
+    }
+
+    /// Adds the slots of some origins.
+    pub async fn hand_down(self, origins: &Bits, slots: &mut Bits) -> Result<()> {
+        let all = self.reader.rows();
         if !origins.is_empty() {
             let _claim = Claim::new(self.reader.io, all as usize / 4)?;
             let (mut rows, mut row) = (Bits::with_size(all), 0);
