@@ -18,10 +18,11 @@ use tidewrack_index::Object;
 use tidewrack_store::{Args, Content, Contents, Faults, Server};
 use tokio::task::block_in_place;
 
-use crate::directories::{self, PART, Plans};
+use crate::directories::{self, PART};
 use crate::files::{self, BUCKET, Folder};
-use crate::layout::{Alias, Layout, Shape, column_bytes};
+use crate::layout::{Alias, Layout, Shape, column_bytes, shelving};
 use crate::originals::Originals;
+use crate::volumes;
 
 #[derive(Debug, clap::Args)]
 #[group(id = "bucket")]
@@ -65,7 +66,13 @@ impl Rig {
 
     /// The most spans that nodes may put in a segment. No two aliases may fit in one, or they would merge them all.
     pub fn segment_max_spans(&self) -> u64 {
-        2 * self.originals.full().map(|original| u64::from(original.segment.spans)).min().unwrap_or(1) - 1
+        2 * self
+            .originals
+            .used()
+            .map(|original| u64::from(self.originals.all[original].segment.spans))
+            .min()
+            .unwrap_or(1)
+            - 1
     }
 
     /// The input that some teams address.
@@ -74,13 +81,13 @@ impl Rig {
         aliases.map(|alias| self.originals.all[alias.original].segment.input_bytes).sum()
     }
 
-    /// The backup of a cluster with these teams, and its objects. Directories that have no plan yet get one.
+    /// The backup of a cluster with these teams, and its objects. Directories and volumes that have no plan yet get one.
     pub fn backup(
         self: &Arc<Rig>,
         layouts: &[Layout],
         groups: u32,
     ) -> anyhow::Result<(MadeUp, Vec<(Object, Content)>)> {
-        let plans = directories::plan(&self.folder, &self.originals, layouts)?;
+        let plans = (directories::plan(&self.folder, &self.originals, layouts)?, volumes::plan(&self.folder, layouts)?);
         let (mut backup, mut objects) = (MadeUp::new(self.originals.format, groups), Vec::new());
         for (team, layout) in layouts.iter().enumerate() {
             backup.add_team(team_name(team), |first_id| stock(self, &plans, layout, first_id, &mut objects));
@@ -135,7 +142,7 @@ impl Running {
         ensure!(is_own, "the rig starts its own nodes, so it takes neither --urls nor --attach");
         ensure!(given.store_cores.is_none(), "the rig's store runs in this process, on --load-cores");
         let rig = Rig::open(&options.rig)?;
-        let layouts = options.shape.lay_out(&rig.originals, rig.originals.end)?;
+        let layouts = options.shape.lay_out(&rig.originals, shelving(&given.up_arg)?, rig.originals.end)?;
         let parent = given.dir.clone().unwrap_or_else(std::env::temp_dir);
         let data = fs::create_dir_all(&parent).and_then(|()| tempfile::TempDir::with_prefix_in("rig-", &parent))?;
         let server = serve(options, &rig, &layouts, &data.path().join("store")).await?;
@@ -156,13 +163,8 @@ impl Running {
         ensure!(due == 0, "these nodes have {due} merges of aliases due, which could fill the disk; see --levels");
 
         let addressed = rig.addressed(&layouts);
-        println!(
-            "{:.3} TB addressed, in {} segments; the largest team has {}, in directories of {:?}",
-            addressed as f64 / 1e12,
-            status.sum().segments,
-            layouts[0].aliases.len(),
-            Vec::from_iter(layouts[0].directories.iter().map(Range::len)),
-        );
+        let (terabytes, segments, largest) = (addressed as f64 / 1e12, status.sum().segments, layouts[0].describe());
+        println!("{terabytes:.3} TB addressed, in {segments} segments; the largest team has {largest}");
         let (restoring, starting) = (restored - planned, began.elapsed() - restored);
         println!(
             "the bucket took {planned:.1?}, `restore --quick` {restoring:.1?} and the nodes' start {starting:.1?}"
@@ -192,34 +194,55 @@ async fn serve(options: &Options, rig: &Arc<Rig>, layouts: &[Layout], store: &Pa
 /// A team's records. It adds their objects to `objects`.
 fn stock(
     rig: &Arc<Rig>,
-    plans: &Plans,
+    (directories, volumes): &(directories::Plans, volumes::Plans),
     layout: &Layout,
     first_id: u128,
     objects: &mut Vec<(Object, Content)>,
 ) -> Stock {
     let (mut stock, before) = (Stock::default(), objects.len());
-    for (id, &Alias { original, shift }) in (first_id..).zip(&layout.aliases) {
-        let (segment, rig) = (rig.originals.all[original].segment.alias(id, shift), rig.clone());
+    let next_id = |objects: &[_]| first_id + (objects.len() - before) as u128;
+    let id_of = |alias: usize| first_id + alias as u128;
+    for &Alias { original, shift } in &layout.aliases {
+        let (segment, rig) = (rig.originals.all[original].segment.alias(next_id(objects), shift), rig.clone());
         objects.push(paged(segment.object, move |range| rig.originals.all[original].pages(&rig.folder, shift, range)));
         stock.segments.push(segment);
     }
     for (listed, columns) in layout.directories.iter().zip(layout.columns()) {
-        let (plan, id, mut offset) = (&plans[&columns], first_id + (objects.len() - before) as u128, 0);
-        let directory = plan.record(id, columns.len() as u64 * column_bytes(&rig.originals), PART);
-        for part in directory.objects() {
-            let (rig, plan) = (rig.clone(), plan.clone());
-            objects.push(paged(part, move |range| {
-                let start = range.start / STORED_PAGE as u64 * PAGE as u64;
-                let end = part.len.min(range.end.div_ceil(STORED_PAGE as u64) * PAGE as u64);
-                let bytes = block_on(plan.read(&rig.folder, &rig.originals.filters(), offset + start..offset + end));
-                let bytes = bytes.map_err(io::Error::other)?;
-                Ok(Vec::from_iter(bytes.chunks(PAGE).flat_map(|page| [page, &[0; STORED_PAGE - PAGE]])).concat())
-            }));
-            offset += part.len;
-        }
-        stock.directories.push((directory, listed.clone().map(|place| first_id + place as u128).collect()));
+        let (plan, rig) = (directories[&columns].clone(), rig.clone());
+        let directory = plan.record(next_id(objects), columns.len() as u64 * column_bytes(&rig.originals), PART);
+        objects.extend(end_to_end(directory.objects(), move |range| {
+            block_on(plan.read(&rig.folder, &rig.originals.filters(), range)).map_err(io::Error::other)
+        }));
+        stock.directories.push((directory, listed.clone().map(id_of).collect()));
+    }
+    for listed in &layout.volumes {
+        let (plan, [of_parts, of_index]) = (volumes[&layout.originals(listed)].clone(), [rig.clone(), rig.clone()]);
+        let (volume, index) = (plan.record(next_id(objects)), plan.index().id);
+        objects.extend(end_to_end(volume.parts.iter().copied(), move |range| {
+            block_on(plan.read(&of_parts.folder, range)).map_err(io::Error::other)
+        }));
+        objects.extend(end_to_end([volume.index], move |range| of_index.folder.bytes(index, &range)));
+        stock.volumes.push((volume, listed.iter().copied().map(id_of).collect()));
     }
     stock
+}
+
+/// Objects whose bytes `read` makes, counted through all of them.
+fn end_to_end(
+    parts: impl IntoIterator<Item = Object>,
+    read: impl Fn(Range<u64>) -> io::Result<Vec<u8>> + Send + Sync + 'static,
+) -> impl Iterator<Item = (Object, Content)> {
+    let (read, mut next) = (Arc::new(read), 0);
+    parts.into_iter().map(move |part| {
+        let (read, offset) = (read.clone(), next);
+        next += part.len;
+        paged(part, move |range| {
+            let start = range.start / STORED_PAGE as u64 * PAGE as u64;
+            let end = part.len.min(range.end.div_ceil(STORED_PAGE as u64) * PAGE as u64);
+            let bytes = read(offset + start..offset + end)?;
+            Ok(Vec::from_iter(bytes.chunks(PAGE).flat_map(|page| [page, &[0; STORED_PAGE - PAGE]])).concat())
+        })
+    })
 }
 
 /// An object as the store has it, with its length there. `read` gives a range of whole stored pages, with any checksums.

@@ -1,9 +1,10 @@
 //! `build`: makes what every run of a rig shares.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use tidewrack_cluster::stock;
+use tidewrack_cluster::stock::{self, Stock};
 use tidewrack_harness::bench::{Bench, team_name};
 use tidewrack_harness::cluster::Setup;
 use tidewrack_harness::corpus::Recipe;
@@ -15,8 +16,9 @@ use tokio::task::block_in_place;
 
 use crate::answers::Answers;
 use crate::bucket;
-use crate::files::Folder;
+use crate::files::{BUCKET, Folder};
 use crate::originals::Originals;
+use crate::volumes::Columns;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -51,19 +53,51 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
     let originals: Originals = folder.built(Originals::NAME)?;
     let is_same = originals.model == options.model && originals.needles.len() == usize::from(options.needles);
     ensure!(is_same, "{} was built with other options; use a new folder", folder.0.display());
-    println!("original      spans  input MB  stored MB  tables MB  hottest MB  filter MB");
+    let columns = || match folder.load(Columns::NAME)? {
+        Some(columns) => anyhow::Ok(columns),
+        None => Columns::make(&folder, &originals).and_then(|made| folder.save(Columns::NAME, &made).map(|()| made)),
+    };
+    let answers = || match folder.load::<Answers>(Answers::NAME)? {
+        Some(answers) if answers.searches(false).len() >= options.searches => Ok(()),
+        _ => folder.save(Answers::NAME, &Answers::scan(&folder, &originals, options.searches)?),
+    };
+    let (answers, columns) = block_in_place(|| {
+        std::thread::scope(|scope| {
+            let making = scope.spawn(columns);
+            (answers(), making.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+        })
+    });
+    print(&originals, &columns?);
+    answers
+}
+
+fn print(originals: &Originals, Columns(columns): &Columns) {
+    println!("original      spans  input MB  stored MB  tables MB  hottest MB  filter MB  column MB");
     for (index, original) in originals.all.iter().enumerate() {
         let (segment, roles) = (&original.segment, [("needle", &originals.needles), ("haystack", &originals.haystack)]);
         let role = roles.iter().find(|(_, indexes)| indexes.contains(&index)).map_or("unused", |(role, _)| role);
         let [tables, hottest] = [segment.hot(), segment.hottest()].map(|range| mb(range.end - range.start));
         let [input, stored, filter] = [segment.input_bytes, segment.object.len, original.filter.stored()].map(mb);
+        let column = columns.get(&index).map_or(0.0, |column| mb(column.stored()));
+        let misfit = columns.get(&index).filter(|it| it.is_misfit).map_or("", |_| ", with other frequent words");
         println!(
-            "{role:<9}{:>10}{input:>10.0}{stored:>11.1}{tables:>11.2}{hottest:>12.2}{filter:>11.1}",
+            "{role:<9}{:>10}{input:>10.0}{stored:>11.1}{tables:>11.2}{hottest:>12.2}{filter:>11.1}{column:>11.1}{misfit}",
             segment.spans
         );
     }
-    if folder.load::<Answers>(Answers::NAME)?.is_none_or(|answers| answers.searches(false).len() < options.searches) {
-        folder.save(Answers::NAME, &block_in_place(|| Answers::scan(&folder, &originals, options.searches))?)?;
+}
+
+/// Removes the objects that the nodes had replaced, and not yet deleted.
+fn drop_garbage(folder: &Folder, Stock { segments, directories, volumes }: &Stock) -> std::io::Result<()> {
+    let objects = segments.iter().map(|segment| segment.object);
+    let objects = objects.chain(directories.iter().flat_map(|(directory, _)| directory.objects()));
+    let objects = objects.chain(volumes.iter().flat_map(|(volume, _)| volume.objects()));
+    let listed = HashSet::<_>::from_iter(objects.map(|object| folder.path(object.id)));
+    for file in std::fs::read_dir(folder.real_store().join(BUCKET))? {
+        let file = file?;
+        if file.file_name().to_string_lossy().starts_with("data%2F") && !listed.contains(&file.path()) {
+            std::fs::remove_file(file.path())?;
+        }
     }
     Ok(())
 }
@@ -82,5 +116,6 @@ async fn load(options: &Options, folder: &Folder) -> anyhow::Result<Originals> {
     let server = Server::start(Args::local(folder.real_store())).await?;
     let (format, mut teams) = stock::read(&bucket::client(&server)?).await?;
     let stock = teams.remove(&team_name(0)).context("the bucket has no team")?;
+    drop_garbage(folder, &stock)?;
     block_in_place(|| Originals::extract(folder, (format, stock), (spans, recipe.real), options.needles.into()))
 }

@@ -11,7 +11,7 @@ use crate::files::Folder;
 use crate::layout::Layout;
 use crate::originals::Originals;
 
-/// As in a merge, a section this long gets a guide, and a directory is cut into parts of this length.
+/// As in a merge, a section this long gets a guide, and a directory or a volume is cut into parts of this length.
 const GUIDED: u64 = 512 << 20;
 pub const PART: u64 = 1 << 30;
 

@@ -1,9 +1,10 @@
-//! Which aliases each team has, when they start, and which directory lists them.
+//! Which aliases each team has, when they start, and which directory and volume list them.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use tidewrack_cluster::Shelving;
 use tidewrack_harness::units::parse_bytes;
 
 use crate::originals::Originals;
@@ -53,6 +54,8 @@ pub struct Layout {
     pub aliases: Vec<Alias>,
     /// Each lists a range of those.
     pub directories: Vec<Range<usize>>,
+    /// The aliases in each volume, oldest first, and then those that have a single column.
+    pub volumes: Vec<Vec<usize>>,
     /// No alias starts later, and every span on top does.
     pub end: u64,
 }
@@ -62,6 +65,35 @@ impl Layout {
     pub fn columns(&self) -> impl Iterator<Item = Vec<usize>> {
         self.directories.iter().map(|range| self.aliases[range.clone()].iter().map(|alias| alias.original).collect())
     }
+
+    /// The originals of a volume's aliases.
+    pub fn originals(&self, aliases: &[usize]) -> Vec<usize> {
+        aliases.iter().map(|&alias| self.aliases[alias].original).collect()
+    }
+
+    /// Its segments, directories and volumes, in words.
+    pub fn describe(&self) -> String {
+        let (wide, single): (Vec<_>, Vec<_>) = self.volumes.iter().map(Vec::len).partition(|&width| width > 1);
+        format!(
+            "{} segments, in directories of {:?}, {} volumes of {} and {} single columns",
+            self.aliases.len(),
+            Vec::from_iter(self.directories.iter().map(Range::len)),
+            wide.len(),
+            wide.first().unwrap_or(&0),
+            single.len()
+        )
+    }
+}
+
+/// The volumes that nodes with these arguments keep.
+pub fn shelving(arguments: &[String]) -> anyhow::Result<Shelving> {
+    let Some(given) = arguments.iter().rev().find_map(|it| it.strip_prefix("--shelving=")) else {
+        return Ok(Shelving::USUAL);
+    };
+    let numbers =
+        given.split(',').map(str::parse).collect::<Result<Vec<_>, _>>().ok().and_then(|it| it.try_into().ok());
+    let [least_segments, narrowest, widest] = numbers.context("--shelving takes three numbers")?;
+    Ok(Shelving { least_segments, narrowest, widest })
 }
 
 /// What each column adds to the length of a directory. Nodes go by lengths when they merge, cache and ask directories, so
@@ -78,10 +110,10 @@ impl Shape {
     }
 
     /// Each team's layout, largest first. The newest alias starts at `end` at the latest.
-    pub fn lay_out(&self, originals: &Originals, end: u64) -> anyhow::Result<Vec<Layout>> {
+    pub fn lay_out(&self, originals: &Originals, shelving: Shelving, end: u64) -> anyhow::Result<Vec<Layout>> {
         if self.real {
             let aliases = (0..originals.all.len()).map(|original| Alias { original, shift: 0 }).collect();
-            return Ok(vec![Layout { aliases, directories: Vec::new(), end: originals.end }]);
+            return Ok(vec![Layout { aliases, directories: Vec::new(), volumes: Vec::new(), end: originals.end }]);
         }
         let (most, segment) = (originals.haystack.len(), |index: usize| &originals.all[index].segment);
         let distinct = self.distinct.map_or(most, |distinct| distinct as usize);
@@ -103,9 +135,12 @@ impl Shape {
                 last_start = last_start.saturating_sub(originals.time_for(segment(original).input_bytes));
                 Alias { original, shift }
             };
-            let aliases = order(&directories, (&originals.needles, within), haystack).into_iter().map(alias).collect();
+            let order = order(&directories, (&originals.needles, within), haystack);
+            let suited =
+                order.iter().copied().enumerate().filter(|&(_, original)| originals.all[original].has_column());
+            let (volumes, aliases) = (volumes(suited.collect(), shelving), order.into_iter().map(alias).collect());
             ensure!(last_start >> 57 > 0, "so many aliases reach back too far; build the rig with more --agents");
-            Ok(Layout { aliases, directories, end })
+            Ok(Layout { aliases, directories, volumes, end })
         };
         (1..=self.teams).map(team).collect()
     }
@@ -134,6 +169,31 @@ fn order(directories: &[Range<usize>], (needles, within): (&[usize], usize), hay
         Vec::from_iter(own.chain(haystack.iter().copied().cycle()).take(range.len()))
     };
     directories.iter().flat_map(columns).collect()
+}
+
+/// Divides aliases, which come newest first and with their originals, as the nodes' policy would: the oldest fill volumes, and the
+/// rest have single columns. A volume takes its originals in turn, so that those with the same ones share a plan, and no column is
+/// like the one before.
+fn volumes(aliases: Vec<(usize, usize)>, shelving: Shelving) -> Vec<Vec<usize>> {
+    if aliases.len() < shelving.least_segments {
+        return Vec::new();
+    }
+    let in_turn = |own: &[(usize, usize)]| {
+        let turn = |at: usize| own[..at].iter().filter(|earlier| earlier.1 == own[at].1).count();
+        let sorted = BTreeSet::from_iter(own.iter().enumerate().map(|(at, it)| (turn(at), it.1, it.0)));
+        Vec::from_iter(sorted.into_iter().map(|(_, _, alias)| alias))
+    };
+    let full = aliases.rchunks_exact(shelving.width(aliases.len()));
+    let single = full.remainder().iter().rev().map(|&(alias, _)| vec![alias]);
+    full.map(in_turn).chain(single).collect()
+}
+
+#[test]
+fn the_oldest_aliases_fill_volumes_and_a_small_team_has_none() {
+    let shelving = Shelving { least_segments: 6, narrowest: 4, widest: 4 };
+    let of = |originals: &[usize]| volumes(originals.iter().copied().enumerate().collect(), shelving);
+    assert_eq!(of(&[7, 8, 8, 8, 7, 0, 8, 7, 7, 8]), [vec![7, 6, 8, 9], vec![5, 4, 2, 3], vec![1], vec![0]]);
+    assert!(of(&[7; 5]).is_empty());
 }
 
 #[test]

@@ -14,6 +14,7 @@ mod job;
 mod layout;
 mod originals;
 mod report;
+mod volumes;
 
 use anyhow::Context;
 use tokio::signal::unix::{SignalKind, signal};

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_cluster::stock::Stock;
 use tidewrack_harness::corpus::{Recipe, Spans};
 use tidewrack_harness::generate::{EPOCH, Model};
-use tidewrack_index::{Segment, directory::Directory};
+use tidewrack_index::{Segment, directory::Directory, volume::Volume};
 
 use crate::files::{Folder, stored_at};
 
@@ -59,7 +59,7 @@ impl Originals {
             let listed = stock.directories.iter().find(|(_, columns)| columns.contains(&segment.object.id));
             let (directory, columns) = listed.context("a segment is in no directory")?;
             let own = [(directory.clone(), columns.iter().map(|&id| id == segment.object.id).collect())];
-            let filter = block_on(Directory::merge(folder, &own, &mut folder.new_filter(index)?))?;
+            let filter = block_on(Directory::merge(folder, &own, &mut folder.new_objects(index as u128)))?;
             Ok(Original { segment: segment.clone(), filter, time_offsets: block_on(segment.time_offsets(folder))? })
         };
         let all = stock.segments.par_iter().enumerate().map(extract).collect::<anyhow::Result<Vec<_>>>()?;
@@ -93,13 +93,17 @@ impl Originals {
         self.all.iter().map(|original| &original.filter).collect()
     }
 
-    /// The needles and the haystack.
-    pub fn full(&self) -> impl Iterator<Item = &Original> {
-        self.needles.iter().chain(&self.haystack).map(|&index| &self.all[index])
+    /// The indexes of the needles and the haystack.
+    pub fn used(&self) -> impl Iterator<Item = usize> {
+        self.needles.iter().chain(&self.haystack).copied()
     }
 }
 
 impl Original {
+    pub fn has_column(&self) -> bool {
+        Volume::suits(&self.segment)
+    }
+
     /// Some whole stored pages, with their times moved by `shift`.
     pub fn pages(&self, folder: &Folder, shift: i64, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (id, len) = (self.segment.object.id, Segment::TIME_LEN as u64);

@@ -1,17 +1,17 @@
-//! For the rig: reads which segments and directories a bucket's teams have, and makes a bucket with given ones.
+//! For the rig: reads which segments, directories and volumes a bucket's teams have, and makes a bucket with given ones.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use tidewrack_engine::{Store, StoreError};
-use tidewrack_index::{Segment, directory::Directory};
+use tidewrack_index::{Segment, directory::Directory, volume::Volume};
 
 use super::{
     CHARTER, Charter, StartError,
     deed::{self, Deed, Title},
     encode_in,
 };
-use crate::ledger::{Change, Ledger, Listing, Sealed, Settings, Swap, View, object_id};
+use crate::ledger::{Change, Ledger, Listing, Sealed, Settings, Shelved, Swap, View, object_id};
 
 /// What a team has stored.
 #[derive(Debug, Default)]
@@ -20,6 +20,8 @@ pub struct Stock {
     pub segments: Vec<Segment>,
     /// Its directories, each with the segment behind each column.
     pub directories: Vec<(Directory, Vec<u128>)>,
+    /// Its volumes and single columns, likewise.
+    pub volumes: Vec<(Volume, Vec<u128>)>,
 }
 
 /// The bucket's format, and each team's stock at its newest checkpoints, by the team's name.
@@ -32,7 +34,8 @@ pub async fn read(store: &Store) -> Result<(u8, BTreeMap<String, Stock>), StartE
             let segments = view.layout.segments.values().map(|sealed| sealed.segment.clone()).collect();
             let directories =
                 view.layout.directories.values().map(|it| (it.directory.clone(), it.segments.clone())).collect();
-            teams.insert(view.settings.name.clone(), Stock { segments, directories });
+            let volumes = view.layout.volumes.values().map(|it| (it.volume.clone(), it.segments.clone())).collect();
+            teams.insert(view.settings.name.clone(), Stock { segments, directories, volumes });
         }
     }
     Ok((format, teams))
@@ -55,15 +58,22 @@ impl MadeUp {
         let groups = self.groups.len();
         let group = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as usize % groups;
         let team = ((self.groups[group].len() + 1) * groups + group) as u32;
-        let Stock { segments, directories } = stock(object_id(team, 1, 0));
+        let Stock { segments, directories, volumes } = stock(object_id(team, 1, 0));
         let sequence = segments.iter().map(|segment| segment.last_saved).max().unwrap_or(0);
         let settings = Arc::new(Settings { name, inherited: Some((0, 0)), ..Settings::default() });
         let mut view = View { team, sequence, next_id: 2, settings, ..View::default() };
         let sealed = |segment| Sealed { segment, marked_through: sequence, purged_through: 0, damaged: false };
         let listing = |(directory, segments)| Listing::new(directory, segments, None);
+        let mut shelves = 0..;
+        let shelved = |(volume, segments): (Volume, _)| Shelved {
+            shelf: if volume.columns() > 1 { shelves.next() } else { None },
+            volume,
+            segments,
+        };
         view.apply(&Change::Swap(Arc::new(Swap {
             new_segments: segments.into_iter().map(sealed).map(Arc::new).collect(),
             new_directories: directories.into_iter().map(listing).map(Arc::new).collect(),
+            new_volumes: volumes.into_iter().map(shelved).map(Arc::new).collect(),
             ..Swap::default()
         })));
         self.groups[group].push(view);

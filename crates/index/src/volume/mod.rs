@@ -11,6 +11,7 @@
 //!
 //! `journal/volumes.md` has the reasons and the measurements.
 
+pub mod alias;
 mod guide;
 mod key;
 mod pending;

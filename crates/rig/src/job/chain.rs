@@ -1,21 +1,22 @@
 //! Passes a rig's files from store to store. Each forwards a piece as soon as it has it, so twelve take no longer than one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
+use tidewrack_index::volume::Volume;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bucket::Rig;
 use crate::layout::Layout;
 use crate::originals::Originals;
-use crate::{directories, files};
+use crate::{directories, volumes};
 
 /// One connection would be held to one core at each end. The pieces take the connections in turn.
 const STREAMS: usize = 4;
@@ -32,13 +33,17 @@ pub struct Inventory {
 }
 
 impl Inventory {
-    /// For these teams, whose directories have been planned.
+    /// For these teams, whose directories and volumes have been planned.
     pub fn of(Rig { folder, originals }: &Rig, layouts: &[Layout]) -> anyhow::Result<Inventory> {
-        let plans = layouts.iter().flat_map(Layout::columns).map(|columns| folder.0.join(directories::name(&columns)));
-        let filters = (0..originals.all.len()).map(|original| folder.filter(original as u128));
-        let segments = originals.full().map(|it| files::object_path(&folder.real_store(), it.segment.object.id));
-        let paths =
-            std::iter::once(Originals::NAME.into()).chain(BTreeSet::from_iter(plans.chain(filters).chain(segments)));
+        let mut names = Vec::from_iter(layouts.iter().flat_map(Layout::columns).map(|it| directories::name(&it)));
+        let used = originals.used().map(|original| [original as u128, originals.all[original].segment.object.id]);
+        let mut ids = Vec::from_iter(used.flatten());
+        for (columns, plan) in volumes::plan(folder, layouts)? {
+            names.push(volumes::name(&columns));
+            ids.extend(plan.originals().iter().flat_map(Volume::objects).chain([plan.index()]).map(|object| object.id));
+        }
+        let others = names.iter().map(|name| folder.0.join(name)).chain(ids.iter().map(|&id| folder.path(id)));
+        let paths = std::iter::once(Originals::NAME.into()).chain(BTreeSet::from_iter(others));
         Inventory::of_files(&folder.0, paths.map(|path: PathBuf| path.strip_prefix(&folder.0).unwrap_or(&path).into()))
     }
 
@@ -65,14 +70,20 @@ impl Inventory {
         };
         let has = |(path, len): &(PathBuf, u64)| fs::metadata(folder.join(path)).is_ok_and(|file| file.len() == *len);
         let lacking = Vec::from_iter((0..self.files.len()).filter(|&file| !(is_this_rig && has(&self.files[file]))));
+        let mut by_device = BTreeMap::<u64, (PathBuf, u64)>::new();
         for &file in &lacking {
+            let mut draft = self.draft(folder, file);
             // A transfer that was broken off has left it.
-            _ = fs::remove_file(self.draft(folder, file));
+            _ = fs::remove_file(&draft);
+            draft.pop();
+            fs::create_dir_all(&draft).with_context(|| format!("making {}", draft.display()))?;
+            by_device.entry(fs::metadata(&draft)?.dev()).or_insert((draft, 0)).1 += self.files[file].1;
         }
-        fs::create_dir_all(folder)?;
-        let (needed, free) = (self.bytes(&lacking), rustix::fs::statvfs(folder).map(|it| it.f_bavail * it.f_frsize)?);
-        let [needed_gb, free_gb] = [needed, free].map(|bytes| bytes as f64 / 1e9);
-        ensure!(needed <= free, "the rig needs {needed_gb:.1} GB, and {} has room for {free_gb:.1}", folder.display());
+        for (place, needed) in by_device.into_values() {
+            let free = rustix::fs::statvfs(&place).map(|it| it.f_bavail * it.f_frsize)?;
+            let ([needed_gb, free_gb], place) = ([needed, free].map(|bytes| bytes as f64 / 1e9), place.display());
+            ensure!(needed <= free, "the rig needs {needed_gb:.1} GB beside {place}, which has room for {free_gb:.1}");
+        }
         Ok(lacking)
     }
 
@@ -111,9 +122,7 @@ impl Inventory {
     ) -> anyhow::Result<()> {
         let mut drafts = Vec::from_iter(self.files.iter().map(|_| None));
         for &file in lacking {
-            let draft = self.draft(folder, file);
-            draft.parent().map(fs::create_dir_all).transpose()?;
-            drafts[file] = Some(File::create(draft)?);
+            drafts[file] = Some(File::create(self.draft(folder, file))?);
         }
         on_streams(|_| {
             let (mut before, mut buffer) = (listener.accept()?.0, vec![0; PIECE as usize]);

@@ -25,7 +25,6 @@ use super::check::{Finding, Scan};
 use super::link::{Cue, Founding, Step};
 use super::members::{Members, Phase};
 use super::options::{Job, Port, Role, SECOND};
-use super::store::ALIASES_END;
 use super::{load, table};
 use crate::answers::{Answers, Peeled};
 use crate::bucket::{self, Rig};
@@ -223,14 +222,13 @@ impl Conductor {
         let (job, Some(path)) = (self.job.clone(), &self.job.options.rig) else { return Ok(None) };
         let rig = Rig::open(path)?;
         let answers = (!job.options.nodes.is_empty()).then(|| rig.folder.built(Answers::NAME)).transpose()?;
-        let layouts = job.shape().lay_out(&rig.originals, ALIASES_END)?;
+        let layouts = job.lay_out(&rig.originals)?;
         let (backup, _) = rig.backup(&layouts, job.options.ledger_groups)?;
-        let (terabytes, largest) = (rig.addressed(&layouts) as f64 / 1e12, layouts[0].aliases.len());
+        let (terabytes, largest) = (rig.addressed(&layouts) as f64 / 1e12, layouts[0].describe());
         let segments: usize = layouts.iter().map(|layout| layout.aliases.len()).sum();
-        let history =
-            format!("{terabytes:.2} TB addressed, in {segments} segments, {largest} of them the largest team's");
+        let history = format!("{terabytes:.2} TB addressed, in {segments} segments. The largest team has {largest}");
         self.members.say(self.record.history.insert(history));
-        self.end_phase("the directories' plans", Vec::new());
+        self.end_phase("the plans of directories and volumes", Vec::new());
         Ok(Some((History { rig, layouts, answers }, backup)))
     }
 

@@ -11,11 +11,16 @@ use clap::ArgAction::Set;
 use tidewrack_harness::cluster::Setup;
 use tidewrack_harness::commands::fleet::Traffic;
 use tidewrack_harness::feed::Clock;
+use tidewrack_harness::generate::EPOCH;
 use tidewrack_harness::units::parse_bytes;
 use tidewrack_store::Latency;
 
 use crate::files::BUCKET;
-use crate::layout::Shape;
+use crate::layout::{Layout, Shape, shelving};
+use crate::originals::Originals;
+
+/// No alias starts later, and all that load machines send does.
+const ALIASES_END: u64 = EPOCH - 1;
 
 #[derive(Debug, Clone, clap::Args)]
 #[command(args_override_self = true)]
@@ -324,8 +329,10 @@ impl Job {
         [&self.places[node].name, &self.zone(node), "all"].contains(&fault.who.as_str())
     }
 
-    pub fn shape(&self) -> Shape {
-        Shape::new(self.options.size, self.options.segments, self.options.traffic.teams as u32)
+    /// Its teams' history.
+    pub fn lay_out(&self, originals: &Originals) -> anyhow::Result<Vec<Layout>> {
+        let Options { size, segments, traffic, node_arg, .. } = &self.options;
+        Shape::new(*size, *segments, traffic.teams as u32).lay_out(originals, shelving(node_arg)?, ALIASES_END)
     }
 
     pub fn buckets(&self) -> Vec<String> {

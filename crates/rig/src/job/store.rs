@@ -1,7 +1,6 @@
 //! The part of a store: it takes the rig, and serves its share of the aliases beside all that the nodes write.
 
 use anyhow::Context;
-use tidewrack_harness::generate::EPOCH;
 use tidewrack_store::{Args, Faults, Server};
 use tokio::task::spawn_blocking;
 
@@ -9,9 +8,6 @@ use super::link::{Cue, Note, Step};
 use super::machine::{Cues, Machine};
 use super::options::Port;
 use crate::bucket::{self, Rig};
-
-/// No alias starts later, and all that load machines send does.
-pub const ALIASES_END: u64 = EPOCH - 1;
 
 /// Returns once the store serves with its faults.
 pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<Server> {
@@ -38,7 +34,7 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<Server> 
     let args = Args { listen: place.listen(Port::Store), seed: rank as u64, ..Args::local(&dir) };
     let shelve = move || {
         let Some(rig) = job.options.rig.as_deref().map(Rig::open).transpose()? else { return Ok(Default::default()) };
-        let (_, objects) = rig.backup(&job.shape().lay_out(&rig.originals, ALIASES_END)?, job.options.ledger_groups)?;
+        let (_, objects) = rig.backup(&job.lay_out(&rig.originals)?, job.options.ledger_groups)?;
         anyhow::Ok(bucket::shelve(&dir, objects.into_iter().filter(|(object, _)| all.endpoint_of(object.id) == rank))?)
     };
     let server = Server::start_with(args, spawn_blocking(shelve).await??).await?;
