@@ -259,7 +259,9 @@ pub struct Keep {
     pub gram_bytes: Option<usize>,
     /// The filters of a merge's inputs, by the id of each one's object. With them it need not find their runs again.
     pub filters: Vec<(u128, crate::directory::Directory)>,
-    /// Whether the output will soon be merged again, so that its filter should be fit to inherit, and it needs no triples.
+    /// An earlier segment of the team that has grams. A merge favours its words, so that a later one can take over the grams of both.
+    pub lexicon: Option<crate::Segment>,
+    /// Whether the output will soon be merged again, so that its filter should be fit to inherit.
     pub is_interim: bool,
     /// Whether a merge makes no new grams, and makes its filter as coarse as [`Self::memory`] requires. The output gives the same
     /// answers, more slowly. See [`lean_merge_memory`](crate::lean_merge_memory).
@@ -284,6 +286,7 @@ impl Default for Keep {
             memory: usize::MAX,
             gram_bytes: None,
             filters: Vec::new(),
+            lexicon: None,
             is_interim: false,
             is_lean: false,
             has_parts: true,

@@ -16,7 +16,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{
-    Segment,
+    Part, Segment,
     directory::Directory,
     merge_memory,
     volume::{self, Volume},
@@ -32,13 +32,14 @@ use crate::Shelving;
 /// The distinct text of the largest segment. Positions within one are 32 bits.
 const MAX_TEXT: u64 = 3 << 30;
 const MAX_INPUTS: usize = 32;
-/// Tiers of distinct text: each one's upper end, and how many of its segments are merged at once. Small merges cost
-/// little and are done early. Sealing makes segments of up to about 40 MB, whose bytes are then merged twice.
-const TIERS: [(u64, usize); 4] = [(512 << 10, 4), (4 << 20, 6), (64 << 20, 12), (u64::MAX, 8)];
-/// Segments of sealing's size are merged into no more text than this, so that the filter is small enough for a
+/// Tiers of distinct text: each one's upper end, and how many of its segments, with how much text together, are merged at once. Small merges
+/// cost little and are done early. Seals have up to about 40 MB. Their merge indexes them, and leaves these tiers even if it drops a third as
+/// repeats. So the next is their last, and takes that index over. See `journal/index-once.md`.
+const TIERS: [(u64, usize, u64); 3] = [(512 << 10, 4, 0), (4 << 20, 6, 0), (64 << 20, 12, 96 << 20)];
+/// Those tiers merge no more text than this, so that the filter is small enough for a
 /// [keeper](super::Listing::keeper).
 const KEPT_TEXT: u64 = 300 << 20;
-/// A segment of which fewer than so many fit the caps is in the top tier. That waits until it can fill a segment.
+/// A segment is in the top tier if it is past those, or if fewer than so many fit the caps. That waits until it can fill a segment.
 const TOP_INPUTS: usize = 16;
 /// The other tiers make segments of which so many fit the caps, so that the top tier's are three quarters full at least.
 const TOP_LEAST_INPUTS: usize = 4;
@@ -119,34 +120,35 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
 fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
     let mut tiers = BTreeMap::<(Tier, bool, bool), Vec<&Segment>>::new();
     for segment in free.iter().map(|sealed| &sealed.segment).filter(|segment| !caps.is_final(segment)) {
+        let lower = TIERS.partition_point(|&(end, ..)| end < segment.text_bytes);
         let tier = if segment.last_saved <= compact_through {
             Tier::Compacted
-        } else if caps.fit(slice::from_ref(segment), TOP_INPUTS) {
-            Tier::Lower(TIERS.partition_point(|&(end, _)| end < segment.text_bytes))
+        } else if lower < TIERS.len() && caps.fit(slice::from_ref(segment), TOP_INPUTS) {
+            Tier::Lower(lower)
         } else {
             Tier::Top
         };
         tiers.entry((tier, segment.is_ahead, segment.has_notes())).or_default().push(segment);
     }
     let ids = |run: &[Segment]| run.iter().map(|segment| segment.object.id).collect();
+    let text = |run: &[Segment]| run.iter().map(|segment| segment.text_bytes).sum::<u64>();
     let mut runs = Vec::new();
     for ((tier, ..), mut segments) in tiers {
-        let (times, enough) = match tier {
-            Tier::Compacted => (1, 2),
-            Tier::Lower(at) => (TOP_LEAST_INPUTS, TIERS[at].1),
-            Tier::Top => (1, MAX_INPUTS),
+        let (times, enough, least_text, most_text) = match tier {
+            Tier::Compacted => (1, 2, 0, MAX_TEXT),
+            Tier::Lower(at) => (TOP_LEAST_INPUTS, TIERS[at].1, TIERS[at].2, KEPT_TEXT),
+            Tier::Top => (1, MAX_INPUTS, 0, MAX_TEXT),
         };
-        let most_text = if matches!(tier, Tier::Lower(at) if at + 1 < TIERS.len()) { KEPT_TEXT } else { MAX_TEXT };
         segments.sort_by_key(|segment| segment.last_start);
         let mut run = Vec::new();
         for segment in segments {
             run.push(segment.clone());
-            if !caps.fit(&run, times) || run.iter().map(|segment| segment.text_bytes).sum::<u64>() > most_text {
+            if !caps.fit(&run, times) || text(&run) > most_text {
                 let full: Vec<_> = run.drain(..run.len() - 1).collect();
                 runs.extend((full.len() > 1).then(|| ids(&full)));
             }
         }
-        runs.extend((run.len() >= enough).then(|| ids(&run)));
+        runs.extend((run.len() >= enough && text(&run) >= least_text).then(|| ids(&run)));
     }
     runs
 }
@@ -162,6 +164,13 @@ pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
         writers(view).len() > 1 || view.layout.segments.values().any(|sealed| caps.is_final(&sealed.segment));
     let is_compacted = segments.iter().all(|segment| segment.last_saved <= view.settings.compact_through);
     is_growing && !is_compacted && caps.fit(segments, TOP_LEAST_INPUTS)
+}
+
+/// The segment whose words a merge of these should favour, so that the top merge can take over the grams of both: the newest that has any.
+pub fn lexicon<'a>(view: &'a View, segments: &[Segment], caps: &Caps) -> Option<&'a Segment> {
+    let whole = view.layout.segments.values().filter(|sealed| !sealed.damaged).map(|sealed| &sealed.segment);
+    let indexed = whole.filter(|segment| segment.parts.has(Part::Slots) && !segment.has_notes());
+    indexed.max_by_key(|segment| segment.last_saved).filter(|_| segments.len() > 1 && caps.fit(segments, 2))
 }
 
 /// The nodes that had best do a merge, best first. Its output's filter will be small enough to stay with its maker, and

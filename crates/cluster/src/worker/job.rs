@@ -421,6 +421,7 @@ impl RunningJob {
             (keep.memory, keep.is_lean) = (allowance, way == Way::LeanMerge);
             keep.filters = own_filters(view, &ids);
             keep.is_interim = policy::is_interim(view, &segments, &self.worker.caps);
+            keep.lexicon = policy::lexicon(view, &segments, &self.worker.caps).cloned();
             let mut out = self.uploader(job);
             async move {
                 let written = match way {

@@ -87,7 +87,14 @@ pub(crate) async fn begin<'a, R: Reader>(
     let mut builder = Builder {
         tail: Tail::new(),
         saved: Vec::new(),
-        keep: Keep { marks: Vec::new(), deleted: Vec::new(), former_cutoffs: Vec::new(), filters: Vec::new(), ..*keep },
+        keep: Keep {
+            marks: Vec::new(),
+            deleted: Vec::new(),
+            former_cutoffs: Vec::new(),
+            filters: Vec::new(),
+            lexicon: None,
+            ..*keep
+        },
         room,
         unweighed: 0,
         claim: Claim::empty(io),

@@ -204,6 +204,7 @@ impl Case {
             memory: [0, usize::MAX][self.rng().usize(..2)],
             gram_bytes: [None, Some(300), Some(5_000), Some(1 << 20)][self.rng().usize(..4)],
             filters: Vec::new(),
+            lexicon: None,
             is_interim: self.rng().bool(),
             is_lean: false,
         }

@@ -115,7 +115,7 @@ impl Team {
 #[test]
 fn segments_end_up_nearly_full_after_few_merges() {
     for (megabytes, most_merges) in
-        [(2, 4.0), (4, 3.0), (7, 3.0), (10, 3.0), (14, 3.0), (20, 2.0), (30, 2.0), (45, 2.0)]
+        [(2, 3.0), (4, 3.0), (7, 2.0), (10, 2.0), (14, 2.0), (20, 2.0), (30, 2.0), (45, 2.0)]
     {
         let (mut team, mut most_waiting) = (Team::new(), 0);
         let is_final = |sealed: &&Arc<Sealed>| CAPS.is_final(&sealed.segment);
@@ -206,6 +206,19 @@ fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_
     assert!(keepers(&team.view, &first(8)).is_empty(), "its filter is too large to be kept");
     assert!(is_interim(&team.view, &segments, &CAPS));
     assert!(!is_interim(&sending(8, &["a"]).view, &segments, &CAPS));
+}
+
+#[test]
+fn a_merge_that_is_not_the_last_takes_its_words_from_the_newest_whole_segment_with_grams() {
+    let mut view = sending(8, &[]).view;
+    for sealed in Arc::make_mut(&mut view.layout.segments).values_mut().map(Arc::make_mut) {
+        let age = sealed.segment.last_start;
+        (sealed.segment.last_saved, sealed.damaged) = (age, age == 4);
+        sealed.segment.parts = (age <= 4).then_some(Part::Slots).into_iter().collect();
+    }
+    let segments = Vec::from_iter(view.layout.segments.values().map(|sealed| sealed.segment.clone()));
+    let taken = |caps| lexicon(&view, &segments, &caps).map(|segment| segment.last_saved);
+    assert_eq!([taken(CAPS), taken(Caps { spans: FULL / 4, ..CAPS })], [Some(3), None]);
 }
 
 #[test]
