@@ -26,14 +26,15 @@ def test_a_holder_that_lacks_a_refusal_does_not_save_its_request(rig):
     site.start(0, 1, 2, flags=VOTING)
     site.start(3, 4, 5, flags=HOLDING)
     assert site.ready(*range(6))
+    time.sleep(3)  # Heartbeats bring each node the whole roster.
     key = site.team("acme")
     site.put(key, [version(1, "right"), version(2, "right")])
     site.flush()
     for node in 3, 4, 5:
         assert site.at(node).ask("POST", "/v1/traces", key, request([version(1 + node, "guarded")]), STALE).ok
     time.sleep(1)
-    if not wait(lambda: all((site.folder(node) / "journal").exists() for node in (3, 4, 5)), 5):
-        missed("a holder has got no record")
+    if any((site.folder(node) / "journal").exists() for node in (0, 1, 2)):
+        missed("a writer did not know of all holders yet, and chose a voter")
     remaining, _, writer = sorted((3, 4, 5), key=lambda node: site.at(node).metric("tidewrack_tail_bytes"))
 
     def journal():

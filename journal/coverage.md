@@ -82,7 +82,7 @@ Each release's own build made them. All have replaced and deleted spans, and the
 
 | Sample | Formats | Test | What is killed |
 |---|---|---|---|
-| The data folders and bucket of three nodes after a power cut, with their clients' history | 1 to 5 | `upgrade` in the simulation | Any node, or all, at random from their first start on |
+| The data folders and bucket of three nodes after a power cut, with their clients' history | 1 to 6 | `upgrade` in the simulation | Any node, or all, at random from their first start on |
 | The folder of `up`, after a kill | 1 to 4 | `release` in the API's tests | The node, after its first answers |
 | A bucket | 1 to 4 | `faults/test_upgrade.py` | `restore`, at one write after another; then the new node, at its first checkpoint and its first upload |
 | A backup, as it is and after an update | 2 to 4; format 1 had none | The same | The same, and `backup` at one write after another |

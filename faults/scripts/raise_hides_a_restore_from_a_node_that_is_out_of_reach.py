@@ -4,7 +4,7 @@ answers anything".
 A node of release 0.4.0 (LAST_RELEASE) is paused, and nothing answers at its peer address, as with a suspended machine.
 Its bucket is restored, and the new cluster is raised. Then it wakes.
 
-Goes wrong: it takes the bucket for down, and acknowledges spans.
+With 0.3.0 it went wrong: that takes the bucket for down, and acknowledges spans.
 
 CONTROL=1 leaves out the raise.
 """

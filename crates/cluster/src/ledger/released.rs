@@ -42,4 +42,6 @@ fn logged_commands_lead_to_the_same_states() {
     assert!(replay::<Roster>(4, include_bytes!("../../tests/samples/root-steps-v4")) > 40);
     assert!(replay::<Ledger>(5, include_bytes!("../../tests/samples/steps-v5")) > 700);
     assert!(replay::<Roster>(5, include_bytes!("../../tests/samples/root-steps-v5")) > 40);
+    assert!(replay::<Ledger>(6, include_bytes!("../../tests/samples/steps-v6")) > 700);
+    assert!(replay::<Roster>(6, include_bytes!("../../tests/samples/root-steps-v6")) > 40);
 }

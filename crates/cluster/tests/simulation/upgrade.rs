@@ -28,6 +28,7 @@ const FORMAT_2: &[u8] = include_bytes!("../samples/simulation-v2");
 const FORMAT_3: &[u8] = include_bytes!("../samples/simulation-v3");
 const FORMAT_4: &[u8] = include_bytes!("../samples/simulation-v4");
 const FORMAT_5: &[u8] = include_bytes!("../samples/simulation-v5");
+const FORMAT_6: &[u8] = include_bytes!("../samples/simulation-v6");
 
 type Files = BTreeMap<String, Vec<u8>>;
 
@@ -171,6 +172,11 @@ fn the_fifth_release_is_upgraded_through_faults() {
     upgrade_through_faults(FORMAT_5);
 }
 
+#[test]
+fn the_sixth_release_is_upgraded_through_faults() {
+    upgrade_through_faults(FORMAT_6);
+}
+
 fn upgrade_through_faults(format: &[u8]) {
     crate::show_logs();
     for seed in 0..4 {
@@ -195,7 +201,7 @@ fn upgrade_through_faults(format: &[u8]) {
 
 #[test]
 fn a_bucket_of_each_release_is_restored_and_rewritten() {
-    [FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5].into_iter().for_each(restore_and_rewrite);
+    [FORMAT_1, FORMAT_2, FORMAT_3, FORMAT_4, FORMAT_5, FORMAT_6].into_iter().for_each(restore_and_rewrite);
 }
 
 fn restore_and_rewrite(format: &[u8]) {
