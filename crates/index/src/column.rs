@@ -1,7 +1,5 @@
 //! What some rows have in a field that a source can tell without reading their spans.
 
-use foldhash::HashMap;
-use tidewrack_spans::SpanKey;
 use tidewrack_spans::query::{CallField, Fields, SpanField};
 use tidewrack_spans::text::Number;
 
@@ -9,7 +7,7 @@ use crate::Result;
 use crate::budget::{Claim, Pace};
 use crate::names::{NameList, Names};
 use crate::row::Row;
-use crate::search::Rows;
+use crate::search::{Columns, RowTraces, Rows};
 
 /// So many rows are visited between two chances to pause.
 const STEP: usize = 4096;
@@ -20,7 +18,7 @@ pub(crate) enum Intrinsic {
     Name,
     Service,
     Span(SpanField),
-    /// Only for rows that are not among the [`Columns::unkept_calls`](crate::search::Columns::unkept_calls).
+    /// Only for rows that are not among the [`Columns::unkept_calls`].
     Call(CallField),
 }
 
@@ -52,8 +50,8 @@ pub(crate) fn milliseconds(nanoseconds: u64) -> Number {
 }
 
 impl Column {
-    /// [`Columns::column`](crate::search::Columns::column), from the rows themselves.
-    pub async fn of_rows<R: Rows + ?Sized>(
+    /// [`Columns::column`], from the rows themselves.
+    pub async fn of_rows<R: Columns + ?Sized>(
         reader: &R,
         rows: &[u32],
         field: Intrinsic,
@@ -107,23 +105,27 @@ impl Column {
         })
     }
 
-    async fn of_traces<R: Rows + ?Sized>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Column> {
-        let (mut items, mut texts) = (Vec::with_capacity(rows.len()), NameList::default());
-        let (mut known, mut pace) = (HashMap::default(), Pace::default());
-        for rows in rows.chunks(STEP) {
-            let before = known.len();
-            let add = |_, key: &SpanKey| {
-                items.push(*known.entry(key.trace).or_insert_with(|| {
-                    texts.push(&key.trace.to_string());
-                    texts.len()
-                }));
-            };
-            reader.visit_keys(rows, add).await?;
-            claim.grow(176 * (known.len() - before))?;
-            pace.spent(30 * rows.len() + 200 * (known.len() - before)).await;
+    async fn of_traces<R: Columns + ?Sized>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Column> {
+        let RowTraces { mut numbers, ids } = RowTraces::read(reader, rows, claim).await?;
+        claim.grow(100 * ids.len())?;
+        let (mut texts, mut pace) = (NameList::default(), Pace::default());
+        for trace in ids {
+            texts.push(&trace.to_string());
+            pace.spent(100).await;
         }
-        Ok(Column::Texts(items, texts))
+        numbers.iter_mut().for_each(|number| *number += 1);
+        Ok(Column::Texts(numbers, texts))
     }
+}
+
+/// [`Columns::starts`], from the rows themselves.
+pub(crate) async fn starts_of_rows(reader: &(impl Rows + ?Sized), rows: &[u32]) -> Result<Vec<u64>> {
+    let (mut starts, mut pace) = (Vec::with_capacity(rows.len()), Pace::default());
+    for rows in rows.chunks(STEP) {
+        reader.visit_keys(rows, |_, key| starts.push(key.start)).await?;
+        pace.spent(30 * rows.len()).await;
+    }
+    Ok(starts)
 }
 
 /// How many of some rows start in each interval of time that has any, after that interval's start. Rows are in order of time.
@@ -150,7 +152,7 @@ impl Buckets {
         }
     }
 
-    /// [`Columns::buckets`](crate::search::Columns::buckets), from the rows themselves.
+    /// [`Columns::buckets`], from the rows themselves.
     pub async fn of_rows(reader: &(impl Rows + ?Sized), rows: &[u32], interval: u64) -> Result<Buckets> {
         let (mut buckets, mut pace) = (Buckets::new(interval), Pace::default());
         for rows in rows.chunks(STEP) {

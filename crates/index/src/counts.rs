@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
 
-use crate::{GroupKey, Grouping, Groups, ListedNote, NoteListing, Sighting, Sightings};
+use crate::{CallFacets, CallListing, GroupKey, Grouping, Groups, ListedNote, NoteListing, Sighting, Sightings};
 
 /// So many keys are gathered in a map before they are sorted in with the rest.
 const RECENT: usize = 1 << 13;
@@ -284,6 +284,9 @@ pub struct Breakdown {
     pub room: usize,
     /// Whether fewer spans can't be asked for. Otherwise a page is empty if the numbers that its first group lists don't fit.
     pub is_indivisible: bool,
+    /// What it takes to pair the calls among them with those of other sources.
+    #[serde(with = "crate::stored::since_7")]
+    pub calls: Option<Box<CallListing>>,
 }
 
 impl Breakdown {
@@ -305,6 +308,9 @@ pub struct Facets {
     pub sightings: Counts<Sighting>,
     /// The notes that were found. Only the keys matter.
     pub notes: Counts<ListedNote>,
+    /// What was listed of calls, if anything.
+    #[serde(with = "crate::stored::since_7")]
+    pub calls: Option<Box<CallFacets>>,
 }
 
 impl Facets {
@@ -315,6 +321,7 @@ impl Facets {
         self.trace.add(other.trace);
         self.sightings.add(other.sightings);
         self.notes.add(other.notes);
+        other.calls.into_iter().for_each(|more| self.calls.get_or_insert_default().add(*more));
     }
 
     /// The memory that it holds.
@@ -323,6 +330,7 @@ impl Facets {
             + self.trace.memory()
             + self.sightings.memory()
             + self.notes.memory()
+            + self.calls.as_ref().map_or(0, |calls| calls.memory())
     }
 }
 

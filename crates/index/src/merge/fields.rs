@@ -89,6 +89,11 @@ impl FieldMap {
         number.copied().ok_or_else(|| corrupt("a run has an unknown field"))
     }
 
+    /// The new number of each of an input's fields. Those that are dropped have none of the output's.
+    pub fn of_input(&self, input: usize) -> &[u32] {
+        &self.numbers[input]
+    }
+
     pub async fn write<I: Io>(
         self,
         opened: &Inputs<'_, I>,

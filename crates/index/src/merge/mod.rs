@@ -22,6 +22,7 @@ mod heritage;
 mod map;
 mod remap;
 mod sets;
+mod sheet;
 mod tables;
 mod terms;
 mod text;
@@ -116,7 +117,7 @@ impl Shares {
             if is_lean { (0, 0) } else { (grams::budget(inputs), sum(|input| input.text_bytes) as u64) };
         // The table of written pieces is gone before the holders are built.
         let text_pass = text::memory(pieces, remembered) + 8 * sum(|input| input.layout.footer_len.into());
-        let mut tables_pass = HolderWriter::MEMORY + 3 * holders_len(inputs) / 2;
+        let mut tables_pass = (HolderWriter::MEMORY + 3 * holders_len(inputs) / 2).max(sheet::memory(inputs));
         let mut grams = gram_bytes;
         if grams > 0 {
             grams += grams::memory(grams, largest_block);
@@ -129,7 +130,9 @@ impl Shares {
             + grams
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
-        let opened = sum(|input| read_at_once(input).max(input.layout.footer_len.into()) + input.dead.memory() as u64);
+        // A copy of sets reads its input's slots.
+        let slots = sum(|input| u64::from(input.parts.has(Part::Slots)) * 8 * u64::from(input.spans));
+        let opened = slots + sum(|input| read_at_once(input) + input.dead.memory() as u64);
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
@@ -177,7 +180,7 @@ fn held_len(inputs: &[Segment]) -> usize {
 }
 
 fn read_at_once(input: &Segment) -> u64 {
-    if input.object.len <= SMALL_INPUT.get() { input.object.len } else { 0 }
+    input.object.len - if input.object.len <= SMALL_INPUT.get() { 0 } else { input.opening().start }
 }
 
 /// Writes what `keep` keeps of some segments as one. That may have more than `keep.max_spans`.

@@ -14,6 +14,7 @@ use super::fields::FieldMap;
 use super::map::Map;
 use super::remap::Remap;
 use super::sets::Room;
+use super::sheet::{self, Lineage};
 use crate::budget::Claim;
 use crate::codec::corrupt;
 use crate::keep::Keeper;
@@ -121,9 +122,11 @@ pub(super) async fn write<I: Io>(
     let origins = count;
 
     let mut row_writer = RowWriter::default();
-    let row_of_recipe = merge_rows((row_feeds, calls), &inputs, rows, keeper, &mut row_writer, writer).await?;
+    let (row_of_recipe, lineage) =
+        merge_rows((row_feeds, calls), &inputs, rows, keeper, &mut row_writer, writer).await?;
     let recipe_feeds = opened.feeds(Table::Recipes).await?;
     row_writer.end_block(&mut writer.tables);
+    Box::pin(sheet::write(opened, (&fields, lineage), writer)).await?;
 
     let mut recipes = RecipeWriter::new(Table::Recipes);
     for (feed, input) in recipe_feeds.into_iter().zip(&mut inputs) {
@@ -198,7 +201,7 @@ impl<I: Io> Rows<'_, I> {
     }
 }
 
-/// Returns the row of each of the output's recipes.
+/// Returns the row of each of the output's recipes, and where each row came from.
 async fn merge_rows<I: Io>(
     (feeds, mut calls): (Vec<Feed<'_, I>>, Vec<Calls>),
     inputs: &[Input<'_>],
@@ -206,7 +209,8 @@ async fn merge_rows<I: Io>(
     keeper: &Keeper,
     row_writer: &mut RowWriter,
     writer: &mut SegmentWriter<'_, impl Output>,
-) -> Result<Vec<u32>> {
+) -> Result<(Vec<u32>, Lineage)> {
+    let mut lineage = Lineage::new(inputs.len(), rows);
     let mut sources: Vec<_> = feeds.into_iter().map(|feed| Rows { feed, block: None, next: 0 }).collect();
     let mut heap = BinaryHeap::new();
     for (at, source) in sources.iter_mut().enumerate() {
@@ -217,7 +221,9 @@ async fn merge_rows<I: Io>(
         let reader = sources[at].feed.reader;
         let call = calls[at].take()?;
         let (block, number) = sources[at].take()?;
-        if let Some(row) = keeper.kept(block.row(number)?) {
+        let kept = keeper.kept(block.row(number)?);
+        lineage.note(at, kept.is_some());
+        if let Some(row) = kept {
             // The census saw this very row, and checked both numbers.
             let (recipe, origin) = (inputs[at].recipes[row.recipe as usize], inputs[at].origins[row.origin as usize]);
             let row = Row { recipe, origin, call, ..row };
@@ -235,5 +241,5 @@ async fn merge_rows<I: Io>(
         heap.extend(sources[at].peek().await?.map(|key| Reverse((key, at))));
         writer.spent(250).await?;
     }
-    Ok(row_of_recipe)
+    Ok((row_of_recipe, lineage))
 }

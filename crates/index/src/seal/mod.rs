@@ -4,6 +4,7 @@
 //! makes its runs long. The postings are a counting sort of the tail's term numbers, and only pieces with terms that
 //! have no number are tokenized again.
 
+mod sheet;
 mod spill;
 mod text;
 
@@ -23,7 +24,8 @@ use crate::prefetch::{prefetch, prefetch_all};
 use crate::recipe::{Owner, Run, SKELETON, parts_of};
 use crate::row::Row;
 use crate::segment::{
-    FieldWriter, Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, Table, Tables, TermWriter,
+    FieldWriter, Fingerprint, HolderWriter, RecipeWriter, RowWriter, SegmentWriter, SheetWriter, Table, Tables,
+    TermWriter,
 };
 use crate::tail::TermIds;
 use crate::term::{CONTEXT, Term};
@@ -38,12 +40,13 @@ pub fn seal_memory(tail: &Tail) -> usize {
     let stream = &tail.stream;
     let positions = stream.terms.len() + (CONTEXT + 1) * stream.pieces.len();
     let tokens = keys_at_most(tail, tail.spans());
-    // The lists of positions, the holders and the filter's runs come one after another, and its terms are there all along.
+    // The lists of positions, the sheet, the holders and the filter's runs come one after another, and its terms are there all along.
     let spilled = stream.dictionary.spilled();
     let lists = 4 * positions.saturating_sub(spilled.terms) + spill::memory(spilled, positions);
     // Runs with one start are in memory together: those of one value in many fields.
     let holders = 12 * stream.runs() + 96 * stream.runs().saturating_sub(stream.slices).min(tail.fields.len() as usize);
-    keys_memory(tokens).max(lists.max(holders) + 8 * stream.dictionary.len() + Keys::least_memory(0))
+    let sheet = 12 * stream.runs() + 4 * tail.fields.len() as usize + SheetWriter::memory(tail.spans());
+    keys_memory(tokens).max(lists.max(holders).max(sheet) + 8 * stream.dictionary.len() + Keys::least_memory(0))
         + Tables::memory(2 * tail.text_bytes() as u64)
         + HolderWriter::MEMORY
         + 3 * tail.largest_text()
@@ -203,8 +206,11 @@ impl<'a> Sealer<'a> {
         let numbered = origins.iter().copied().zip(spans.len() as u32..);
         self.write_recipes(Table::Origins, numbered.collect(), &mut holders, &mut writer).await?;
         let rows = self.write_rows(spans, &by_trace, &mut writer).await?;
+        let sealed = sheet::Sealed { spans, origin_of: rows.origins(), origins: &self.origins.old };
+        let sheet = sheet::write(self.tail, sealed, &mut writer).await?;
         let numbered = by_trace.iter().map(|&row| (Owner::Span(spans[row as usize]), row));
         self.write_recipes(Table::Recipes, numbered.collect(), &mut holders, &mut writer).await?;
+        sheet.into_iter().for_each(|sheet| sheet.finish(|field| self.fields.number(field), &mut writer.tables));
         let origin_rows = rows.finish(&mut writer, origins.len() as u32).await?;
         holders.finish(&mut writer, &origin_rows).await?;
 

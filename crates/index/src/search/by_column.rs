@@ -5,8 +5,8 @@ use tidewrack_spans::otlp::Value;
 use tidewrack_spans::query::{Inspection, Pacer, SpanField, Test, Tester};
 use tidewrack_spans::text::Number;
 
+use super::batches::COLUMN_ROWS;
 use super::inspect::Slices;
-use super::measure::COLUMN_ROWS;
 use super::{Bits, Gate, Reader, Sifted, by_row};
 use crate::Result;
 use crate::budget::Claim;

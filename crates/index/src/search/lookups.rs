@@ -1,13 +1,12 @@
 //! What a query's prefixes, comparisons, conditions on columns and sets of traces are in one source. That takes reads, so it comes before planning.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use tidewrack_spans::SpanKey;
 use tidewrack_spans::query::{Fields, Inspection, Query, Traces};
 
 use super::selection::Selections;
-use super::{Bits, Gate, List, Reader, Sifted, by_column, union};
+use super::traces::rows_of;
+use super::{Bits, Gate, List, Reader, Sifted, by_column, by_sheet, repeats, union};
 use crate::budget::{Claim, Pace, together};
 use crate::column::Intrinsic;
 use crate::term::TermRange;
@@ -16,13 +15,12 @@ use crate::{Error, Io, Result};
 
 /// How many ranges of terms are read in one round.
 const RANGES: Threshold = Threshold::new(64, 1);
-/// How many rows are read in one round.
-const ROWS: Threshold = Threshold::new(1 << 15, 10);
 
 pub(super) struct Lookups<'a, I: Io> {
     unions: Vec<(TermRange, Option<List>)>,
     rows: Vec<(&'a Traces, Arc<Bits>)>,
     sifted: Vec<(&'a Inspection, Arc<Sifted>)>,
+    told: Vec<(&'a Query, Sifted)>,
     claims: Vec<Claim<'a, I>>,
 }
 
@@ -33,17 +31,24 @@ impl<'a, I: Io> Lookups<'a, I> {
         gate: &Gate<'_>,
         selections: &Selections<'_>,
     ) -> Result<Self> {
-        let mut lookups = Lookups { unions: Vec::new(), rows: Vec::new(), sifted: Vec::new(), claims: Vec::new() };
+        let mut claim = Claim::empty(reader.io());
+        let told = by_sheet::sift(reader, (query, selections), gate, &mut claim).await?;
+        let claims = Vec::from_iter(Some(claim).filter(|claim| claim.bytes() > 0));
+        let mut lookups = Lookups { unions: Vec::new(), rows: Vec::new(), sifted: Vec::new(), told, claims };
         let (mut ranges, is_here) = (Vec::new(), |fields: &Fields| !selections.of(fields).is_empty());
         // No row outside `confined` matches, whatever the later sets say of it.
         let (mut pace, mut confined) = (Pace::default(), None::<Arc<Bits>>);
         for leaf in query.leaves() {
             let range = match leaf {
                 Query::Phrase(phrase) if phrase.fields.as_ref().is_none_or(is_here) => TermRange::of_prefix(phrase),
+                Query::Compares(_) if lookups.told(leaf).is_some_and(|told| told.unknown.is_empty()) => None,
                 Query::Compares(comparison) if is_here(&comparison.fields) => Some(selections.terms_of(comparison)),
                 Query::InTraces(traces) if lookups.known(traces).is_none() => {
                     lookups.claims.push(Claim::new(reader.io(), reader.rows() as usize / 8)?);
-                    let rows = Arc::new(Box::pin(rows_of(reader, gate, traces, confined.as_deref())).await?);
+                    let rows = Arc::new(match traces {
+                        Traces::Repeats(pairing) => Box::pin(repeats::rows(reader, gate, pairing)).await?,
+                        _ => Box::pin(rows_of(reader, gate, traces, confined.as_deref())).await?,
+                    });
                     if query.confines().into_iter().any(|confining| std::ptr::eq(confining, traces)) {
                         confined = Some(rows.clone());
                     }
@@ -95,6 +100,11 @@ impl<'a, I: Io> Lookups<'a, I> {
         self.sifted.iter().find(|(known, _)| is_same(known)).map(|(_, sifted)| sifted.clone())
     }
 
+    /// The rows that pass a leaf of the query, and those that may, if a sheet tells.
+    pub fn told(&self, leaf: &Query) -> Option<&Sifted> {
+        self.told.iter().find(|(known, _)| *known == leaf).map(|(_, told)| told)
+    }
+
     /// A condition that stands many times shares its list of traces, and is looked up once.
     fn known(&self, traces: &Traces) -> Option<&Arc<Bits>> {
         let is_same = |known: &Traces| match (known, traces) {
@@ -103,35 +113,4 @@ impl<'a, I: Io> Lookups<'a, I> {
         };
         self.rows.iter().find(|(known, _)| is_same(known)).map(|(_, rows)| rows)
     }
-}
-
-async fn rows_of(reader: &impl Reader, gate: &Gate<'_>, traces: &Traces, among: Option<&Bits>) -> Result<Bits> {
-    let all: Range<u32> = 0..reader.rows();
-    let mut wanted = Bits::of_ranges(&reader.scope(gate).await?, all.end);
-    among.into_iter().for_each(|rows| wanted.keep(rows));
-    let listed = match traces {
-        Traces::Among(traces) => Some(traces.clone()),
-        Traces::Spans(spans) => Some(spans.chunk_by(|a, b| a.0 == b.0).map(|own| own[0].0).collect()),
-        Traces::Between(..) | Traces::At(_) => None,
-    };
-    if let Some(listed) = listed
-        && let Some(near) = reader.rows_near(&listed).await?
-    {
-        wanted.keep(&Bits::of_ranges(&near, all.end));
-    }
-    let _claim = Claim::new(reader.io(), all.len() / 4 + 8 * ROWS.get().min(all.len()))?;
-    let (mut wanted, mut found, mut pace) = (wanted.from(0), Bits::with_size(all.end), Pace::default());
-    while let rows = Vec::from_iter(wanted.by_ref().take(ROWS.get()))
-        && !rows.is_empty()
-    {
-        // A trace's spans are often neighbours.
-        let (mut last, is_by_trace) = (None, !matches!(traces, Traces::Spans(_)));
-        let note = |number, key: &SpanKey| {
-            let known = last.filter(|&(trace, _)| is_by_trace && trace == key.trace);
-            _ = last.insert(known.unwrap_or_else(|| (key.trace, traces.contains(key)))).1 && found.insert(number);
-        };
-        reader.visit_keys(&rows, note).await?;
-        pace.spent(100 * rows.len()).await;
-    }
-    Ok(found)
 }

@@ -1,6 +1,6 @@
 //! Groups a source's matches and measures each group, a batch of rows at a time.
 //!
-//! Each input gives every row a small number that stands for all its values there. Rows are first grouped by those numbers alone, so
+//! Rows are first grouped by the numbers that [stand for their values](super::batches), so
 //! keys are made only once for each group of a batch. See `journal/grouped-measures.md`.
 
 use std::borrow::Cow;
@@ -8,78 +8,36 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use futures::future::try_join_all;
-use tidewrack_spans::text::Number;
 
-use super::by_field::{FieldReader, FieldValues, Goal};
-use super::by_note::NoteValues;
+use super::batches::{Batches, Input, Values};
+use super::by_field::Goal;
 use super::{Bits, Reader};
 use crate::budget::{Claim, Pace};
-use crate::column::{Buckets, Column, Intrinsic, milliseconds, tokens};
+use crate::column::Column;
 use crate::counts::{Amount, Counter, Key};
-use crate::names::NameList;
 use crate::threshold::Threshold;
-use crate::{Breakdown, Dimension, Error, Group, GroupKey, Grouping, Groups, Io, NoteTable, Numbers, Result, scalar};
+use crate::{Breakdown, Dimension, Group, GroupKey, Grouping, Groups, Io, NoteTable, Numbers, Result, Sortable};
 
-/// So many rows have their columns read in one round.
-pub(super) const COLUMN_ROWS: Threshold = Threshold::new(128 << 10, 11);
 /// The most groups that are filled together.
-const OPEN_GROUPS: Threshold = Threshold::new(2048, 2);
-/// A batch that outgrows a smaller reservation before it has its values gets a larger one. Past this it is made smaller.
-const BATCH_MEMORY: usize = 64 << 20;
+const OPEN_GROUPS: Threshold = Threshold::new(8 << 10, 2);
 /// The groups that are filled together list about so many bytes of numbers at most.
 const OPEN_LISTS: Threshold = Threshold::new(1 << 20, 40);
-
-/// Something that is read of each row.
-type Input = (Dimension, Goal);
-
-/// What a batch has of an input.
-enum Values {
-    Column(Column),
-    Fields(FieldValues),
-    Notes(NoteValues),
-    Time(Buckets),
-}
 
 /// The groups of each of the groupings that are asked for.
 pub(super) async fn measure<R: Reader>(
     reader: &R,
     (asked, notes): (&Breakdown, &[Arc<NoteTable>]),
-    mut matches: Bits,
+    matches: Bits,
 ) -> Result<Vec<Groups>> {
     let mut inputs = Vec::new();
     let mut tallies = Vec::from_iter(asked.groups.iter().map(|(grouping, first)| {
         let counter = Counter::new(first.clone(), asked.room).indivisible_if(asked.is_indivisible);
         Tally::new(grouping, counter, &mut inputs, reader.io())
     }));
-    let _claim = Claim::new(reader.io(), reader.rows() as usize / 8)?;
-    let has_calls = inputs.iter().any(|(of, _)| matches!(of.intrinsic(), Some(Intrinsic::Call(_))));
-    let unkept = if has_calls { reader.unkept_calls(&matches).await? } else { Bits::default() };
-    matches.subtract(&unkept);
-    let mut pace = Pace::default();
-    for (matches, are_calls_kept) in [(matches, true), (unkept, false)] {
-        let mut batches = Batches::new(reader, &inputs, notes, are_calls_kept);
-        let usual = batches.fields.batch().unwrap_or(COLUMN_ROWS.get());
-        let (mut first, mut most, mut too_much) = (0, usual, 0);
-        while let rows = matches.some_from(first, most)
-            && let Some(last) = rows.last()
-        {
-            match batches.read(&rows).await {
-                // Names and values can be of any length.
-                Err(Error::Outgrown(needed)) if rows.len() > 1 && (batches.has_begun || needed > BATCH_MEMORY) => {
-                    (most, too_much) = (rows.len().div_ceil(8), needed);
-                }
-                read => {
-                    let (values, claims) = read?;
-                    for tally in &mut tallies {
-                        tally.add(&values, rows.len(), &mut pace).await?;
-                    }
-                    first = last + 1;
-                    if 8 * claims.iter().map(Claim::bytes).sum::<usize>() < too_much {
-                        most = usual.min(2 * most);
-                    }
-                }
-            }
+    let (mut batches, mut pace) = (Batches::new(reader, &inputs, notes, matches).await?, Pace::default());
+    while let Some(batch) = batches.next().await? {
+        for tally in &mut tallies {
+            tally.add(&batch.values, batch.rows.len(), &mut pace).await?;
         }
     }
     let mut groups = Vec::new();
@@ -89,105 +47,6 @@ pub(super) async fn measure<R: Reader>(
         groups.push(counter.finish());
     }
     Ok(groups)
-}
-
-/// Reads the inputs.
-struct Batches<'a, R: Reader> {
-    reader: &'a R,
-    /// Each with its column, if that tells.
-    inputs: Vec<(&'a Input, Option<Intrinsic>)>,
-    notes: &'a [Arc<NoteTable>],
-    /// For the other fields.
-    fields: FieldReader<'a, R>,
-    /// Whether the last batch got the memory that any of its size needs.
-    has_begun: bool,
-}
-
-impl<'a, R: Reader> Batches<'a, R> {
-    fn new(reader: &'a R, inputs: &'a [Input], notes: &'a [Arc<NoteTable>], are_calls_kept: bool) -> Self {
-        let column = |of: &Dimension| of.intrinsic().filter(|it| are_calls_kept || !matches!(it, Intrinsic::Call(_)));
-        let inputs = Vec::from_iter(inputs.iter().map(|input| (input, column(&input.0))));
-        let fields = inputs.iter().filter_map(|&(input, column)| match (input, column) {
-            ((Dimension::Fields(fields), goal), None) if fields.note().is_none() => Some((fields, *goal)),
-            _ => None,
-        });
-        Batches { reader, fields: FieldReader::new(reader, fields.collect()), inputs, notes, has_begun: false }
-    }
-
-    async fn read(&mut self, rows: &[u32]) -> Result<(Vec<Values>, Vec<Claim<'a, R::Io>>)> {
-        let reader = self.reader;
-        self.has_begun = false;
-        let mut claim = Claim::new(reader.io(), (16 + 8 * self.inputs.len()) * rows.len())?;
-        let mut fields = self.fields.read(rows, &mut claim).await?.into_iter().map(Values::Fields);
-        self.has_begun = true;
-        let read = |at: usize| Self::read_one(reader, rows, self.inputs[at], self.notes);
-        let (read, mut claims): (Vec<_>, Vec<_>) =
-            try_join_all(Vec::from_iter((0..self.inputs.len()).map(read))).await?.into_iter().unzip();
-        claims.push(claim);
-        Ok((read.into_iter().filter_map(|values| values.or_else(|| fields.next())).collect(), claims))
-    }
-
-    /// Gives no values for an input that the [`FieldReader`] has.
-    async fn read_one(
-        reader: &'a R,
-        rows: &[u32],
-        ((dimension, goal), column): (&Input, Option<Intrinsic>),
-        notes: &[Arc<NoteTable>],
-    ) -> Result<(Option<Values>, Claim<'a, R::Io>)> {
-        let mut claim = Claim::empty(reader.io());
-        let values = match (dimension, column) {
-            (Dimension::Time(interval), _) => {
-                let buckets = reader.buckets(rows, *interval).await?;
-                claim.grow(2 * size_of_val(&buckets.runs[..]))?;
-                Values::Time(buckets)
-            }
-            (Dimension::Fields(fields), _) if fields.note().is_some() => {
-                Values::Notes(Box::pin(NoteValues::read(reader, rows, (fields, *goal), notes, &mut claim)).await?)
-            }
-            (_, None) => return Ok((None, claim)),
-            (_, Some(field)) => Values::Column(match (reader.column(rows, field, &mut claim).await?, goal) {
-                (Column::Tokens(items), Goal::Keys) => as_texts(items, tokens, &mut claim).await?,
-                (Column::Durations(items), Goal::Keys) => {
-                    as_texts(items, |item| Some(milliseconds(item)), &mut claim).await?
-                }
-                (column, _) => column,
-            }),
-        };
-        Ok((Some(values), claim))
-    }
-}
-
-async fn as_texts<T: Copy + Into<u64> + Send>(
-    items: Vec<T>,
-    number: fn(T) -> Option<Number>,
-    claim: &mut Claim<'_, impl Io>,
-) -> Result<Column> {
-    let (mut known, mut texts, mut pace) = (HashMap::<u64, u32>::default(), NameList::default(), Pace::default());
-    let mut numbered = Vec::with_capacity(items.len());
-    for item in items {
-        let before = texts.len();
-        let add = || {
-            let key = number(item).and_then(|number| scalar::key(number.into()));
-            key.inspect(|key| texts.push(key)).map_or(0, |_| before + 1)
-        };
-        numbered.push(*known.entry(item.into()).or_insert_with(add));
-        let added = (texts.len() - before) as usize;
-        claim.grow(120 * added)?;
-        pace.spent(10 + 200 * added).await;
-    }
-    Ok(Column::Texts(numbered, texts))
-}
-
-impl Values {
-    /// The number that stands for each row's keys, and one more than the greatest that it may be.
-    fn items(&self) -> Option<(&[u32], usize)> {
-        match self {
-            Values::Column(Column::Texts(items, texts)) => Some((items, texts.len() as usize + 1)),
-            Values::Fields(fields) => Some((&fields.items, fields.len())),
-            Values::Notes(notes) => Some((&notes.items, notes.distinct.len())),
-            _ => None,
-        }
-    }
 }
 
 /// Makes the groups of one grouping.
@@ -329,6 +188,14 @@ impl<'a, I: Io> Tally<'a, I> {
                         Numbers::of_durations(own, is_listed)
                     });
                 }
+                Values::Sheet(sheet) => {
+                    let listed = if is_listed { rows.clone().map(|row| sheet.numbers(row).len()).sum() } else { 0 };
+                    claim.grow(3 * size_of::<Sortable>() * listed)?;
+                    for (row, &item) in rows.clone().zip(items) {
+                        let own = &mut numbers[places[item as usize] as usize];
+                        sheet.numbers(row).iter().for_each(|&number| own.push(number, is_listed));
+                    }
+                }
                 Values::Fields(fields) => {
                     for (row, &item) in rows.clone().zip(items) {
                         for more in fields.numbers(row) {
@@ -364,16 +231,7 @@ impl<'a, I: Io> Tally<'a, I> {
     ) -> Result<()> {
         let (mut lists, mut claim) = (Vec::with_capacity(self.by.len()), Claim::empty(self.io));
         for &input in &self.by {
-            lists.push(match &values[input] {
-                Values::Fields(fields) => fields.keys(row, &mut claim, pace).await?,
-                Values::Notes(notes) => {
-                    notes.distinct[notes.items[row] as usize].0.iter().map(String::as_str).collect()
-                }
-                Values::Column(Column::Texts(items, texts)) => {
-                    Vec::from_iter(items[row].checked_sub(1).map(|number| texts.get(number)))
-                }
-                Values::Column(_) | Values::Time(_) => vec![time],
-            });
+            lists.push(values[input].keys(row, &mut claim, pace).await?.unwrap_or_else(|| vec![time]));
         }
         let longest = lists.iter().filter_map(|keys| keys.iter().map(|key| key.len()).max()).sum::<usize>();
         self.claim.cover(self.counter.memory() + longest)?;

@@ -12,16 +12,20 @@
 //! Steps that most searches skip are boxed. A future is as large as its largest step, and is copied as it starts, which
 //! tells on a count over thousands of small segments.
 
+mod batches;
 mod bits;
 mod by_column;
 mod by_field;
 mod by_note;
 mod by_row;
 mod by_sets;
+mod by_sheet;
 mod by_slots;
 mod candidates;
+mod cells;
 mod count;
 mod equality;
+mod facets;
 mod fetch;
 mod fields;
 mod findings;
@@ -38,13 +42,16 @@ mod probes;
 mod reach;
 mod reader;
 mod recipes;
+mod repeats;
 mod round;
 mod schedule;
 mod scout;
 mod selection;
+mod sheet_values;
 mod shortener;
 mod snippets;
 mod subjects;
+mod traces;
 mod union;
 mod unlisted;
 mod values;
@@ -72,6 +79,7 @@ use self::schedule::Schedule;
 pub(crate) use self::selection::{Selection, Selections};
 pub(crate) use self::snippets::{MARGIN, snippets};
 pub(crate) use self::subjects::{Subject, stretch_of};
+pub(crate) use self::traces::RowTraces;
 pub(crate) use self::union::Union;
 pub(crate) use self::values::values;
 use self::walk::Walk;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query, Traces};
 
 use super::bits::Word;
 use super::by_row::RowPlan;
@@ -15,7 +15,7 @@ use super::probes::{self, Probe, SHORT_PHRASE, Window, rarest_window};
 use super::selection::{Selection, Selections};
 use super::subjects::RowSet;
 use super::unlisted::NumberPlan;
-use super::{Bits, Effort, List, Reader, schedule};
+use super::{Bits, Effort, List, Reader, Sifted, schedule};
 use crate::Search;
 use crate::term::{Term, TermRange};
 use crate::threshold::Threshold;
@@ -26,6 +26,8 @@ const SHOWN_COST: u64 = 4;
 const RARE: Threshold<u64> = Threshold::new(256, 2);
 /// The most positions that a word of a guard has, if it is read with the passage's window.
 const CHEAP_GUARD: Threshold<u32> = Threshold::new(32 << 10, 10);
+/// If a column picks no more rows, a search starts from those.
+const FEW_ROWS: Threshold = Threshold::new(512, 1);
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -54,7 +56,7 @@ pub(super) enum Leaf {
     Field(u32),
     /// A phrase whose rows the source has as a set, with this number.
     Set(u32),
-    /// The rows of some traces.
+    /// The rows of some traces, or the few that a column has picked.
     Rows(Arc<Bits>),
     /// Rows that a column has picked. They are too scattered to narrow the scope.
     Column(Arc<Bits>),
@@ -391,6 +393,34 @@ impl Node {
 
 impl<R: Reader> Planner<'_, '_, R> {
     fn node(&mut self, query: &Query) -> Node {
+        let is_shown = matches!(query, Query::Inspects(it) if self.shown_inspections.iter().any(|&shown| std::ptr::eq(shown, &**it)));
+        match self.lookups.told(query) {
+            Some(told) => {
+                self.told(told, is_shown, |planner, rows| Some(Node::And(vec![rows, planner.looked_up(query)])))
+            }
+            None => self.looked_up(query),
+        }
+    }
+
+    /// The rows that a column admits, or what `read` makes of those that it leaves in doubt.
+    fn told(&mut self, told: &Sifted, is_shown: bool, read: impl FnOnce(&mut Self, Node) -> Option<Node>) -> Node {
+        let (mut sure, mut unsure) = (told.admitted.clone(), told.unknown.clone());
+        if is_shown {
+            // Only a span that is read gets a witness.
+            unsure.unite(&std::mem::take(&mut sure));
+        }
+        let [sure, unsure] = [sure, unsure].map(|rows| self.of_rows(rows.into()));
+        let read = unsure.and_then(|rows| read(self, rows));
+        Node::Or(sure.into_iter().chain(read).collect())
+    }
+
+    /// `None` if there are none.
+    fn of_rows(&mut self, rows: Arc<Bits>) -> Option<Node> {
+        let count = Some(rows.count()).filter(|&count| count > 0)?;
+        Some(self.leaf(if count <= FEW_ROWS.get() { Leaf::Rows(rows) } else { Leaf::Column(rows) }))
+    }
+
+    fn looked_up(&mut self, query: &Query) -> Node {
         match query {
             Query::Not(inner) => Node::Not(Box::new(self.node(inner))),
             Query::And(parts) => Node::And(parts.iter().map(|part| self.node(part)).collect()),
@@ -399,6 +429,9 @@ impl<R: Reader> Planner<'_, '_, R> {
             Query::Equals(equality) => self.equality(equality),
             Query::Compares(comparison) => self.comparison(comparison),
             Query::Inspects(inspection) => self.inspection(inspection).unwrap_or(Node::Never),
+            Query::InTraces(traces @ Traces::Repeats(_)) => {
+                self.lookups.rows(traces).and_then(|rows| self.of_rows(rows)).unwrap_or(Node::Never)
+            }
             Query::InTraces(traces) => {
                 self.lookups.rows(traces).map_or(Node::Never, |rows| self.leaf(Leaf::Rows(rows)))
             }
@@ -444,15 +477,7 @@ impl<R: Reader> Planner<'_, '_, R> {
             return Some(Node::And(vec![self.node(&inspection.guard), self.leaf(Leaf::Row(plan))]));
         }
         let Some(sifted) = sifted else { return self.reading(inspection, shown, None) };
-        let (mut sure, mut unsure) = (sifted.admitted.clone(), sifted.unknown.clone());
-        if shown.is_some() {
-            // Only a span that is read gets a witness.
-            unsure.unite(&std::mem::take(&mut sure));
-        }
-        let [sure, unsure] =
-            [sure, unsure].map(|rows| (!rows.is_empty()).then(|| self.leaf(Leaf::Column(rows.into()))));
-        let read = unsure.and_then(|rows| self.reading(inspection, shown, Some(rows)));
-        Some(Node::Or(sure.into_iter().chain(read).collect()))
+        Some(self.told(&sifted, shown.is_some(), |planner, rows| planner.reading(inspection, shown, Some(rows))))
     }
 
     /// An inspection that reads spans, perhaps only `among` some.

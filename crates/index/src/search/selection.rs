@@ -27,6 +27,10 @@ impl Selection {
         self.bits.is_empty()
     }
 
+    pub fn len(&self) -> usize {
+        self.bits.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
     #[inline]
     pub fn has(&self, field: u32) -> bool {
         let at = field.wrapping_sub(self.first) as usize;
@@ -150,11 +154,13 @@ impl<'q> Selections<'q> {
     /// What a `@name:` of the query selects.
     pub fn of(&self, fields: &Fields) -> Selection {
         let alias = self.aliases.iter().find(|(alias, _)| alias == fields);
-        let only = |first| Selection { first, bits: Arc::new(vec![1]), tags: Arc::new(vec![Tag::of(fields.name())]) };
-        alias
-            .map(|(_, selection)| selection.clone())
-            .or_else(|| self.named(fields.name()).map(only))
-            .unwrap_or_default()
+        alias.map_or_else(|| self.only(fields.name()), |(_, selection)| selection.clone())
+    }
+
+    /// The field of this very name, as a selection.
+    pub fn only(&self, name: &str) -> Selection {
+        let only = |first| Selection { first, bits: Arc::new(vec![1]), tags: Arc::new(vec![Tag::of(name)]) };
+        self.named(name).map(only).unwrap_or_default()
     }
 
     /// The fields whose text it takes to pick these from a span. That is worked out only if some are computed.

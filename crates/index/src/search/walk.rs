@@ -5,15 +5,14 @@ use std::ops::Range;
 use foldhash::HashSet;
 use tidewrack_spans::TraceId;
 
+use super::facets::{self, NoteLister};
 use super::findings::Possible;
-use super::measure::measure;
 use super::plan::Plan;
 use super::subjects::RowSet;
 use super::{Bits, Findings, Gate, Reader, Subject, count, verify};
 use crate::budget::{Claim, Pace};
 use crate::recipe::Owner;
 use crate::row::Row;
-use crate::sightings::Sighter;
 use crate::threshold::Threshold;
 use crate::{Error, Found, Hit, Result, Search};
 
@@ -43,22 +42,20 @@ struct Tally<'a> {
     found: Found,
     limit: usize,
     traces: HashSet<TraceId>,
-    sighter: Option<Sighter<'a>>,
-    /// The matches so far, if they are to be grouped.
+    lister: Option<NoteLister<'a>>,
+    /// The matches so far, if facets are to be made of them.
     measured: Option<Bits>,
     /// That of the hits.
     memory: usize,
-    /// The work since it was last paced.
-    nanos: usize,
 }
 
 impl<'a, R: Reader> Walk<'a, R> {
     pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan) -> Self {
         let (limit, asked) = (search.limit, search.facets.as_ref());
         let (found, traces) = Default::default();
-        let sighter = asked.and_then(Sighter::new);
-        let measured = asked.filter(|asked| !asked.groups.is_empty()).map(|_| Bits::with_size(reader.rows()));
-        let tally = Tally { search, found, limit, traces, sighter, measured, memory: 0, nanos: 0 };
+        let lister = asked.and_then(NoteLister::new);
+        let measured = asked.filter(|asked| facets::are_asked(asked)).map(|_| Bits::with_size(reader.rows()));
+        let tally = Tally { search, found, limit, traces, lister, measured, memory: 0 };
         Walk { reader, gate, plan, tally, untaken: 0, claim: Claim::empty(reader.io()) }
     }
 
@@ -67,7 +64,7 @@ impl<'a, R: Reader> Walk<'a, R> {
     }
 
     pub fn wants_more(&self) -> bool {
-        let is_full = self.tally.sighter.as_ref().is_some_and(Sighter::is_full);
+        let is_full = self.tally.lister.as_ref().is_some_and(NoteLister::is_full);
         (self.needs_every_row() && !is_full) || self.tally.missing() > 0
     }
 
@@ -81,10 +78,10 @@ impl<'a, R: Reader> Walk<'a, R> {
         if self.wants_more() && self.untaken > 0 {
             return Err(Error::Unavailable(format!("a search ended while {} rows were waiting", self.untaken)));
         }
-        let Tally { search, mut found, sighter, measured, .. } = self.tally;
-        sighter.into_iter().for_each(|sighter| sighter.finish(&mut found.facets));
-        if let Some((asked, matches)) = search.facets.as_ref().zip(measured.filter(|matches| !matches.is_empty())) {
-            found.facets.groups = Box::pin(measure(self.reader, (asked, &search.notes), matches)).await?;
+        let Tally { search, mut found, lister, measured, .. } = self.tally;
+        found.facets.notes = lister.map(NoteLister::finish).unwrap_or_default();
+        if let Some(matches) = measured {
+            Box::pin(facets::add(self.reader, search, matches, &mut found.facets)).await?;
         }
         Ok(found)
     }
@@ -104,7 +101,7 @@ impl<'a, R: Reader> Walk<'a, R> {
                 self.narrow(&mut findings, &mut rows_left, LEAST_SETTLED.get()..needed).await?;
             }
             let missing = self.tally.missing();
-            if missing == 0 && self.tally.sighter.is_none() && !std::mem::replace(&mut counted_unread, true) {
+            if missing == 0 && self.tally.lister.is_none() && !std::mem::replace(&mut counted_unread, true) {
                 let (asked, measured) = ((self.plan, self.gate), self.tally.measured.as_mut());
                 let count = count::unread(self.reader, asked, &mut findings, &mut rows_left, measured).await?;
                 self.tally.found.total += if self.tally.search.count { count } else { 0 };
@@ -149,7 +146,7 @@ impl<'a, R: Reader> Walk<'a, R> {
             self.reader.visit_rows(&rows, visit).await?;
             covered?;
             self.claim.cover(self.tally.memory())?;
-            pace.spent(100 * rows.len() + std::mem::take(&mut self.tally.nanos)).await;
+            pace.spent(100 * rows.len()).await;
         }
         self.untaken += if rows_left.all.is_empty() { 0 } else { rows_left.count() };
         Ok(())
@@ -194,7 +191,7 @@ impl Tally<'_> {
 
     fn memory(&self) -> usize {
         self.memory
-            + self.sighter.as_ref().map_or(0, Sighter::memory)
+            + self.lister.as_ref().map_or(0, NoteLister::memory)
             + self.measured.as_ref().map_or(0, |measured| size_of_val(&measured.0[..]))
     }
 
@@ -202,7 +199,7 @@ impl Tally<'_> {
     fn add(&mut self, row: &Row, witnesses: impl FnOnce() -> Vec<crate::model::Witness>) {
         let Search { order, after, until, count, by_trace, .. } = *self.search;
         self.found.total += u64::from(count);
-        self.nanos += self.sighter.as_mut().map_or(0, |sighter| sighter.add(row));
+        self.lister.iter_mut().for_each(|lister| lister.add(row));
         if self.missing() == 0 {
             return;
         }

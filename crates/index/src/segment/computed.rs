@@ -16,6 +16,7 @@ use bytes::Bytes;
 use tidewrack_spans::query::{CallField, CallReader, SpanField};
 
 use super::grid::{Grid, write_grid};
+use super::sheet::TraceWriter;
 use super::{SegmentReader, SegmentWriter, Table};
 use crate::budget::Claim;
 use crate::call::{CallEntry, KeptCall};
@@ -39,6 +40,7 @@ pub(super) struct ComputedWriter {
     tokens: Vec<[u64; 2]>,
     durations: Vec<[u64; 1]>,
     blocks: Vec<Blocks>,
+    traces: TraceWriter,
 }
 
 /// A block of each table.
@@ -56,7 +58,7 @@ fn code_of(item: u64) -> u32 {
 
 impl ComputedWriter {
     /// The most that it holds for each row.
-    pub const ROW_MEMORY: usize = Calls::ROW_MEMORY + 8;
+    pub const ROW_MEMORY: usize = Calls::ROW_MEMORY + 8 + TraceWriter::ROW_MEMORY;
 
     pub fn push(&mut self, row: &Row) {
         let has_room = self.names.list.bytes() < BLOCK_NAMES.get();
@@ -65,6 +67,7 @@ impl ComputedWriter {
         self.calls.push([2 * u64::from(code) + u64::from(row.parent.is_none())]);
         self.tokens.push(tokens.map(u64::from));
         self.durations.push([row.end.saturating_sub(row.key.start)]);
+        self.traces.push(&row.key.trace);
         if self.calls.len() >= BLOCK_ROWS.get() {
             self.end_block();
         }
@@ -95,7 +98,7 @@ impl ComputedWriter {
                 first += rows;
             }
         }
-        Ok(())
+        self.traces.write(writer).await
     }
 }
 

@@ -7,10 +7,12 @@
 //!        fingerprints  of the spans' keys, by start time                 (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
 //!        rows          one for each copy of a span, in order of key      (rows.rs)
+//!        sheet         each row's short values, in a column for each field (sheet.rs)
 //!        recipes       the spans' recipes, a trace's together            (recipes.rs)
 //!        row map       who holds each position, in a large segment       (row_map.rs)
 //!        starts        each row's start time again                       (columns.rs)
 //!        calls, tokens and durations, for each row                       (computed.rs)
+//!        trace numbers each row's trace again, in a column               (sheet.rs)
 //!        row origins   each row's origin and recipe again, in columns; the hottest tables start here
 //!        labels        each row's name, service and status again         (columns.rs)
 //!        traces        which row blocks hold a trace
@@ -48,6 +50,7 @@ pub(crate) mod row_map;
 mod rows;
 mod services;
 mod sets;
+mod sheet;
 mod sift;
 pub(crate) mod slots;
 mod stretch;
@@ -75,6 +78,7 @@ pub(crate) use self::recipes::RecipeWriter;
 pub(crate) use self::rows::{RowBlock, RowWriter};
 pub(crate) use self::services::FarServices;
 pub(crate) use self::sets::encode_set;
+pub(crate) use self::sheet::SheetWriter;
 pub(crate) use self::slots::{SlotOrder, Slotted};
 pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
 pub(crate) use self::text::{NewPiece, StoredPiece, TextBlock, TextWriter};

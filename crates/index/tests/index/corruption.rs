@@ -31,7 +31,15 @@ fn damage(bytes: &[u8], within: std::ops::Range<usize>, rng: &mut Rng) -> Vec<u8
 
 /// Uses a source in every way. Returns how many of them failed.
 fn exercise(shelf: &Shelf, source: Source, batch: &[Span]) -> usize {
-    let queries = ["", "w0", "\"w0 w1\"", "\"w1 w0 w0 w1 w0 w1\"", "@note:w1 OR NOT alpha", "w1 beta"];
+    let queries = [
+        "",
+        "w0",
+        "\"w0 w1\"",
+        "\"w1 w0 w0 w1 w0 w1\"",
+        "@note:w1 OR NOT alpha",
+        "w1 beta",
+        "@service.name:=alpha OR @tags:>0",
+    ];
     let queries = queries.map(|query| Query::parse(query).unwrap());
     let more = [phrase(["tick", "tock"].repeat(20)), Query::HasField("note".into())];
     let old = Visible { snapshot: 1, deleted: [batch[1].key.trace].into(), ..Visible::default() };

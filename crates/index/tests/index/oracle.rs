@@ -153,8 +153,7 @@ impl Copy {
         let regex = regex_of(pattern);
         let texts =
             self.values.iter().filter(|value| value.sent.is_some()).map(|value| (&*value.field, &*value.decoded));
-        let texts =
-            texts.chain(self.values.iter().all(|value| value.field != STATUS_MESSAGE).then_some((STATUS_MESSAGE, "")));
+        let texts = texts.chain(self.lacks_message_field().then_some((STATUS_MESSAGE, "")));
         texts.filter(move |(field, text)| fields.contains(field) && regex.is_match(text)).map(|(field, _)| field)
     }
 
@@ -184,6 +183,13 @@ impl Copy {
         }
     }
 
+    /// Whether the span has no value of that field. Those of its resource don't matter.
+    fn lacks_message_field(&self) -> bool {
+        let mut lacks = true;
+        self.span.values(|field, _| lacks &= field != STATUS_MESSAGE);
+        lacks
+    }
+
     fn has_status_message(&self) -> bool {
         let span = opentelemetry_proto::tonic::trace::v1::Span::decode(&self.span.body[..]).unwrap();
         span.status.is_some_and(|status| !status.message.is_empty())
@@ -202,8 +208,8 @@ impl Copy {
         let own = self.values.iter().filter(|value| !value.is_second && fields.contains(&value.field));
         let text = |value: &Text| value.sent.clone().unwrap_or_else(|| format!("{:?}", value.number.unwrap()));
         let mut values = Vec::from_iter(own.map(|value| (text(value), value.number)));
-        let is_left_out = fields.name() == STATUS_MESSAGE && values.is_empty();
-        values.extend(is_left_out.then(Default::default));
+        let is_left_out = fields.name() == STATUS_MESSAGE && self.lacks_message_field();
+        values.splice(..0, is_left_out.then(Default::default));
         values
     }
 

@@ -42,7 +42,7 @@ pub use pattern::{Matcher, Pattern};
 pub use picker::{Held, Picked, Picker};
 use serde::{Deserialize, Serialize};
 pub use tester::Tester;
-pub use traces::{Condition, Traces};
+pub use traces::{Condition, Pairing, Sides, Traces};
 
 /// The longest query, in bytes.
 pub const MAX_BYTES: usize = 16 * 1024;

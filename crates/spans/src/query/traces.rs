@@ -47,6 +47,28 @@ pub enum Traces {
     At(Range<u64>),
     /// Of each trace only the spans with some ids. They are sorted.
     Spans(Arc<[(TraceId, SpanId)]>),
+    /// The spans that record a call which another span of their source records too. No span's key tells that. Format 7 added it.
+    Repeats(Box<Pairing>),
+}
+
+/// Which kinds of call are meant.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Sides {
+    /// Those of models.
+    pub models: bool,
+    /// Those of tools.
+    pub tools: bool,
+}
+
+/// The calls among which a source looks for pairs.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Pairing {
+    /// Their kinds.
+    pub sides: Sides,
+    /// Spans that start earlier have expired.
+    pub from: u64,
+    /// The only traces that have pairs, if those are few. They are sorted.
+    pub among: Option<Arc<[TraceId]>>,
 }
 
 impl Traces {
@@ -58,6 +80,7 @@ impl Traces {
             Traces::Between(first, end) => trace >= first && end.is_none_or(|end| *trace < end),
             Traces::At(positions) => positions.contains(&note::position(trace)),
             Traces::Spans(spans) => spans.binary_search(&(*trace, *span)).is_ok(),
+            Traces::Repeats(_) => unreachable!("only a source can tell"),
         }
     }
 }

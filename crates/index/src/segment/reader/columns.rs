@@ -1,11 +1,15 @@
 //! A segment's columns.
 
+use bytes::Bytes;
 use tidewrack_spans::query::SpanField;
 
 use crate::budget::Claim;
-use crate::column::{Buckets, Column, Intrinsic};
+use crate::codec::Cursor;
+use crate::column::{Buckets, Column, Intrinsic, starts_of_rows};
 use crate::search::{Bits, Columns};
-use crate::segment::SegmentReader;
+use crate::segment::grid::Grid;
+use crate::segment::{SegmentReader, Table};
+use crate::sheet::{Extent, Heading};
 use crate::{Io, Result};
 
 impl<I: Io> Columns for SegmentReader<'_, I> {
@@ -38,5 +42,29 @@ impl<I: Io> Columns for SegmentReader<'_, I> {
         } else {
             Buckets::of_rows(self, rows, interval).await
         }
+    }
+
+    async fn starts(&self, rows: &[u32]) -> Result<Vec<u64>> {
+        if !self.has_columns() {
+            return starts_of_rows(self, rows).await;
+        }
+        let mut starts = Vec::with_capacity(rows.len());
+        let open = |bytes: &Bytes, first, rows: &[u32]| {
+            Grid::<1>::read(bytes, &mut Cursor(bytes))?.gather(bytes, 0, (first, rows), &mut starts, |start| start)
+        };
+        self.visit_column(Table::Starts, rows, open).await.map(|()| starts)
+    }
+
+    fn headings(&self) -> Result<Vec<Heading>> {
+        self.read_headings()
+    }
+
+    fn extents(&self, heading: Option<&Heading>) -> Result<Vec<Extent>> {
+        self.read_extents(heading)
+    }
+
+    async fn cells(&self, extents: &[Extent], claim: &mut Claim<'_, I>) -> Result<Vec<Bytes>> {
+        let table = extents.first().map_or(Table::Sheet, |extent| extent.table);
+        self.blocks(table, &Vec::from_iter(extents.iter().map(|extent| extent.block)), claim).await
     }
 }

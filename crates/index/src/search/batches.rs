@@ -1,0 +1,261 @@
+//! Reads what a source's matches have in some dimensions, a batch of rows at a time: from columns as far as they tell, and else from recipes.
+//!
+//! Each input gives every row a small number that stands for all its values there.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use tidewrack_spans::query::Fields;
+use tidewrack_spans::text::Number;
+
+use super::by_field::{FieldReader, FieldValues, Goal};
+use super::by_note::NoteValues;
+use super::by_sheet::whole;
+use super::cells::Sheet;
+use super::selection::Selections;
+use super::sheet_values::SheetValues;
+use super::{Bits, Reader};
+use crate::budget::{Claim, Pace, together};
+use crate::column::{Buckets, Column, Intrinsic, milliseconds, tokens};
+use crate::names::NameList;
+use crate::threshold::Threshold;
+use crate::{Dimension, Error, Io, NoteTable, Result, scalar};
+
+/// So many rows have their columns read in one round.
+pub(super) const COLUMN_ROWS: Threshold = Threshold::new(128 << 10, 11);
+/// A batch that outgrows a smaller reservation before it has its values gets a larger one. Past this it is made smaller.
+const BATCH_MEMORY: usize = 64 << 20;
+
+/// Something that is read of each row.
+pub(super) type Input = (Dimension, Goal);
+
+/// What a batch has of an input.
+pub(super) enum Values {
+    Column(Column),
+    Sheet(SheetValues),
+    Fields(FieldValues),
+    Notes(NoteValues),
+    Time(Buckets),
+}
+
+impl Values {
+    /// The number that stands for each row's keys, and one more than the greatest that it may be.
+    pub fn items(&self) -> Option<(&[u32], usize)> {
+        match self {
+            Values::Column(Column::Texts(items, texts)) => Some((items, texts.len() as usize + 1)),
+            Values::Sheet(sheet) => Some((&sheet.items, sheet.len())),
+            Values::Fields(fields) => Some((&fields.items, fields.len())),
+            Values::Notes(notes) => Some((&notes.items, notes.distinct.len())),
+            _ => None,
+        }
+    }
+
+    /// The keys of the batch's row with this index, each once. `None` for a time, or for numbers.
+    pub async fn keys(&self, row: usize, claim: &mut Claim<'_, impl Io>, pace: &mut Pace) -> Result<Option<Vec<&str>>> {
+        Ok(Some(match self {
+            Values::Sheet(sheet) => sheet.keys(row).collect(),
+            Values::Fields(fields) => fields.keys(row, claim, pace).await?,
+            Values::Notes(notes) => notes.distinct[notes.items[row] as usize].0.iter().map(String::as_str).collect(),
+            Values::Column(Column::Texts(items, texts)) => {
+                Vec::from_iter(items[row].checked_sub(1).map(|number| texts.get(number)))
+            }
+            Values::Column(_) | Values::Time(_) => return Ok(None),
+        }))
+    }
+}
+
+/// Some rising rows, and the values of each input.
+pub(super) struct Batch<'a, I: Io> {
+    pub rows: Vec<u32>,
+    pub values: Vec<Values>,
+    claims: Vec<Claim<'a, I>>,
+}
+
+/// Where an input's values are for the rows that columns tell.
+enum Stored {
+    Column(Intrinsic),
+    Sheet(Sheet),
+    Elsewhere,
+}
+
+/// Takes first the rows that columns tell, and then the others.
+pub(super) struct Batches<'a, R: Reader> {
+    reader: &'a R,
+    inputs: Vec<(&'a Input, Stored)>,
+    notes: &'a [Arc<NoteTable>],
+    /// For the fields that are stored elsewhere.
+    fields: FieldReader<'a, R>,
+    /// The rows of this pass, those of the next, and the first that is still to be read.
+    rows: Bits,
+    untold: Bits,
+    next: u32,
+    /// The most rows of the next batch, and the memory that one has asked for in vain.
+    most: usize,
+    too_much: usize,
+    /// Whether the last batch got the memory that any of its size needs.
+    has_begun: bool,
+    _claim: Claim<'a, R::Io>,
+}
+
+/// The fields that an input reads from its spans, if it does.
+fn own_fields((dimension, _): &Input) -> Option<&Fields> {
+    if let Dimension::Fields(fields) = dimension { Some(fields).filter(|it| it.note().is_none()) } else { None }
+}
+
+impl<'a, R: Reader> Batches<'a, R> {
+    pub async fn new(reader: &'a R, inputs: &'a [Input], notes: &'a [Arc<NoteTable>], mut rows: Bits) -> Result<Self> {
+        let claim = Claim::new(reader.io(), (2 + inputs.len()) * reader.rows() as usize / 8)?;
+        let inputs = Self::locate(reader, inputs, &rows).await?;
+        let mut untold = Bits::with_size(reader.rows());
+        let has_calls = inputs.iter().any(|(_, stored)| matches!(stored, Stored::Column(Intrinsic::Call(_))));
+        if has_calls {
+            untold.unite(&reader.unkept_calls(&rows).await?);
+        }
+        let sheets = inputs.iter().filter_map(|(_, it)| if let Stored::Sheet(sheet) = it { Some(sheet) } else { None });
+        let sheets = Vec::from_iter(sheets.filter(|sheet| sheet.sum(|extent| extent.untold.into()) > 0));
+        let each = together(reader.io(), (0..sheets.len()).map(|at| sheets[at].untold(reader))).await?;
+        each.iter().for_each(|more| untold.unite(more));
+        untold.keep(&rows);
+        rows.subtract(&untold);
+        let fields = Self::field_reader(reader, &inputs);
+        let (next, most, too_much, has_begun) = (0, usize::MAX, 0, false);
+        Ok(Batches { reader, inputs, notes, fields, rows, untold, next, most, too_much, has_begun, _claim: claim })
+    }
+
+    async fn locate(reader: &R, inputs: &'a [Input], rows: &Bits) -> Result<Vec<(&'a Input, Stored)>> {
+        let is_sent = |fields: &&Fields| !fields.is_computed() && reader.lists_numbers();
+        let (sent, mut claim) =
+            (Vec::from_iter(inputs.iter().filter_map(own_fields).filter(is_sent)), Claim::empty(reader.io()));
+        let selections = Selections::of_fields(reader, &sent, &mut claim).await?;
+        let headings = if sent.is_empty() { Vec::new() } else { reader.headings()? };
+        let locate = |input: &'a Input| {
+            let selected = own_fields(input).filter(is_sent).and_then(|fields| whole(fields, &selections));
+            let sheet = selected.map(|fields| Sheet::of(reader, &headings, &fields, rows)).transpose()?.flatten();
+            Ok((
+                input,
+                input.0.intrinsic().map(Stored::Column).or(sheet.map(Stored::Sheet)).unwrap_or(Stored::Elsewhere),
+            ))
+        };
+        inputs.iter().map(locate).collect()
+    }
+
+    fn field_reader(reader: &'a R, inputs: &[(&'a Input, Stored)]) -> FieldReader<'a, R> {
+        let elsewhere = inputs.iter().filter(|(_, stored)| matches!(stored, Stored::Elsewhere));
+        FieldReader::new(reader, elsewhere.filter_map(|&(input, _)| Some((own_fields(input)?, input.1))).collect())
+    }
+
+    /// The batch before must have been dropped.
+    pub async fn next(&mut self) -> Result<Option<Batch<'a, R::Io>>> {
+        loop {
+            self.most = self.most.min(self.fields.batch().unwrap_or(COLUMN_ROWS.get()));
+            let rows = self.rows.some_from(self.next, self.most);
+            let Some(&last) = rows.last() else {
+                if self.untold.is_empty() {
+                    return Ok(None);
+                }
+                self.begin_untold();
+                continue;
+            };
+            let count = rows.len();
+            match self.read(rows).await {
+                // Names and values can be of any length.
+                Err(Error::Outgrown(needed)) if count > 1 && (self.has_begun || needed > BATCH_MEMORY) => {
+                    (self.most, self.too_much) = (count.div_ceil(8), needed);
+                }
+                batch => {
+                    let batch = batch?;
+                    self.next = last + 1;
+                    if 8 * batch.claims.iter().map(Claim::bytes).sum::<usize>() < self.too_much {
+                        self.most *= 2;
+                    }
+                    return Ok(Some(batch));
+                }
+            }
+        }
+    }
+
+    fn begin_untold(&mut self) {
+        for (_, stored) in &mut self.inputs {
+            let is_told = match stored {
+                Stored::Column(field) => !matches!(field, Intrinsic::Call(_)),
+                Stored::Sheet(sheet) => sheet.sum(|extent| extent.untold.into()) == 0,
+                Stored::Elsewhere => false,
+            };
+            if !is_told {
+                *stored = Stored::Elsewhere;
+            }
+        }
+        self.fields = Self::field_reader(self.reader, &self.inputs);
+        (self.rows, self.next, self.most, self.too_much) = (std::mem::take(&mut self.untold), 0, usize::MAX, 0);
+    }
+
+    async fn read(&mut self, rows: Vec<u32>) -> Result<Batch<'a, R::Io>> {
+        let reader = self.reader;
+        self.has_begun = false;
+        let mut claim = Claim::new(reader.io(), (16 + 8 * self.inputs.len()) * rows.len())?;
+        let mut fields = self.fields.read(&rows, &mut claim).await?.into_iter().map(Values::Fields);
+        self.has_begun = true;
+        let read = |at: usize| Self::read_one(reader, &rows, &self.inputs[at], self.notes);
+        let (read, mut claims): (Vec<_>, Vec<_>) =
+            try_join_all(Vec::from_iter((0..self.inputs.len()).map(read))).await?.into_iter().unzip();
+        claims.push(claim);
+        let values = read.into_iter().filter_map(|values| values.or_else(|| fields.next())).collect();
+        Ok(Batch { rows, values, claims })
+    }
+
+    /// Gives no values for an input that the [`FieldReader`] has.
+    async fn read_one(
+        reader: &'a R,
+        rows: &[u32],
+        ((dimension, goal), stored): &(&Input, Stored),
+        notes: &[Arc<NoteTable>],
+    ) -> Result<(Option<Values>, Claim<'a, R::Io>)> {
+        let mut claim = Claim::empty(reader.io());
+        let values = match (dimension, stored) {
+            (Dimension::Time(interval), _) => {
+                let buckets = reader.buckets(rows, *interval).await?;
+                claim.grow(2 * size_of_val(&buckets.runs[..]))?;
+                Values::Time(buckets)
+            }
+            (Dimension::Fields(fields), _) if fields.note().is_some() => {
+                Values::Notes(Box::pin(NoteValues::read(reader, rows, (fields, *goal), notes, &mut claim)).await?)
+            }
+            (Dimension::Fields(fields), Stored::Sheet(sheet)) => {
+                Values::Sheet(Box::pin(SheetValues::read(reader, (sheet, rows), (fields, *goal), &mut claim)).await?)
+            }
+            (_, Stored::Column(field)) => {
+                Values::Column(match (reader.column(rows, *field, &mut claim).await?, goal) {
+                    (Column::Tokens(items), Goal::Keys) => as_texts(items, tokens, &mut claim).await?,
+                    (Column::Durations(items), Goal::Keys) => {
+                        as_texts(items, |item| Some(milliseconds(item)), &mut claim).await?
+                    }
+                    (column, _) => column,
+                })
+            }
+            _ => return Ok((None, claim)),
+        };
+        Ok((Some(values), claim))
+    }
+}
+
+async fn as_texts<T: Copy + Into<u64> + Send>(
+    items: Vec<T>,
+    number: fn(T) -> Option<Number>,
+    claim: &mut Claim<'_, impl Io>,
+) -> Result<Column> {
+    let (mut known, mut texts, mut pace) = (HashMap::<u64, u32>::default(), NameList::default(), Pace::default());
+    let mut numbered = Vec::with_capacity(items.len());
+    for item in items {
+        let before = texts.len();
+        let add = || {
+            let key = number(item).and_then(|number| scalar::key(number.into()));
+            key.inspect(|key| texts.push(key)).map_or(0, |_| before + 1)
+        };
+        numbered.push(*known.entry(item.into()).or_insert_with(add));
+        let added = (texts.len() - before) as usize;
+        claim.grow(120 * added)?;
+        pace.spent(10 + 200 * added).await;
+    }
+    Ok(Column::Texts(numbered, texts))
+}

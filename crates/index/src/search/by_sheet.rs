@@ -1,0 +1,210 @@
+//! Decides conditions on fields with short values for all rows at once: each distinct value is tried, and then the rows' cells.
+
+use tidewrack_spans::otlp::STATUS_MESSAGE;
+use tidewrack_spans::query::{Fields, Pacer, Query, Test, Tester};
+
+use super::cells::{Blocks, Sheet};
+use super::inspect::Slices;
+use super::selection::{Selection, Selections};
+use super::{Bits, Gate, Reader, Sifted};
+use crate::budget::{Claim, together};
+use crate::codec::Cursor;
+use crate::sheet::entry::{self, Stored};
+use crate::sheet::{Extent, FIRST_ENTRY, Heading, LONG, UNKNOWN};
+use crate::threshold::Threshold;
+use crate::{Io, Result};
+
+/// A longer column has ids, whose words find a value sooner.
+const LONGEST_FOR_EQUALITY: Threshold<u64> = Threshold::new(1 << 20, 100);
+/// So many fields have their columns read in one round.
+const AT_ONCE: Threshold = Threshold::new(8, 1);
+
+/// The leaves of a query that a sheet may decide, without those in guards.
+fn conditions<'q>(query: &'q Query, found: &mut Vec<&'q Query>) {
+    match query {
+        Query::Not(inner) => conditions(inner, found),
+        Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| conditions(part, found)),
+        Query::Equals(equality) if equality.text.is_empty() && equality.fields.name() == STATUS_MESSAGE => {}
+        Query::Equals(_) | Query::Compares(_) | Query::HasField(_) => found.push(query),
+        // With another test it is about an alias's mixed fields alone.
+        Query::Inspects(it) if matches!(it.test, Test::Exists | Test::Pattern(_)) && !it.is_default() => {
+            found.push(query);
+        }
+        _ => {}
+    }
+}
+
+/// The fields that a leaf is about and its test, if whole values of those decide it.
+fn asked(leaf: &Query, selections: &Selections) -> Option<(Selection, Test)> {
+    Some(match leaf {
+        Query::Equals(it) => (selections.of(&it.fields), Test::Equals(it.clone())),
+        Query::Compares(it) => (selections.of(&it.fields), Test::Compares(it.clone())),
+        Query::HasField(name) => (selections.only(name), Test::Exists),
+        Query::Inspects(it) => (whole(&it.fields, selections)?, it.test.clone()),
+        _ => return None,
+    })
+}
+
+/// What some fields select, unless they take anything that is not all of a stored value.
+pub(super) fn whole(fields: &Fields, selections: &Selections) -> Option<Selection> {
+    let is_mixed = fields.mixed_fields().is_some_and(|mixed| !selections.of(&mixed).is_empty());
+    (!fields.is_computed() && !is_mixed).then(|| selections.of(fields))
+}
+
+/// The rows that pass, and those that must be read to tell, for each leaf whose columns are worth reading. They are added to `claim`.
+pub(super) async fn sift<'q, R: Reader>(
+    reader: &R,
+    (query, selections): (&'q Query, &Selections<'_>),
+    gate: &Gate<'_>,
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<(&'q Query, Sifted)>> {
+    let mut leaves = Vec::new();
+    conditions(query, &mut leaves);
+    if leaves.is_empty() {
+        return Ok(Vec::new());
+    }
+    let headings = reader.headings()?;
+    if headings.is_empty() {
+        return Ok(Vec::new());
+    }
+    Box::pin(sift_leaves(reader, (leaves, selections), (&headings, gate), claim)).await
+}
+
+async fn sift_leaves<'q, R: Reader>(
+    reader: &R,
+    (leaves, selections): (Vec<&'q Query>, &Selections<'_>),
+    (headings, gate): (&[Heading], &Gate<'_>),
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<(&'q Query, Sifted)>> {
+    let _claim = Claim::new(reader.io(), reader.rows() as usize / 8)?;
+    let scope = &Bits::of_ranges(&reader.scope(gate).await?, reader.rows());
+    // Leaves about the same fields share the reading of them.
+    let mut alike = Vec::<(Sheet, Vec<(&Query, Test)>)>::new();
+    let mut slices = Slices::new(reader.io());
+    for (_, &leaf) in leaves.iter().enumerate().filter(|&(at, leaf)| !leaves[..at].contains(leaf)) {
+        let Some((fields, test)) = asked(leaf, selections).filter(|(fields, _)| !fields.is_empty()) else { continue };
+        slices.spent(2000 + 10 * leaves.len() + reader.rows() as usize / 32, 0).await?;
+        let Some(sheet) = Sheet::of(reader, headings, &fields, scope)?.filter(|it| is_worth(it, &test)) else {
+            continue;
+        };
+        claim.grow(reader.rows() as usize / 4)?;
+        let fields_of = |sheet: &Sheet| Vec::from_iter(sheet.columns.iter().map(|(heading, _)| heading.field));
+        match alike.iter_mut().find(|(known, _)| fields_of(known) == fields_of(&sheet)) {
+            Some((_, tests)) => tests.push((leaf, test)),
+            None => alike.push((sheet, vec![(leaf, test)])),
+        }
+    }
+    let mut told = Vec::new();
+    for alike in alike.chunks(AT_ONCE.get()) {
+        let each = (0..alike.len()).map(|at| sift_alike(reader, &alike[at].0, &alike[at].1, scope));
+        let leaves = alike.iter().flat_map(|(_, tests)| tests).map(|&(leaf, _)| leaf);
+        let sifted = together(reader.io(), each).await?;
+        told.extend(leaves.zip(sifted.into_iter().flatten()));
+    }
+    Ok(told)
+}
+
+fn is_worth(sheet: &Sheet, test: &Test) -> bool {
+    let is_mostly_told = 2 * sheet.sum(|it| it.untold.into()) <= sheet.sum(|it| it.filled.into());
+    match test {
+        Test::Exists => true,
+        Test::Equals(_) => is_mostly_told && sheet.sum(|extent| extent.bytes) <= LONGEST_FOR_EQUALITY.get(),
+        _ => is_mostly_told,
+    }
+}
+
+async fn sift_alike<R: Reader>(
+    reader: &R,
+    sheet: &Sheet,
+    tests: &[(&Query, Test)],
+    scope: &Bits,
+) -> Result<Vec<Sifted>> {
+    let none = || Bits::with_size(reader.rows());
+    let mut trials = Vec::from_iter(tests.iter().map(|(_, test)| Trial::new(test)));
+    let mut found = Vec::from_iter(tests.iter().map(|_| Sifted { admitted: none(), unknown: none() }));
+    let mut extents = Vec::new();
+    for (heading, own) in &sheet.columns {
+        let may_pass = trials.iter().any(|trial| trial.may_pass(heading));
+        extents.extend(own.iter().filter(|extent| may_pass || extent.untold > 0).cloned());
+    }
+    let (mut blocks, mut slices, mut passes) = (Blocks::new(reader, &extents), Slices::new(reader.io()), Vec::new());
+    while let Some((extent, mut block, stored)) = blocks.next().await? {
+        let _claim = Claim::new(reader.io(), 2 * block.kinds())?;
+        for (trial, Sifted { admitted, unknown }) in trials.iter_mut().zip(&mut found) {
+            let is_any = *trial.test == Test::Exists;
+            passes.clear();
+            passes.extend((0..FIRST_ENTRY).map(|cell| is_any && cell == LONG));
+            for entry in block.entries.iter() {
+                passes.push(is_any || trial.accepts(entry, &mut slices).await?);
+            }
+            let Extent { rows, filled, untold, .. } = extent;
+            if *filled as usize == rows.len() && *untold == 0 && !passes[FIRST_ENTRY as usize..].contains(&false) {
+                admitted.fill(rows.clone());
+            } else if passes.contains(&true) {
+                block.unpack(&stored)?;
+                block.mark(admitted, |cell| passes[cell as usize]);
+            }
+            if *untold > 0 {
+                block.unpack(&stored)?;
+                block.mark(unknown, |cell| (cell == UNKNOWN) | (!is_any & (cell == LONG)));
+            }
+            slices.spent(2 * rows.len() + 10 * passes.len(), 0).await?;
+        }
+    }
+    for Sifted { admitted, unknown } in &mut found {
+        admitted.keep(scope);
+        unknown.keep(scope);
+        unknown.subtract(admitted);
+    }
+    Ok(found)
+}
+
+/// Tries a test on entries. It leaves to a [`Tester`] only what takes more than comparing two texts or two doubles.
+struct Trial<'a> {
+    test: &'a Test,
+    tester: Tester<'a>,
+    /// The double that is nearest to the number in the test, or NaN. Numbers that are nearest to another are on that one's side.
+    nearest: f64,
+}
+
+impl<'a> Trial<'a> {
+    fn new(test: &'a Test) -> Self {
+        let number = match test {
+            Test::Equals(equality) => &equality.text,
+            Test::Compares(comparison) if !comparison.keys().is_empty() => &comparison.number,
+            _ => "",
+        };
+        Trial { test, tester: Tester::new(test), nearest: number.parse().unwrap_or(f64::NAN) }
+    }
+
+    /// False if the bounds of a column rule out all its entries.
+    fn may_pass(&self, heading: &Heading) -> bool {
+        let Test::Compares(comparison) = self.test else { return true };
+        let may_pass = |(least, most)| if comparison.is_above { most >= self.nearest } else { least <= self.nearest };
+        heading.bounds.clone().is_some_and(|bounds| may_pass(bounds.into_inner()))
+    }
+
+    #[inline]
+    async fn accepts(&mut self, entry: &[u8], slices: &mut Slices<'_, impl Io>) -> Result<bool> {
+        let mut rest = Cursor(entry);
+        while let Some(value) = entry::next(&mut rest)? {
+            let passes = match (self.test, value) {
+                (Test::Equals(equality), Stored::Text(text)) => text == equality.text.as_bytes(),
+                (Test::Compares(_), Stored::Text(_)) => false,
+                (Test::Equals(_), Stored::Number(number)) if entry::nearest(number) != self.nearest => false,
+                (Test::Compares(it), Stored::Number(number)) if entry::nearest(number) != self.nearest => {
+                    if it.is_above {
+                        entry::nearest(number) > self.nearest
+                    } else {
+                        entry::nearest(number) < self.nearest
+                    }
+                }
+                _ => self.tester.accepts(value.value()?, slices).await?,
+            };
+            if passes {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,179 @@
+//! Reads the columns of a source's [sheet](crate::sheet).
+
+use bytes::Bytes;
+
+use super::selection::Selection;
+use super::{Bits, Columns};
+use crate::budget::{Claim, Pace};
+use crate::sheet::{Block, Dictionary, Entries, Extent, FIRST_ENTRY, Heading, LONG};
+use crate::threshold::Threshold;
+use crate::{Io, Result};
+
+/// About the most that one round reads of a column.
+const ROUND_BYTES: Threshold<u64> = Threshold::new(4 << 20, 50);
+/// Reading a row's recipe and text costs about as much as so many bytes of a column.
+const ROW_BYTES: Threshold<u64> = Threshold::new(64 << 10, 20);
+
+/// The blocks that some fields have for some rows.
+#[derive(Debug)]
+pub(super) struct Sheet {
+    pub columns: Vec<(Heading, Vec<Extent>)>,
+}
+
+impl Sheet {
+    /// `None` unless each of the fields is among the headings, and their blocks cost less than the rows would one by one.
+    pub fn of(reader: &impl Columns, headings: &[Heading], fields: &Selection, rows: &Bits) -> Result<Option<Sheet>> {
+        let mut columns = Vec::new();
+        for heading in headings.iter().filter(|heading| fields.has(heading.field)) {
+            let mut extents = reader.extents(Some(heading))?;
+            extents.retain(|extent| rows.has_any_in(extent.rows.clone()));
+            columns.push((heading.clone(), extents));
+        }
+        let sheet = Sheet { columns };
+        let is_whole = sheet.columns.len() == fields.len();
+        Ok((is_whole && sheet.sum(|extent| extent.bytes) <= ROW_BYTES.get() * rows.count() as u64).then_some(sheet))
+    }
+
+    pub fn sum(&self, of: impl Fn(&Extent) -> u64) -> u64 {
+        self.columns.iter().flat_map(|(_, extents)| extents).map(of).sum()
+    }
+
+    /// The rows of its blocks whose cells don't tell their values.
+    pub async fn untold<R: Columns>(&self, reader: &R) -> Result<Bits> {
+        let mut rows = Bits::with_size(reader.rows());
+        let extents = self.columns.iter().flat_map(|(_, extents)| extents).filter(|extent| extent.untold > 0);
+        let extents = Vec::from_iter(extents.cloned());
+        let mut blocks = Blocks::new(reader, &extents);
+        while let Some((_, mut block, stored)) = blocks.next().await? {
+            block.unpack(&stored)?;
+            block.mark(&mut rows, |cell| (LONG..FIRST_ENTRY).contains(&cell));
+        }
+        Ok(rows)
+    }
+}
+
+/// Opens some blocks of one table in turn, and reads them in few rounds.
+pub(super) struct Blocks<'a, R: Columns + ?Sized> {
+    reader: &'a R,
+    left: &'a [Extent],
+    /// The first of those, last first.
+    read: Vec<Bytes>,
+    /// For those, and for the block that is open.
+    claims: [Claim<'a, R::Io>; 2],
+    pace: Pace,
+}
+
+impl<'a, R: Columns + ?Sized> Blocks<'a, R> {
+    pub fn new(reader: &'a R, extents: &'a [Extent]) -> Self {
+        let claims = [(); 2].map(|()| Claim::empty(reader.io()));
+        Blocks { reader, left: extents, read: Vec::new(), claims, pace: Pace::default() }
+    }
+
+    /// The next block, with its stored bytes. The one before must have been dropped.
+    pub async fn next(&mut self) -> Result<Option<(&'a Extent, Block, Bytes)>> {
+        let Some(extent) = self.left.first() else { return Ok(None) };
+        let [of_read, of_open] = &mut self.claims;
+        of_open.clear();
+        if self.read.is_empty() {
+            let mut bytes = 0;
+            let fits = |extent: &&Extent| {
+                let before = bytes;
+                bytes += extent.bytes;
+                before < ROUND_BYTES.get()
+            };
+            of_read.clear();
+            self.read = self.reader.cells(&self.left[..self.left.iter().take_while(fits).count()], of_read).await?;
+            self.read.reverse();
+        }
+        let stored = self.read.pop().unwrap_or_default();
+        self.left = &self.left[1..];
+        self.pace.spent(1000 + 3 * extent.rows.len() + 5 * stored.len()).await;
+        Ok(Some((extent, Block::open(&stored, extent.rows.clone(), Some(of_open))?, stored)))
+    }
+}
+
+/// What some rows have in a column.
+#[derive(Debug)]
+pub(super) struct Numbered {
+    /// For each row, 0 if its cell has no entry, and else one more than the number of that.
+    pub items: Vec<u32>,
+    /// Only those that the rows use.
+    pub entries: Entries,
+}
+
+impl Numbered {
+    /// For some rising rows. Equal entries of different blocks get one number only if they are to be `distinct`.
+    pub async fn read<R: Columns + ?Sized>(
+        reader: &R,
+        (extents, rows): (&[Extent], &[u32]),
+        distinct: bool,
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<Numbered> {
+        let place = |row: u32| rows.partition_point(|&other| other < row);
+        let extents = Vec::from_iter(extents.iter().filter(|it| place(it.rows.start) < place(it.rows.end)).cloned());
+        let (mut items, mut known, mut blocks) =
+            (vec![0; rows.len()], Growing::default(), Blocks::new(reader, &extents));
+        while let Some((extent, mut block, stored)) = blocks.next().await? {
+            block.unpack(&stored)?;
+            let _claim = Claim::new(reader.io(), 4 * block.kinds())?;
+            let (within, mut of_cells) = (place(extent.rows.start)..place(extent.rows.end), vec![0; block.kinds()]);
+            let items = &mut items[within.clone()];
+            for (item, &row) in items.iter_mut().zip(&rows[within]) {
+                *item = block.cell(row);
+                of_cells[*item as usize] = 1;
+            }
+            let (untold, of_entries) = of_cells.split_at_mut(FIRST_ENTRY as usize);
+            untold.fill(0);
+            for (item, entry) in of_entries.iter_mut().zip(block.entries.iter()).filter(|(item, _)| **item != 0) {
+                *item = 1 + known.number(entry, distinct, claim)?;
+            }
+            items.iter_mut().for_each(|item| *item = of_cells[*item as usize]);
+            blocks.pace.spent(3 * items.len() + 30 * of_cells.len()).await;
+        }
+        Ok(Numbered { items, entries: known.dictionary.entries })
+    }
+
+    /// The same rows with the values of both.
+    pub async fn join(mut self, other: &Numbered, claim: &mut Claim<'_, impl Io>) -> Result<Numbered> {
+        let (mut known, mut of_pairs, mut pace) = (Growing::default(), foldhash::HashMap::default(), Pace::default());
+        of_pairs.insert([0, 0], 0);
+        for (item, &more) in self.items.iter_mut().zip(&other.items) {
+            let pair = [*item, more];
+            *item = match of_pairs.get(&pair) {
+                Some(&known) => known,
+                None => {
+                    claim.grow(48)?;
+                    let entry = [entry_of(&self.entries, *item), entry_of(&other.entries, more)].concat();
+                    pace.spent(100).await;
+                    *of_pairs.entry(pair).or_insert(1 + known.number(&entry, true, claim)?)
+                }
+            };
+            pace.spent(5).await;
+        }
+        Ok(Numbered { items: self.items, entries: known.dictionary.entries })
+    }
+}
+
+fn entry_of(entries: &Entries, item: u32) -> &[u8] {
+    item.checked_sub(1).map_or(&[], |number| entries.get(number))
+}
+
+/// Entries whose memory is claimed ahead of them.
+#[derive(Default)]
+struct Growing {
+    dictionary: Dictionary,
+    claimed: usize,
+}
+
+impl Growing {
+    #[inline]
+    fn number(&mut self, entry: &[u8], distinct: bool, claim: &mut Claim<'_, impl Io>) -> Result<u32> {
+        // Each of its parts is copied as it doubles.
+        let needed = 3 * (self.dictionary.memory() + entry.len());
+        if needed > self.claimed {
+            claim.grow(needed - std::mem::replace(&mut self.claimed, needed))?;
+        }
+        let known = distinct.then(|| self.dictionary.number_within(entry, usize::MAX)).flatten();
+        Ok(known.unwrap_or_else(|| self.dictionary.entries.push(entry)))
+    }
+}
