@@ -49,6 +49,7 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::key::is_id;
 use self::section::Section;
 pub use self::{
     inherit::Inheritance,

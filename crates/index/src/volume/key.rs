@@ -1,11 +1,41 @@
-//! What a volume's records are found by.
+//! What a volume's records are found by. All of this is part of the stored format.
 //!
 //! ```text
 //! head = section:2 bits  stem:59  tier:3
+//! stem = for a word, the start of its hash
+//!      | for a gram, the classes of the heavy gram that it extends:42  1 if at the end:1  the class that it adds:14
+//!      | for links, a hash of six classes
 //! ```
+//!
+//! No key spells a word, so none has to be erased.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::vocabulary::{CLASS_BITS, Class, LONGEST, packed};
+use crate::term::{CONTEXT, Term};
 
 const SECTION_SHIFT: u32 = 62;
 const TIER_BITS: u32 = 3;
+const WORDS: u64 = 0;
+const GRAMS: u64 = 1;
+const LINKS: u64 = 2;
+
+const _: () = assert!(LONGEST as u32 * CLASS_BITS + 1 + TIER_BITS <= SECTION_SHIFT);
+
+/// What a word or gram has in a column. Those that a count needs together are neighbours, so one range has them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Tier {
+    /// Its positions in text that many traces share.
+    Shared,
+    /// The slots that hold it.
+    Set,
+    /// How many of those stood when the segment was written.
+    Size,
+    /// Its positions, if it has no set.
+    List,
+    /// Its positions, if it has a set and is not heavy.
+    Spare,
+}
 
 /// Records are in order of key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -19,13 +49,44 @@ impl Key {
     /// Above every record's.
     pub const END: Key = Key { head: u64::MAX, check: 0 };
 
+    fn new(section: u64, stem: u64, check: u64) -> Key {
+        Key { head: section << SECTION_SHIFT | stem << TIER_BITS & !(u64::MAX << SECTION_SHIFT), check }
+    }
+
+    pub fn word(term: &Term) -> Key {
+        let hash = blake3::hash(term.as_bytes());
+        let halves = hash.as_bytes().as_chunks().0;
+        Key::new(WORDS, u64::from_le_bytes(halves[0]), u64::from_le_bytes(halves[1]))
+    }
+
+    /// The gram that has one more word than a heavy one, before it or at its end.
+    pub fn gram(heavy: &[Class], is_at_end: bool, class: Class) -> Key {
+        Key::new(GRAMS, (packed(heavy) << 1 | u64::from(is_at_end)) << CLASS_BITS | u64::from(class), 0)
+    }
+
+    /// The links to the last of some words. They have one tier.
+    pub fn links(window: &[Class; CONTEXT + 1]) -> Key {
+        Key::new(LINKS, xxh3_64(window.map(Class::to_le_bytes).as_flattened()), 0)
+    }
+
+    #[inline]
+    pub fn at(self, tier: Tier) -> Key {
+        Key { head: Key::first_tier(self.head) | tier as u64, ..self }
+    }
+
+    /// Some bits of a word's hash.
+    pub fn stem(self) -> u64 {
+        self.head >> TIER_BITS
+    }
+
     /// Whether the key with this head is a word's.
     #[inline]
     pub fn has_check(head: u64) -> bool {
-        head >> SECTION_SHIFT == 0
+        head >> SECTION_SHIFT == WORDS
     }
 
     /// The head of the first tier of the same stem.
+    #[inline]
     pub fn first_tier(head: u64) -> u64 {
         head >> TIER_BITS << TIER_BITS
     }

@@ -9,22 +9,32 @@
 //! index  = leaf*  opening      where each block is                                               (guide.rs)
 //! ```
 //!
+//! Its keys are words, and grams of up to four. Frequent ones are split until their lists are short ([`vocabulary`]), and most have
+//! their slots as a set. A passage is found from the lists of all its tokens and from [links](link). Every cell is encrypted with its
+//! segment's secret ([`cipher`]), so a [`count`] needs that segment's footer, and for lists its map.
+//!
 //! `journal/volumes.md` has the reasons and the measurements.
 
 pub mod alias;
+mod cipher;
+mod column;
+mod count;
 mod guide;
 mod key;
-mod pending;
+mod link;
+mod list;
 mod table;
 #[cfg(test)]
 mod tests;
 mod transpose;
+mod vocabulary;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::{pending::Asked, transpose::Part};
+pub use self::count::Asked;
+pub use self::transpose::Part;
 use crate::{Error, Object};
 
 /// The most columns of a volume.

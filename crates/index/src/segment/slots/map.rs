@@ -351,7 +351,6 @@ impl<I: Io> Slotted<'_, I> {
     }
 
     /// Calls `each` with every cell that overlaps some ranges, in order, and with the runs of owners that hold it in any field. Those may overlap.
-    #[allow(dead_code, reason = "volumes are built from it")]
     pub async fn visit_cells(
         self,
         ranges: &[Range<u32>],

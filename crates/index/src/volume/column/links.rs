@@ -1,0 +1,179 @@
+//! Finds a segment's [links](crate::volume::link) in its recipes.
+
+use std::ops::Range;
+
+use super::grams::Classes;
+use super::owners::Owners;
+use crate::budget::{Claim, Pace, sort};
+use crate::codec::{Cursor, corrupt};
+use crate::recipe::{Run, values_of};
+use crate::search::Rows;
+use crate::segment::SegmentReader;
+use crate::volume::cipher::Cipher;
+use crate::volume::key::Key;
+use crate::volume::link::{BREAKS, JOINS, Link, PARTS};
+use crate::volume::table::PartWriter;
+use crate::{Io, Output, Result};
+
+/// In place of a position: the start or the end of a value.
+const NOWHERE: u32 = u32::MAX;
+
+pub(super) struct Links<'a, I: Io> {
+    /// Each is written as if it were the first.
+    bytes: Vec<u8>,
+    /// Where some owner's runs touch or overlap, and neither has the other, in order. An owner that holds all of some positions
+    /// holds them in one run, unless there is a knot among them.
+    pub knots: Vec<u32>,
+    claim: Claim<'a, I>,
+}
+
+/// Works out one owner after another.
+struct Finder<'a, I: Io> {
+    owner: u32,
+    /// Its runs so far: the start, the end, and the end of the run before and the start of the next in the same value.
+    runs: Vec<[u32; 4]>,
+    /// Each link's `to`, `from`, marks and owner.
+    steps: Vec<[u32; 4]>,
+    knots: Vec<u32>,
+    /// For the open owner: where its runs start or end, each with where their walks come from or go.
+    entries: Vec<(u32, u32)>,
+    exits: Vec<(u32, u32)>,
+    /// And the runs that no other has, in order.
+    widest: Vec<Range<u32>>,
+    claim: Claim<'a, I>,
+}
+
+impl<I: Io> Finder<'_, I> {
+    fn add(&mut self, owner: u32, first: usize, part: &[Run]) -> Result<()> {
+        if first == 0 {
+            self.end_owner()?;
+            self.owner = owner;
+        } else if owner != self.owner {
+            return Err(corrupt("two rows have one recipe"));
+        }
+        self.claim.reserve(&mut self.runs, part.len())?;
+        for value in values_of(part) {
+            let known = self.runs.len();
+            for run in value.iter().filter(|run| run.len > 0) {
+                match self.runs[known..].last_mut() {
+                    Some([_, end, ..]) if *end == run.start => *end = run.end(),
+                    before => {
+                        let from = before.map_or(NOWHERE, |[_, end, _, to]| {
+                            *to = run.start;
+                            *end
+                        });
+                        self.runs.push([run.start, run.end(), from, NOWHERE]);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn end_owner(&mut self) -> Result<()> {
+        let Finder { owner, runs, steps, knots, entries, exits, widest, claim } = self;
+        entries.clear();
+        exits.clear();
+        widest.clear();
+        [&mut *entries, &mut *exits].into_iter().try_for_each(|all| claim.reserve(all, runs.len()))?;
+        claim.reserve(widest, runs.len())?;
+        claim.reserve(knots, runs.len())?;
+        claim.reserve(steps, 3 * runs.len())?;
+        runs.sort_unstable_by_key(|&[start, end, ..]| u64::from(start) << 32 | u64::from(!end));
+        for [start, end, from, to] in runs.drain(..) {
+            entries.push((start, from));
+            exits.push((end, to));
+            if widest.last().is_none_or(|last| last.end < end) {
+                knots.extend(widest.last().map(|last| last.end).filter(|&knot| start <= knot));
+                widest.push(start..end);
+            }
+        }
+        for all in [&mut *entries, &mut *exits] {
+            all.sort_unstable();
+            all.dedup();
+        }
+
+        let goes_through =
+            |at: u32| widest.get(widest.partition_point(|run| run.end <= at)).is_some_and(|run| run.start < at);
+        let ways = |all: &[(u32, u32)], at: u32| {
+            all[all.partition_point(|way| way.0 < at)..].iter().take(2).filter(|way| way.0 == at).count()
+        };
+        let marks = |parts: bool, joins: bool| u8::from(parts) * PARTS + u8::from(joins) * JOINS;
+        let mut add = |to, from, marks: u8| steps.push([to, from, marks.into(), *owner]);
+        for &(to, from) in entries.iter().filter(|&&(_, from)| from != NOWHERE) {
+            let parts = goes_through(from) || ways(exits, from) > 1;
+            add(to, from, marks(parts, goes_through(to) || ways(entries, to) > 1));
+        }
+        for at in entries.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0) {
+            match (goes_through(at), ways(exits, at) > 0) {
+                (true, parts) => add(at, at, marks(parts, true)),
+                (false, true) => add(at, at, BREAKS),
+                (false, false) => {}
+            }
+        }
+        for at in exits.chunk_by(|a, b| a.0 == b.0).map(|same| same[0].0) {
+            if goes_through(at) && ways(entries, at) == 0 {
+                add(at, at, PARTS);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl<'a, I: Io> Links<'a, I> {
+    pub async fn find(reader: &SegmentReader<'a, I>, owners: &Owners<'_, I>) -> Result<Self> {
+        let (runs, steps, knots, entries, exits, widest) = Default::default();
+        let claim = Claim::new(reader.io, 16 * owners.recipes.len())?;
+        let mut finder = Finder { owner: 0, runs, steps, knots, entries, exits, widest, claim };
+        reader.visit_recipes(&owners.recipes, |owner, first, part| finder.add(owner as u32, first, part)).await?;
+        finder.end_owner()?;
+        sort(&mut finder.steps).await;
+        sort(&mut finder.knots).await;
+        finder.knots.dedup();
+
+        let mut claim = Claim::new(reader.io, size_of_val(&finder.knots[..]))?;
+        let (mut bytes, mut owners, mut pace) = (Vec::new(), Vec::new(), Pace::default());
+        for same in finder.steps.chunk_by(|a, b| a[..3] == b[..3]) {
+            let [to, from, marks, _] = same[0];
+            owners.clear();
+            let runs = same.chunk_by(|a, b| a[3] + 1 == b[3]).map(|run| run[0][3]..run[run.len() - 1][3] + 1);
+            Link::put_owners(runs, &mut owners);
+            claim.reserve(&mut bytes, 16 + owners.len())?;
+            Link { from, to, marks: marks as u8, owners: &owners }.write(0, &mut bytes);
+            pace.spent(30 + 5 * same.len()).await;
+        }
+        Ok(Links { bytes, knots: finder.knots.clone(), claim })
+    }
+
+    /// Writes those that a passage can take, each under the words that end where it leads.
+    pub async fn write(
+        mut self,
+        classes: &Classes<'_, I>,
+        cipher: &Cipher,
+        (writer, out): (&mut PartWriter, &mut impl Output),
+    ) -> Result<()> {
+        let (mut rest, mut keyed, mut pace) = (Cursor(&self.bytes), Vec::new(), Pace::default());
+        while !rest.is_empty() {
+            let place = self.bytes.len() - rest.0.len();
+            self.claim.reserve(&mut keyed, 1)?;
+            keyed.extend(classes.window(Link::read(0, &mut rest)?.to).map(|window| (Key::links(window).head, place)));
+            pace.spent(60).await;
+        }
+        sort(&mut keyed).await;
+        let (mut cell, claimed) = (Vec::new(), self.claim.bytes());
+        for same in keyed.chunk_by(|a, b| a.0 == b.0) {
+            let (key, mut before) = (Key { head: same[0].0, check: 0 }, 0);
+            cell.clear();
+            for &(_, place) in same {
+                let link = Link::read(0, &mut Cursor(&self.bytes[place..]))?;
+                link.write(std::mem::replace(&mut before, link.to), &mut cell);
+            }
+            cipher.apply(key, &mut cell);
+            writer.add(key, std::iter::once(&cell[..]));
+            self.claim.cover(claimed + cell.capacity() + writer.memory())?;
+            writer.flush(out).await?;
+            pace.spent(100 + 100 * same.len()).await;
+        }
+        Ok(())
+    }
+}

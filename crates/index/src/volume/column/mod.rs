@@ -1,0 +1,210 @@
+//! Makes a segment's column from its lists, its map and its recipes. It reads no text.
+//!
+//! 1. The recipes give the [`links`], and the map gives the [`cells`], from which sets are made, and the [`shared`] text.
+//! 2. A pass over all [`words`] makes their records, and notes each position's class.
+//! 3. A pass over the heavy words splits them into [`grams`].
+//!
+//! Without a vocabulary, a [`survey`] comes first.
+
+mod cells;
+mod grams;
+mod links;
+mod owners;
+mod records;
+mod shared;
+mod survey;
+mod words;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use self::cells::Cells;
+use self::grams::{Classes, Splitter};
+use self::links::Links;
+use self::owners::Owners;
+use self::records::{Kept, Recorder};
+use self::shared::Shared;
+use self::words::Words;
+use super::cipher::Cipher;
+use super::guide::{Guide, IndexWriter};
+use super::key::Key;
+use super::table::{PartWriter, WRITE};
+use super::vocabulary::{Class, Vocabulary};
+use super::{Volume, corrupt};
+use crate::budget::{Claim, Pace, sort};
+use crate::directory::is_id;
+use crate::search::Opened;
+use crate::segment::SegmentReader;
+use crate::term::Term;
+use crate::threshold::Threshold;
+use crate::{Dead, Error, Io, Object, Output, Part, Result, Reuse, Segment};
+
+/// A word like an id is left out if it has fewer positions, and none in shared text. Such words are most of all, and the directories
+/// find them.
+const LEAST_ID: Threshold = Threshold::new(16, 0);
+/// The least positions of a word that has a set.
+const WORD_SET: Threshold = Threshold::new(64, 1);
+
+impl Volume {
+    /// Whether a segment can have a column.
+    pub fn suits(segment: &Segment) -> bool {
+        [Part::Secret, Part::Slots].into_iter().all(|part| segment.parts.has(part)) && !segment.has_notes()
+    }
+
+    /// About the most memory that [`Volume::column`] takes. It claims more if a segment's shape needs it.
+    pub fn column_memory(segment: &Segment) -> usize {
+        let (positions, holders) = (segment.layout.positions as usize, segment.layout.resident_len as usize);
+        let while_splitting = 2 * positions + 7 * positions / 8 + 4 * holders;
+        let buffers = 2 * words::ROUND.usual.min(segment.object.len) as usize + 8 * WRITE;
+        while_splitting.max(24 * holders) + 64 * segment.spans as usize + segment.layout.footer_len as usize + buffers
+    }
+
+    /// Writes the column of a segment that [suits](Volume::suits), with the vocabulary of another volume, or else with its own. The
+    /// nonce must be new. The column lasts as long as the segment's object, whatever rows die meanwhile.
+    pub async fn column(
+        io: &impl Io,
+        segment: &Segment,
+        like: Option<&Volume>,
+        nonce: u64,
+        out: &mut impl Output,
+    ) -> Result<Volume> {
+        let (io, segment) = (&Uncached(io), Segment { dead: Dead::default(), ..segment.clone() });
+        let reader = SegmentReader::open_with(io, &segment, 0, Reuse::Never).await?;
+        let (true, Some(secret), Some(slotted)) =
+            (Volume::suits(&segment), reader.footer.part(Part::Secret), reader.slotted())
+        else {
+            return Err(Error::UnknownFormat("a column takes a segment with a secret and slots".into()));
+        };
+        let (cipher, seal) = Cipher::new(secret, nonce.to_le_bytes());
+        let stored = match like {
+            Some(volume) => Guide::open(io, volume, Reuse::Never).await?.vocabulary.to_vec(),
+            None => Box::pin(survey::survey(&reader)).await?,
+        };
+        let (vocabulary, mut index) = (Vocabulary::read(&stored)?, IndexWriter::new());
+        if !slotted.has_map() {
+            // Its record can't tell that, so it gets a column that no count uses.
+            return index.finish(&stored, &[seal], out).await;
+        }
+
+        let owners = Box::pin(Owners::read(&reader, slotted)).await?;
+        let links = Box::pin(Links::find(&reader, &owners)).await?;
+        let cells = Box::pin(Cells::read(&reader, slotted, &owners)).await?;
+        let shared = Shared::new(&cells, &owners, &links.knots, reader.positions()).await?;
+        let mut recorder = Recorder::new(&cipher, cells, shared, owners.standing.clone(), reader.positions());
+        drop(owners);
+
+        let (mut classes, mut writer) = (Classes::new(io, reader.positions())?, PartWriter::new());
+        let heavy = Box::pin(write_words(&reader, vocabulary, &mut classes, &mut recorder, (&mut writer, out))).await?;
+        let mut splitter = Splitter::new(vocabulary, &classes, &mut recorder, (&mut writer, out));
+        let mut words = Words::only(&reader, heavy.iter().map(|(term, _)| term));
+        for (term, class) in &heavy {
+            Box::pin(splitter.split(&[*class], words.find(term).await?)).await?;
+        }
+        drop((words, splitter));
+        let is_misfit = like.is_some() && recorder.is_misfit(reader.positions());
+        drop(recorder);
+        Box::pin(links.write(&classes, &cipher, (&mut writer, out))).await?;
+
+        if let Some((records, list)) = writer.finish(out).await? {
+            index.add(records, &list)?;
+        }
+        Ok(Volume { is_misfit, ..index.finish(&stored, &[seal], out).await? })
+    }
+}
+
+/// Writes the words' records and notes their classes. Returns the heavy words, in order.
+async fn write_words<I: Io>(
+    reader: &SegmentReader<'_, I>,
+    vocabulary: Vocabulary<'_>,
+    classes: &mut Classes<'_, I>,
+    recorder: &mut Recorder<'_, I>,
+    (writer, out): (&mut PartWriter, &mut impl Output),
+) -> Result<Vec<(Term, Class)>> {
+    // They come in order of term, and go in order of key.
+    let (mut held, mut records) = (Held::new(reader.io), Vec::new());
+    let (mut words, mut heavy, mut pace) = (Words::all(reader), Vec::<(Term, Class)>::new(), Pace::default());
+    while let Some((term, positions)) = words.next().await? {
+        pace.spent(300).await;
+        let key = Key::word(&term);
+        let class = vocabulary.class(key);
+        let is_heavy = vocabulary.is_heavy(&[class]);
+        if is_heavy {
+            if heavy.last().is_some_and(|&(_, before)| before >= class) {
+                return Err(corrupt("its heavy words are out of order"));
+            }
+            heavy.push((term, class));
+        } else if positions.len() < LEAST_ID.get() && is_id(term.digest()) && !recorder.is_any_shared(positions) {
+            continue;
+        }
+        classes.note(class, positions).await;
+        let has_set = is_heavy || positions.len() >= WORD_SET.get();
+        let kept = Kept { has_list: !is_heavy, has_set, may_be_heavy: true };
+        for (key, cell) in recorder.records(key, positions, kept).await? {
+            held.claim.reserve(&mut records, 1)?;
+            records.push((key, held.add(cell)?));
+        }
+    }
+    drop(words);
+    sort(&mut records).await;
+    for (key, place) in records {
+        let cell = held.get(place);
+        writer.add(key, std::iter::once(cell));
+        writer.flush(out).await?;
+        pace.spent(150 + cell.len() / 4).await;
+    }
+    Ok(heavy)
+}
+
+/// Cells that wait for their turn. They are in chunks, since one vector would be held twice as it grows.
+struct Held<'a, I: Io> {
+    chunks: Vec<Vec<u8>>,
+    claim: Claim<'a, I>,
+}
+
+impl<'a, I: Io> Held<'a, I> {
+    fn new(io: &'a I) -> Self {
+        Held { chunks: Vec::new(), claim: Claim::empty(io) }
+    }
+
+    /// Returns the cell's chunk, and where in that it starts and ends.
+    fn add(&mut self, cell: &[u8]) -> Result<[u32; 3]> {
+        if self.chunks.last().is_none_or(|last| last.capacity() - last.len() < cell.len()) {
+            self.claim.grow(cell.len().max(WRITE))?;
+            self.chunks.push(Vec::with_capacity(cell.len().max(WRITE)));
+        }
+        let number = self.chunks.len() - 1;
+        let start = self.chunks[number].len();
+        self.chunks[number].extend_from_slice(cell);
+        Ok([number, start, start + cell.len()].map(|it| it as u32))
+    }
+
+    fn get(&self, [chunk, start, end]: [u32; 3]) -> &[u8] {
+        &self.chunks[chunk as usize][start as usize..end as usize]
+    }
+}
+
+/// Reads a segment as a search would, but leaves nothing in the caches.
+struct Uncached<'a, I>(&'a I);
+
+impl<I: Io> Io for Uncached<'_, I> {
+    fn read(&self, object: Object, ranges: &[Range<u64>], _: Reuse) -> impl Future<Output = Result<Vec<Bytes>>> + Send {
+        self.0.read(object, ranges, Reuse::Never)
+    }
+
+    fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
+        self.0.lacks(object, range)
+    }
+
+    fn claim(&self, bytes: usize) -> Result<()> {
+        self.0.claim(bytes)
+    }
+
+    fn insist(&self, bytes: usize) -> Result<()> {
+        self.0.insist(bytes)
+    }
+
+    fn release(&self, bytes: usize) {
+        self.0.release(bytes);
+    }
+}

@@ -1,0 +1,101 @@
+//! Which words and grams are *heavy*: so frequent that they have a set and no list, and are split by the word before and the word after.
+//!
+//! ```text
+//! vocabulary = words:bytes  gram*
+//! words      = (head:8  check:8  class:2)*     in order of key
+//! gram       = its classes, packed:8           in order; only those of two or three words
+//! ```
+//!
+//! In a gram each word stands as its *class*. A heavy word has its own, in order of term. All others share 256, and their own lists
+//! tell them apart. A gram is heavy only if its words are, and so is the gram without its last word.
+
+use super::corrupt;
+use super::key::Key;
+use crate::Result;
+use crate::codec::{Cursor, put_bytes};
+
+pub(super) type Class = u16;
+
+pub(super) const CLASS_BITS: u32 = 14;
+/// The most words of a gram. One that has so many is never heavy.
+pub(super) const LONGEST: usize = 4;
+/// The class of a position without a word, or with one that the column leaves out.
+pub(super) const NO_WORD: Class = 0;
+const FIRST_HEAVY: Class = 257;
+pub(super) const MOST_HEAVY_WORDS: usize = (1 << CLASS_BITS) - FIRST_HEAVY as usize;
+
+const WORD_LEN: usize = 18;
+
+/// Up to three classes as a number, which orders them as a dictionary would.
+pub(super) fn packed(classes: &[Class]) -> u64 {
+    (0..LONGEST - 1).fold(0, |all, at| all << CLASS_BITS | classes.get(at).map_or(0, |&class| u64::from(class)))
+}
+
+/// The class of the heavy word with this place among them.
+pub(super) fn heavy_class(place: usize) -> Class {
+    FIRST_HEAVY + place as Class
+}
+
+fn stored(key: Key) -> [u8; 16] {
+    (u128::from(key.head) << 64 | u128::from(key.check)).to_be_bytes()
+}
+
+/// It is searched in place.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Vocabulary<'a> {
+    words: &'a [[u8; WORD_LEN]],
+    grams: &'a [[u8; 8]],
+}
+
+impl<'a> Vocabulary<'a> {
+    /// The words are in order of term, and the grams are [`packed`] and in order.
+    pub fn write(words: &[Key], grams: &[u64]) -> Vec<u8> {
+        let with_class = |(place, &key)| [&stored(key)[..], &heavy_class(place).to_le_bytes()].concat();
+        let (mut words, mut bytes) = (Vec::from_iter(words.iter().enumerate().map(with_class)), Vec::new());
+        words.sort_unstable();
+        put_bytes(&mut bytes, &words.concat());
+        bytes.extend(grams.iter().flat_map(|gram| gram.to_le_bytes()));
+        bytes
+    }
+
+    pub fn read(bytes: &'a [u8]) -> Result<Vocabulary<'a>> {
+        let mut rest = Cursor(bytes);
+        let words = rest.bytes()?.as_chunks().0;
+        if words.len() > MOST_HEAVY_WORDS {
+            return Err(corrupt("it has too many heavy words"));
+        }
+        Ok(Vocabulary { words, grams: rest.0.as_chunks().0 })
+    }
+
+    /// Every class is below this.
+    pub fn classes(&self) -> usize {
+        heavy_class(self.words.len()).into()
+    }
+
+    pub fn class(&self, word: Key) -> Class {
+        let wanted = stored(word);
+        match self.words.binary_search_by(|word| word[..wanted.len()].cmp(&wanted)) {
+            Ok(at) => Class::from_le_bytes([16, 17].map(|byte| self.words[at][byte])).min(self.classes() as Class - 1),
+            Err(_) => 1 + word.stem() as Class % (FIRST_HEAVY - 1),
+        }
+    }
+
+    /// Whether a gram's classes say just which words it has.
+    pub fn is_exact(gram: &[Class]) -> bool {
+        gram.iter().all(|&class| class >= FIRST_HEAVY)
+    }
+
+    pub fn is_heavy(&self, gram: &[Class]) -> bool {
+        let is_listed = || self.grams.binary_search_by_key(&packed(gram), |&gram| u64::from_le_bytes(gram)).is_ok();
+        Self::is_exact(gram) && (gram.len() == 1 || gram.len() < LONGEST && is_listed())
+    }
+
+    /// The key of two or more words, if columns have one. They do if the words are heavy without the first or without the last.
+    pub fn gram(&self, gram: &[Class]) -> Option<Key> {
+        match *gram {
+            [ref start @ .., last] if self.is_heavy(start) => Some(Key::gram(start, true, last)),
+            [first, ref end @ ..] if self.is_heavy(end) => Some(Key::gram(end, false, first)),
+            _ => None,
+        }
+    }
+}
