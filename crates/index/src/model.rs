@@ -259,7 +259,7 @@ pub struct Keep {
     pub gram_bytes: Option<usize>,
     /// The filters of a merge's inputs, by the id of each one's object. With them it need not find their runs again.
     pub filters: Vec<(u128, crate::directory::Directory)>,
-    /// An earlier segment of the team that has grams. A merge favours its words, so that a later one can take over the grams of both.
+    /// A large segment of the team. Merges that are given the same one rank much the same words, so a later one can take over their grams.
     pub lexicon: Option<crate::Segment>,
     /// Whether the output will soon be merged again, so that its filter should be fit to inherit.
     pub is_interim: bool,

@@ -166,11 +166,16 @@ pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
     is_growing && !is_compacted && caps.fit(segments, TOP_LEAST_INPUTS)
 }
 
-/// The segment whose words a merge of these should favour, so that the top merge can take over the grams of both: the newest that has any.
+/// The segment from which a merge of these should take its words, unless it is their last. It must seldom change, since the top merge
+/// takes over only the grams that all its inputs have. So it is the newest full one, or else the oldest that has grams.
 pub fn lexicon<'a>(view: &'a View, segments: &[Segment], caps: &Caps) -> Option<&'a Segment> {
+    if segments.len() < 2 || !caps.fit(segments, 2) {
+        return None;
+    }
     let whole = view.layout.segments.values().filter(|sealed| !sealed.damaged).map(|sealed| &sealed.segment);
-    let indexed = whole.filter(|segment| segment.parts.has(Part::Slots) && !segment.has_notes());
-    indexed.max_by_key(|segment| segment.last_saved).filter(|_| segments.len() > 1 && caps.fit(segments, 2))
+    let mut indexed = Vec::from_iter(whole.filter(|segment| segment.parts.has(Part::Slots) && !segment.has_notes()));
+    indexed.sort_by_key(|segment| segment.last_saved);
+    indexed.iter().rfind(|segment| caps.is_final(segment)).or(indexed.first()).copied()
 }
 
 /// The nodes that had best do a merge, best first. Its output's filter will be small enough to stay with its maker, and

@@ -21,8 +21,6 @@ use super::{
 };
 use crate::{Io, Result, Reuse};
 
-/// The bits of each hash that a filter keeps beyond its own needs, so that a larger one can inherit it.
-pub(super) const SPARE_BITS: u32 = 2;
 /// How many bits a filter may lack, if the inputs share no key. They share enough to give about half a bit back.
 const TOLERATED_BITS: u32 = 2;
 /// How much of all the inputs' sections is read at a time. As much again is on its way.

@@ -7,7 +7,7 @@ use tidewrack_spans::{TraceId, text::Token};
 use super::{
     Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS,
     common::Common,
-    inherit::{Hashes, Inheritance, SPARE_BITS},
+    inherit::{Hashes, Inheritance},
     key::{self, Key},
     key_set::KeySet,
     section::{self, LEFT_OUT, WRITE_BYTES, Writer},
@@ -184,9 +184,11 @@ impl Keys {
         }
     }
 
-    /// Makes the filter sharp enough for a larger segment to inherit its runs. It must come before any run is added.
-    pub fn make_heritable(&mut self) {
-        self.runs.iter_mut().flatten().chain(&mut self.long_runs).for_each(|set| set.sharpen(SPARE_BITS));
+    /// Makes the filter sharp enough for a segment so many times as large to inherit its runs. It must come before any run is added.
+    pub fn make_heritable(&mut self, growth: u64) {
+        // The inputs of that one will share so many keys that it misses one bit little.
+        let spare_bits = (growth / 2).max(1).ilog2();
+        self.runs.iter_mut().flatten().chain(&mut self.long_runs).for_each(|set| set.sharpen(spare_bits));
     }
 
     /// Writes the filter as a new object: a directory of one column.

@@ -3,7 +3,8 @@
 use tidewrack_spans::text::Tokenizer;
 
 use super::feed::Inputs;
-use super::{READ_AHEAD, keys_at_most, positions_at_most, terms};
+use super::lexicon::commonest;
+use super::{READ_AHEAD, keys_at_most, positions_at_most};
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, utf8};
 use crate::directory::{Directory, Keys};
@@ -35,7 +36,8 @@ pub async fn filter(io: &impl Io, segment: &Segment, allowance: usize, out: &mut
     let _claim = Claim::new(io, fixed_memory(segment) + for_keys)?;
     let readers = vec![SegmentReader::open_with(io, segment, 0, Reuse::Never).await?];
     let (opened, mut keys) = (Inputs { readers, read_ahead: READ_AHEAD.0 }, Keys::within(tokens, for_keys));
-    keys.set_common(terms::commonest(&opened, Keys::common_words(positions_at_most(only))).await.into_iter());
+    let common = Keys::common_words(positions_at_most(only));
+    keys.set_common(commonest(&opened.readers).await.into_iter().take(common));
     add_runs(&opened, &mut keys).await?;
 
     let mut blocks = opened.feed(0, Table::Terms).await?;

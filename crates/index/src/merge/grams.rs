@@ -15,17 +15,17 @@ use crate::segment::SegmentWriter;
 use crate::segment::grams::{self, Grams, Word};
 use crate::term::Term;
 use crate::threshold::Threshold;
-use crate::{Output, Result, Segment};
+use crate::{Keep, Output, Result, Segment};
 
 /// A shorter stream has no grams: a phrase of its commonest words reads little more than the snippets of a page do.
-const LEAST_POSITIONS: u64 = 8 << 20;
+const LEAST_POSITIONS: Threshold<u64> = Threshold::new(8 << 20, 0);
 /// The budget is a byte for each position, but no more than one for so many bytes of input. Only text that hardly
 /// repeats comes to that, whose index would otherwise be larger than what was sent. See `journal/merge-cost.md`.
 const INPUT_PER_BYTE: u64 = 16;
 /// Grams are made of the `WORDS` commonest words.
-const WORDS: usize = u8::MAX as usize;
+pub(super) const WORDS: usize = u8::MAX as usize;
 /// The rank of any other word, and of an empty position.
-const UNRANKED: u8 = u8::MAX;
+pub(super) const UNRANKED: u8 = u8::MAX;
 const PAIRS: usize = 1 << u16::BITS;
 /// A word picks one of two to this power of slots, in a way that is varied until no two words share one.
 const SLOT_BITS: u32 = 14;
@@ -45,7 +45,12 @@ const LEAST_GROWTH: usize = 64;
 /// The most memory that the lists of a merge of these may fill, and after them its sets.
 pub(super) fn budget(inputs: &[Segment]) -> usize {
     let (positions, input) = (positions_at_most(inputs), inputs.iter().map(|input| input.input_bytes).sum::<u64>());
-    if positions < LEAST_POSITIONS { 0 } else { positions.min(input / INPUT_PER_BYTE) as usize }
+    if positions < LEAST_POSITIONS.get() { 0 } else { positions.min(input / INPUT_PER_BYTE) as usize }
+}
+
+/// The pairs of an interim segment are short enough, but from format 7 on a stack will take over its grams.
+pub(super) fn wants_triples(keep: &Keep) -> bool {
+    keep.has_parts || !keep.is_interim
 }
 
 /// The memory that collecting them takes, beside the budget.
@@ -84,6 +89,8 @@ pub(super) struct Collector {
     longest: usize,
     budget: usize,
     has_triples: bool,
+    /// Whether the ranks that are stored follow the order of the words' bytes.
+    is_sorted: bool,
 }
 
 /// Finds the only rank that a token can have.
@@ -114,7 +121,7 @@ fn folded(token: Token) -> u64 {
 
 impl Collector {
     /// A collector for the first of some words. `None` if there is no budget.
-    pub fn new(commonest: &[&[u8]], budget: usize, has_triples: bool) -> Option<Collector> {
+    pub fn new(commonest: &[&[u8]], budget: usize, keep: &Keep) -> Option<Collector> {
         if budget == 0 {
             return None;
         }
@@ -141,7 +148,8 @@ impl Collector {
             memory: 0,
             longest: 0,
             budget,
-            has_triples,
+            has_triples: wants_triples(keep),
+            is_sorted: keep.has_parts,
         })
     }
 
@@ -268,13 +276,20 @@ impl Collector {
     }
 
     /// Writes the lists, which come before all other terms.
-    pub async fn write(self, lists: &mut Lists<'_>, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+    pub async fn write(mut self, lists: &mut Lists<'_>, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        let (mut order, mut stored) = (Vec::from_iter(0..self.ranked), [UNRANKED; WORDS + 1]);
+        order.sort_by_key(|&rank| self.is_sorted.then_some(self.words[usize::from(rank)]));
+        (0..self.ranked).zip(&order).for_each(|(at, &rank)| stored[usize::from(rank)] = at);
+        let own = |stored: u8| order[usize::from(stored)];
         // The words were chosen before deleted traces were dropped, so only those that still occur are named.
         let mut named = [Word::default(); WORDS + 1];
-        let mut name = |rank: u8| named[usize::from(rank)] = self.words[usize::from(rank)];
+        let mut name = |rank: u8| named[usize::from(rank)] = self.words[usize::from(own(rank))];
         let (mut triples, mut positions) = (vec![Vec::new(); self.ranked.into()], Vec::new());
-        for (pair, list) in (0..=u16::MAX).zip(self.lists).filter(|(_, list)| !list.deltas.is_empty()) {
-            let [first, second] = pair.to_be_bytes();
+        for [first, second] in (0..=u16::MAX).map(u16::to_be_bytes).filter(|pair| pair[0].max(pair[1]) < self.ranked) {
+            let list = std::mem::take(&mut self.lists[list_of(own(first), own(second))]);
+            if list.deltas.is_empty() {
+                continue;
+            }
             [first, second].into_iter().for_each(&mut name);
             let term = grams::pair(first, second);
             let (mut deltas, mut position) = (Cursor(&list.deltas), 0);
@@ -284,7 +299,7 @@ impl Collector {
                     position += deltas.u32()?;
                     positions.push(position);
                     if self.has_triples
-                        && let Some(triple) = triples.get_mut(usize::from(deltas.byte()?))
+                        && let Some(triple) = triples.get_mut(usize::from(stored[usize::from(deltas.byte()?)]))
                     {
                         reserve_tightly(triple, 16);
                         triple.push(position);

@@ -8,8 +8,10 @@ use crate::{Io, Keep, Result};
 
 /// An input's filter is passed over if more than one in so many of its rows go, as their runs would stay for good.
 const MOST_DROPPED: usize = 16;
-/// An interim segment has the common words of one so many times as large, which can then inherit its long runs.
-const INTERIM_GROWTH: u64 = 8;
+/// An interim segment's filter has the common words and the sharpness for a full segment, which has about so many positions.
+const FULL_POSITIONS: u64 = 512 << 20;
+/// The least and the most times as large that this is taken to be. One that is smaller still will be merged twice, and is read again.
+const GROWTH: (u64, u64) = (8, 64);
 
 pub(super) struct Heritage<'a> {
     pub filters: Inheritance<'a>,
@@ -30,8 +32,10 @@ impl<'a> Heritage<'a> {
         let (detail, mut positions) = (filter_detail(&segments, keep), positions_at_most(&segments));
         keys.limit(detail);
         if keep.is_interim && detail == Detail::Full {
-            keys.make_heritable();
-            positions *= INTERIM_GROWTH;
+            let growth = Some(FULL_POSITIONS / positions.max(1)).filter(|&growth| growth <= GROWTH.1);
+            let growth = growth.unwrap_or(0).max(GROWTH.0);
+            keys.make_heritable(growth);
+            positions *= growth;
         }
         // A segment is rewritten by itself to be rid of something, and then its runs must go too.
         let may_inherit = detail == Detail::Full && segments.len() > 1;

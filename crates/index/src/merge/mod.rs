@@ -10,7 +10,8 @@
 //! 4. [`tables`]: rows are merged, recipes moved, and the holders built from them.
 //!
 //! A large merge makes its tables before its terms, because the [`sets`] need both the holders and the lists.
-//! A segment that is rewritten alone needs neither step, as it can [`copy`] its grams and sets.
+//! If the inputs have grams of one [`lexicon`], the output is a [`stack`]: it takes over their grams and sets, and tokenizes next to nothing.
+//! A segment that is rewritten alone, with no memory for a map, can still [`copy`] them.
 
 mod census;
 mod copy;
@@ -19,10 +20,12 @@ mod fields;
 mod filter;
 mod grams;
 mod heritage;
+mod lexicon;
 mod map;
 mod remap;
 mod sets;
 mod sheet;
+mod stack;
 mod tables;
 mod terms;
 mod text;
@@ -32,12 +35,13 @@ use std::cmp::Reverse;
 use futures::future::try_join_all;
 
 use self::census::Census;
-use self::copy::CopiedGrams;
 use self::feed::Inputs;
 pub use self::filter::{filter, filter_memory};
 use self::grams::Collector;
 use self::heritage::Heritage;
+use self::lexicon::Lexicon;
 use self::sets::SetBuilder;
+use self::stack::SharedGrams;
 use self::tables::Slots;
 use self::terms::Grams;
 use crate::budget::Claim;
@@ -129,8 +133,8 @@ impl Shares {
             + text_pass.max(tables_pass).max(Inheritance::MEMORY.min(sum(|input| input.text_bytes)))
             + grams
             + remap::PIECE_MEMORY * pieces
-            + (census::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
-        // A copy of sets reads its input's slots.
+            + (census::ROW_MEMORY + stack::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
+        // Moving an input's sets takes a read of its slots.
         let slots = sum(|input| u64::from(input.parts.has(Part::Slots)) * 8 * u64::from(input.spans));
         let opened = slots + sum(|input| read_at_once(input) + input.dead.memory() as u64);
 
@@ -192,6 +196,8 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
         return Err(Error::Outgrown(usize::MAX));
     }
     let shares = Shares::of(inputs, keep.memory, keep.is_lean);
+    let has_grams = keep.has_parts && keep.gram_bytes.unwrap_or(shares.gram_bytes) > 0;
+    let lexicon = Lexicon::of(io, keep.lexicon.as_ref().filter(|_| has_grams)).await;
     let _claim = Claim::new(io, shares.claimed())?;
     let mut newest_first: Vec<&Segment> = inputs.iter().collect();
     newest_first.sort_by_key(|input| Reverse((input.last_start, input.last_saved)));
@@ -210,38 +216,36 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     }
     let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys), keep);
     writer.tables.parts.extend(keep.secret.filter(|_| keep.has_parts).map(|secret| (Part::Secret, secret.to_vec())));
-    // Sets of rows can't be copied beside a new map of slots.
-    let gains_slots =
-        keep.has_parts && shares.gram_bytes > 0 && !inputs.iter().all(|input| input.parts.has(Part::Slots));
-    let copied = CopiedGrams::new(&readers, keep).filter(|_| !gains_slots);
-    let is_copy = copied.is_some();
-    let budget = if is_copy { 0 } else { keep.gram_bytes.unwrap_or(shares.gram_bytes) };
-    let commonest = terms::commonest(&readers, Keys::common_words(u64::MAX)).await;
+    let budget = keep.gram_bytes.unwrap_or(shares.gram_bytes);
+    let shared = SharedGrams::new(&readers).filter(|shared| {
+        let is_enough = shared.has_triples || keep.is_lean || !grams::wants_triples(keep);
+        is_enough && (budget > 0 || (inputs.len() == 1 && keep.gram_bytes.is_none()))
+    });
+    let commonest = lexicon.choose(&readers).await;
     let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
-    // An interim segment is small enough that the lists of pairs are short.
-    let mut grams = Collector::new(&commonest, budget, !keep.is_interim);
+    let mut collector = shared.is_none().then(|| Collector::new(&commonest, budget, keep)).flatten();
     let (remaps, positions) =
-        text::copy(&readers, &census.inputs, &heritage, grams.as_mut(), shares.remembered, &mut writer).await?;
-    if grams.is_none() {
-        terms::merge(&readers, (&remaps, positions), Grams::Copied(copied), &mut writer).await?;
+        text::copy(&readers, &census.inputs, &heritage, collector.as_mut(), shares.remembered, &mut writer).await?;
+    // This is what the sets may take, if the output gets a map.
+    let set_bytes = collector.as_ref().map(Collector::room).or((shared.is_some() && budget > 0).then_some(budget));
+    let mut grams = collector.map(|it| Grams::Collected(Box::new(it))).or(shared.as_ref().map(Grams::Shared));
+    let mut slots = if keep.has_parts && set_bytes.is_some() { Slots::Sorted } else { Slots::None };
+    if set_bytes.is_none() {
+        terms::merge(&readers, (&remaps, positions), grams.take(), None, &mut writer).await?;
+        if shared.is_some() {
+            slots = copy::sets(&readers, (&keeper, keep.has_parts), &mut writer).await?;
+        }
     }
-    let slots = match (is_copy, keep.has_parts && grams.is_some()) {
-        (true, _) => copy::sets(&readers, &keeper, &mut writer).await?,
-        (false, true) => Slots::Sorted,
-        (false, false) => Slots::None,
-    };
     let rows = census.fingerprints.len() as u32;
     Fingerprint::write_all(census.fingerprints, &mut writer).await?;
-    if grams.is_some() {
+    if set_bytes.is_some() {
         writer.hold(held_len(inputs)).await?;
     }
-    let has_map = grams.is_some() || (is_copy && shares.gram_bytes > 0);
-    let room = has_map.then(|| sets::Room::new(positions.into(), holders_len(inputs)));
+    let room = set_bytes.map(|_| sets::Room::new(positions.into(), holders_len(inputs)));
     let rest = tables::write(&readers, census.inputs, &remaps, (rows, room, slots), &keeper, &mut writer).await?;
-    if let Some(grams) = grams {
-        let held = writer.take_held();
-        let sets = room.and_then(|room| SetBuilder::new(&rest, room, grams.room()));
-        terms::merge(&readers, (&remaps, positions), Grams::Collected(grams, sets.map(Box::new)), &mut writer).await?;
+    if let Some((room, set_bytes)) = room.zip(set_bytes) {
+        let (held, sets) = (writer.take_held(), Some((&rest, SetBuilder::new(&rest, room, set_bytes))));
+        terms::merge(&readers, (&remaps, positions), grams, sets, &mut writer).await?;
         writer.release(held).await?;
     }
     rest.holders.finish(&mut writer, &rest.origin_rows).await?;

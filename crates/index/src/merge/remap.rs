@@ -3,6 +3,7 @@
 use crate::Result;
 use crate::codec::corrupt;
 use crate::recipe::Run;
+use crate::segment::grams::LONGEST;
 use crate::term::CONTEXT;
 use crate::threshold::Threshold;
 
@@ -91,10 +92,13 @@ impl Remap {
                 at += 1;
             }
             self.index.push(at as u32);
-            let Stretch { shift, fate, .. } = self.stretches[at];
+            let Stretch { start, shift, fate } = self.stretches[at];
             let left = self.stretches[at + 1].start - position;
             self.grains.push(match fate {
-                Fate::Kept { .. } if left >= 1 << self.grain => Grain::Shifted(shift),
+                // A gram at the first positions of a stretch has words before it.
+                Fate::Kept { .. } if left >= 1 << self.grain && position - start >= LONGEST as u32 - 1 => {
+                    Grain::Shifted(shift)
+                }
                 // The last positions of a dropped stretch may stay, as the context of the next.
                 Fate::Duplicate | Fate::Unused if left >= (1 << self.grain) + CONTEXT as u32 => Grain::Dropped,
                 _ => Grain::Mixed,
@@ -112,15 +116,16 @@ impl Remap {
         at
     }
 
-    /// Moves the positions of a list, and drops those that the output does not get from this input.
+    /// Moves the positions of a list, and drops those that the output does not get from this input. A gram has so many words `before`
+    /// each, and is dropped where they don't stay beside it.
     #[inline]
-    pub fn move_positions(&self, positions: &mut Vec<u32>) {
+    pub fn move_positions(&self, before: u32, positions: &mut Vec<u32>) {
         // So many neighbours in a long list are mostly of one stretch.
         const TOGETHER: usize = 16;
         let (list, mut kept) = (&mut positions[..], 0);
         for first in (0..list.len()).step_by(TOGETHER) {
             if let Some(&near) = list[first..].first_chunk::<TOGETHER>()
-                && let Some(shift) = self.shift_of_all(near[0], near[TOGETHER - 1])
+                && let Some(shift) = self.shift_of_all(near[0].wrapping_sub(before), near[TOGETHER - 1])
             {
                 list[kept..kept + TOGETHER].copy_from_slice(&near.map(|position| position.wrapping_add(shift)));
                 kept += TOGETHER;
@@ -128,23 +133,13 @@ impl Remap {
             }
             for index in first..list.len().min(first + TOGETHER) {
                 let position = list[index];
-                if let Some(shift) = self.shift_of(position) {
+                if let Some(shift) = self.shift_of(before, position) {
                     list[kept] = position.wrapping_add(shift);
                     kept += 1;
                 }
             }
         }
         positions.truncate(kept);
-    }
-
-    /// Drops the positions of a gram of so many words at which they don't stay side by side.
-    pub fn drop_broken(&self, words: u32, positions: &mut Vec<u32>) {
-        let is_whole = |first: u32, last| self.shift_of_all(first.wrapping_sub(words - 1), last).is_some();
-        if positions.first().zip(positions.last()).is_some_and(|(&first, &last)| !is_whole(first, last)) {
-            positions.retain(|&end| {
-                is_whole(end, end) || (1..words).all(|back| self.shift_of(end.wrapping_sub(back)) == self.shift_of(end))
-            });
-        }
     }
 
     /// How far the positions from `first` to `last` move, if all are of one kept stretch.
@@ -156,25 +151,24 @@ impl Remap {
     }
 
     #[inline]
-    fn shift_of(&self, position: u32) -> Option<u32> {
+    fn shift_of(&self, before: u32, position: u32) -> Option<u32> {
         match *self.grains.get((position >> self.grain) as usize)? {
             Grain::Shifted(shift) => Some(shift),
             Grain::Dropped => None,
-            Grain::Mixed => self.shift_near_edge(position),
+            Grain::Mixed => self.shift_near_edge(before, position),
         }
     }
 
     #[inline(never)]
-    fn shift_near_edge(&self, position: u32) -> Option<u32> {
-        if position >= self.end {
-            return None;
-        }
-        let mut near =
-            self.stretches[self.find(position)..].iter().take_while(|next| next.start <= position + CONTEXT as u32);
-        near.find_map(|stretch| match stretch.fate {
-            Fate::Kept { context } if position + u32::from(context) >= stretch.start => Some(stretch.shift),
-            _ => None,
-        })
+    fn shift_near_edge(&self, before: u32, position: u32) -> Option<u32> {
+        let at = (position < self.end).then(|| self.find(position))?;
+        let mut near = self.stretches[at..].iter().take_while(|next| next.start <= position + CONTEXT as u32);
+        let stretch = near.find(|stretch| match stretch.fate {
+            Fate::Kept { context } => position + u32::from(context) >= stretch.start,
+            _ => false,
+        })?;
+        let stays = |back| self.shift_near_edge(0, position.wrapping_sub(back)) == Some(stretch.shift);
+        (position >= stretch.start + before || (1..=before).all(stays)).then_some(stretch.shift)
     }
 
     /// Adds a run to a recipe of the output, in as many parts as it has there.
@@ -229,14 +223,13 @@ mod tests {
                 let mut list = Vec::from_iter((0..moved.len() as u32 + 40).filter(|_| rng.u32(..one_in) == 0));
                 let expected = Vec::from_iter(list.iter().filter_map(|&position| *moved.get(position as usize)?));
                 let mut triples = list.clone();
-                remap.drop_broken(3, &mut triples);
-                remap.move_positions(&mut triples);
+                remap.move_positions(2, &mut triples);
                 let whole = |&end: &u32| match *moved.get((end as usize).checked_sub(2)?..=end as usize)? {
                     [Some(first), Some(_), Some(last)] if first + 2 == last => Some(last),
                     _ => None,
                 };
                 assert_eq!(triples, Vec::from_iter(list.iter().filter_map(whole)), "seed {seed}");
-                remap.move_positions(&mut list);
+                remap.move_positions(0, &mut list);
                 assert_eq!(list, expected, "seed {seed}");
             }
         }

@@ -3,6 +3,8 @@
 //! A term marks the cells of the [`Map`] that it is in, and a row has the terms of the cells that it holds. Terms go through
 //! the map a batch at a time, each in one bit of a mask.
 
+use std::collections::VecDeque;
+
 use super::map::Map;
 use super::tables::Rest;
 use crate::budget::Pace;
@@ -51,6 +53,11 @@ impl Room {
     }
 }
 
+/// The positions that a term needs for a set, in a stream of this length.
+pub(super) fn least_positions(rest: &Rest, positions: u32) -> usize {
+    (rest.origins.len() / ROWS_PER_POSITION).max(positions as usize / MOST_SETS).max(2)
+}
+
 struct Set {
     term: Term,
     rows: u32,
@@ -71,7 +78,7 @@ pub(super) struct SetBuilder<'a> {
     term: Term,
     held: Vec<u32>,
     least: usize,
-    sets: Vec<Set>,
+    sets: VecDeque<Set>,
     /// How many more bytes of sets it may hold.
     room: usize,
 }
@@ -95,8 +102,8 @@ impl<'a> SetBuilder<'a> {
             batch: Vec::new(),
             term: Term::default(),
             held: Vec::new(),
-            least: (rest.origins.len() / ROWS_PER_POSITION).max(positions as usize / MOST_SETS).max(2),
-            sets: Vec::new(),
+            least: least_positions(rest, positions),
+            sets: VecDeque::new(),
             room,
         })
     }
@@ -168,7 +175,7 @@ impl<'a> SetBuilder<'a> {
                 encode_set(set, order.is_some(), &mut block);
                 if let Some(room) = self.room.checked_sub(block.len() + 2 * size_of::<Set>()) {
                     let rows = set.count_outside(replaced) as u32;
-                    self.sets.push(Set { term: *term, rows, block: block[..].into() });
+                    self.sets.push_back(Set { term: *term, rows, block: block[..].into() });
                     self.room = room;
                 }
                 pace.spent(1000 + 5 * set_len).await;
@@ -179,10 +186,13 @@ impl<'a> SetBuilder<'a> {
         Ok(())
     }
 
-    /// Writes the table.
-    pub async fn finish(mut self, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
-        self.end_batch().await?;
-        for Set { term, rows, block } in self.sets {
+    /// Once all terms were pushed, writes the sets of those before `end`, or all that are left.
+    pub async fn write_until(&mut self, end: Option<&Term>, writer: &mut SegmentWriter<'_, impl Output>) -> Result<()> {
+        if !self.batch.is_empty() {
+            self.end_batch().await?;
+        }
+        let is_due = |set: &mut Set| end.is_none_or(|end| set.term.sort_key() < end.sort_key());
+        while let Some(Set { term, rows, block }) = self.sets.pop_front_if(is_due) {
             writer.tables.add_set(&term, rows, &block);
             writer.spent(100 + block.len() / 4).await?;
         }

@@ -16,17 +16,17 @@ use crate::segment::{SegmentWriter, SheetWriter, Table};
 use crate::sheet::{self, Block, BlockWriter, Extent, FIRST_ENTRY, Heading, NONE, UNKNOWN};
 use crate::{Io, Output, Part, Result, Segment};
 
-/// The memory that it takes, with the [`Lineage`].
+/// The memory that it takes.
 pub(super) fn memory(inputs: &[Segment]) -> usize {
     let rows = inputs.iter().map(|input| input.spans as usize).sum();
     let with_sheets = inputs.iter().filter(|input| input.parts.has(Part::Sheet));
     let opened = with_sheets.map(|input| SheetWriter::block_memory(input.spans as usize));
-    SheetWriter::memory(rows) + opened.sum::<usize>() + size_of::<(u32, u32)>() * rows
+    SheetWriter::memory(rows) + opened.sum::<usize>()
 }
 
 /// The input of each of the output's rows, and its row there.
 pub(super) struct Lineage {
-    rows: Vec<(u32, u32)>,
+    pub rows: Vec<(u32, u32)>,
     taken: Vec<u32>,
 }
 
@@ -106,7 +106,7 @@ impl<I: Io> Input<'_, I> {
 /// Writes the sheet of the rows that have been written, if any input has one.
 pub(super) async fn write<I: Io>(
     opened: &Inputs<'_, I>,
-    (fields, lineage): (&FieldMap, Lineage),
+    (fields, lineage): (&FieldMap, &Lineage),
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<()> {
     let has_sheet = opened.readers.iter().any(|reader| reader.footer.part(Part::Sheet).is_some());

@@ -26,7 +26,7 @@ use crate::segment::{
 };
 use crate::{Io, Output, Result};
 
-const NONE: u32 = u32::MAX;
+pub(super) const NONE: u32 = u32::MAX;
 
 /// How one input's numbers change.
 struct Input<'a> {
@@ -61,6 +61,7 @@ pub(super) struct Rest {
     pub origin_rows: Vec<(u32, u32)>,
     pub map: Option<Map>,
     pub fields: FieldMap,
+    pub lineage: Lineage,
 }
 
 /// The slots that the output's rows get.
@@ -126,7 +127,7 @@ pub(super) async fn write<I: Io>(
         merge_rows((row_feeds, calls), &inputs, rows, keeper, &mut row_writer, writer).await?;
     let recipe_feeds = opened.feeds(Table::Recipes).await?;
     row_writer.end_block(&mut writer.tables);
-    Box::pin(sheet::write(opened, (&fields, lineage), writer)).await?;
+    Box::pin(sheet::write(opened, (&fields, &lineage), writer)).await?;
 
     let mut recipes = RecipeWriter::new(Table::Recipes);
     for (feed, input) in recipe_feeds.into_iter().zip(&mut inputs) {
@@ -170,7 +171,7 @@ pub(super) async fn write<I: Io>(
     if let Some(order) = &order {
         order.write(map.as_ref().map_or(&[], |map| &map.classes), writer).await?;
     }
-    Ok(Rest { holders, order, origins: of_slots, origin_rows, replaced, map, fields })
+    Ok(Rest { holders, order, origins: of_slots, origin_rows, replaced, map, fields, lineage })
 }
 
 /// One input's rows.

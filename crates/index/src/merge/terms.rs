@@ -5,14 +5,14 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 
-use super::copy::CopiedGrams;
 use super::feed::{Feed, Inputs};
 use super::grams::Collector;
 use super::remap::Remap;
 use super::sets::SetBuilder;
-use crate::budget::{self, Pace};
+use super::stack::{Ranks, SharedGrams, SharedSets};
+use super::tables::Rest;
+use crate::budget::Pace;
 use crate::codec::{Cursor, corrupt};
 use crate::segment::grams::{is_gram, ranks};
 use crate::segment::{Entries, SegmentWriter, Table, TermWriter, decode_positions};
@@ -23,10 +23,12 @@ use crate::{Io, Output, Result};
 struct Source<'a, I: Io> {
     feed: Feed<'a, I>,
     remap: &'a Remap,
-    /// If not, the output has grams of its own words, or none.
-    copies_grams: bool,
+    /// Without them, the output has grams of its own words, or none.
+    ranks: Option<&'a Ranks>,
     block: Bytes,
     used: usize,
+    /// The entry's term, as the input has it and as the output does.
+    stored: Term,
     term: Term,
     positions: Vec<u32>,
 }
@@ -50,15 +52,14 @@ impl<I: Io> Source<'_, I> {
         self.positions.clear();
         while self.positions.is_empty() && !entries.0.is_empty() {
             let (shared, rest, chunk) = entries.next_entry()?;
-            self.term = self.term.with_suffix(shared, rest);
-            let is_gram = is_gram(self.term.as_bytes());
-            if !is_gram || self.copies_grams {
-                decode_positions(chunk, &mut self.positions)?;
-                if is_gram {
-                    self.remap.drop_broken(ranks(&self.term).count().max(1) as u32, &mut self.positions);
-                }
-                self.remap.move_positions(&mut self.positions);
-            }
+            self.stored = self.stored.with_suffix(shared, rest);
+            self.term = match is_gram(self.stored.as_bytes()).then(|| self.ranks?.gram(&self.stored)) {
+                Some(Some(gram)) => gram,
+                Some(None) => continue,
+                None => self.stored,
+            };
+            decode_positions(chunk, &mut self.positions)?;
+            self.remap.move_positions(ranks(&self.term).skip(1).count() as u32, &mut self.positions);
         }
         self.used = self.block.len() - entries.0.0.len();
         Ok(!self.positions.is_empty())
@@ -69,6 +70,8 @@ impl<I: Io> Source<'_, I> {
 pub(super) struct Lists<'a> {
     terms: TermWriter,
     sets: Option<SetBuilder<'a>>,
+    /// The sets that need not be built.
+    shared: SharedSets,
 }
 
 impl Lists<'_> {
@@ -81,7 +84,9 @@ impl Lists<'_> {
         positions: &[u32],
     ) -> Result<()> {
         self.terms.push(writer, term, positions);
-        if let Some(sets) = &mut self.sets {
+        if !self.shared.count(term, positions.len())
+            && let Some(sets) = &mut self.sets
+        {
             sets.push(term, positions).await?;
         }
         writer.spent(60 + 8 * positions.len()).await
@@ -93,51 +98,44 @@ impl Lists<'_> {
     }
 }
 
-/// The words with the longest lists in the inputs, commonest first. Numbers are left out: dates and counters would take
-/// many of the ranks, and a phrase with a number mostly has a rare word too.
-pub(super) async fn commonest<'a, I: Io>(opened: &'a Inputs<'_, I>, count: usize) -> Vec<&'a [u8]> {
-    let (mut lengths, mut pace) = (HashMap::<&[u8], u64>::default(), Pace::default());
-    for (key, len) in opened.readers.iter().flat_map(|reader| reader.footer.listed_terms()) {
-        *lengths.entry(key).or_default() += len;
-        pace.spent(50).await;
-    }
-    let mut words: Vec<_> =
-        lengths.into_iter().filter(|(key, _)| !key[0].is_ascii_digit()).map(|(key, len)| (Reverse(len), key)).collect();
-    budget::sort(&mut words).await;
-    words.into_iter().map(|(_, key)| key).take(count).collect()
-}
-
 /// Where the output's grams come from.
 pub(super) enum Grams<'a> {
-    /// From the text. Sets may then be made too.
-    Collected(Collector, Option<Box<SetBuilder<'a>>>),
-    /// From the only input, if it is to have any.
-    Copied(Option<CopiedGrams<'a>>),
+    /// From the text.
+    Collected(Box<Collector>),
+    /// From the inputs' lists.
+    Shared(&'a SharedGrams),
 }
 
 /// Merges the inputs' lists. The inputs follow each other in the output, so one term's lists are simply joined.
+///
+/// With the tables that `sets` are of, it also writes those that the inputs share, and those of a builder.
 pub(super) async fn merge<I: Io>(
     opened: &Inputs<'_, I>,
     (remaps, positions): (&[Remap], u32),
-    grams: Grams<'_>,
+    grams: Option<Grams<'_>>,
+    sets: Option<(&Rest, Option<SetBuilder<'_>>)>,
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<()> {
-    let (mut lists, mut copied) = (Lists { terms: TermWriter::new(positions), sets: None }, None);
+    let (rest, sets) = sets.unzip();
+    let mut lists = Lists { terms: TermWriter::new(positions), sets: sets.flatten(), shared: SharedSets::default() };
+    let (mut shared, mut is_used) = (None, [false; 1 << u8::BITS]);
     match grams {
-        Grams::Collected(grams, sets) => {
-            lists.sets = sets.map(|sets| *sets);
-            grams.write(&mut lists, writer).await?;
-        }
-        Grams::Copied(grams) => copied = grams,
+        None => {}
+        Some(Grams::Collected(grams)) => grams.write(&mut lists, writer).await?,
+        Some(Grams::Shared(grams)) => shared = Some(grams),
+    }
+    if let Some(grams) = shared.filter(|_| rest.is_some()) {
+        lists.shared = SharedSets::new(opened, grams).await;
     }
     let (mut sources, mut heap) = (Vec::new(), BinaryHeap::new());
-    for (feed, remap) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps) {
+    for (input, (feed, remap)) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps).enumerate() {
         let mut source = Source {
             feed,
             remap,
-            copies_grams: copied.is_some(),
+            ranks: shared.map(|grams| grams.ranks(input)),
             block: Bytes::new(),
             used: 0,
+            stored: Term::default(),
             term: Term::default(),
             positions: Vec::new(),
         };
@@ -151,7 +149,7 @@ pub(super) async fn merge<I: Io>(
         if source.positions.iter().zip(&source.positions[1..]).fold(false, |any, (a, b)| any | (a >= b)) {
             return Err(corrupt("positions are out of order"));
         }
-        copied.iter_mut().for_each(|grams| grams.keep(ranks(&source.term)));
+        ranks(&source.term).for_each(|rank| is_used[usize::from(rank)] = true);
         lists.push(writer, &source.term, &source.positions).await?;
         if source.advance_in_block()? || source.advance().await? {
             least.0.0 = source.term.sort_key();
@@ -161,11 +159,14 @@ pub(super) async fn merge<I: Io>(
         }
     }
     lists.terms.finish(&mut writer.tables);
-    if let Some(grams) = copied {
-        writer.tables.grams = Some(grams.finish());
+    if let Some(grams) = shared {
+        writer.tables.grams = Some(grams.named(&is_used));
     }
-    match lists.sets {
-        Some(sets) => sets.finish(writer).await,
+    if let Some((grams, rest)) = shared.zip(rest) {
+        lists.shared.write(opened, grams, (rest, positions), lists.sets.as_mut(), writer).await?;
+    }
+    match &mut lists.sets {
+        Some(sets) => sets.write_until(None, writer).await,
         None => Ok(()),
     }
 }

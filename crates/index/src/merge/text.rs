@@ -290,14 +290,16 @@ impl Copier<'_> {
         Ok(Read { stored: (lead.gap, lead.words.as_slice().len()), context, identity, ranks, digests })
     }
 
-    /// Moves the context past a piece, and notes what the filter and the grams need of its tokens.
+    /// Moves the context past a piece, and notes what the filter and the grams need of its tokens. If they need nothing, only its
+    /// end is tokenized.
     fn read_tokens(&mut self, input: &mut Input, piece: &StoredPiece, is_used: bool) -> Result<()> {
         let (has_runs, grams) = (is_used && !input.is_inherited, self.grams.as_deref().filter(|_| is_used));
         if has_runs {
             self.digests.extend(input.words[input.context()].iter().map(Term::digest));
         }
+        let (wanted, first) = ((!has_runs && grams.is_none()).then_some(CONTEXT), input.words.len());
         let mut count = 0;
-        self.tokenizer.batches(utf8(piece.text)?, piece.form.mode(), &mut |tokens| {
+        self.tokenizer.last_batches(utf8(piece.text)?, piece.form.mode(), wanted, &mut |tokens| {
             if has_runs {
                 self.digests.extend(tokens.iter().map(Keys::digest));
             }
@@ -305,10 +307,12 @@ impl Copier<'_> {
                 grams.add_ranks(tokens, &mut self.ranks);
             }
             count += tokens.iter().len();
-            let last = tokens.last((count + CONTEXT).saturating_sub(piece.tokens as usize).min(CONTEXT));
-            input.words.extend(last.iter().map(Term::of));
+            input.words.extend(tokens.last(CONTEXT).iter().map(Term::of));
+            input.words.drain(first..first.max(input.words.len().saturating_sub(CONTEXT)));
         });
-        if count == piece.tokens as usize { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
+        let all = piece.tokens as usize;
+        let is_right = (wanted.unwrap_or(all).min(all)..=all).contains(&count);
+        if is_right { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
     }
 }
 

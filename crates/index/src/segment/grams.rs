@@ -6,13 +6,14 @@
 //!
 //! ```text
 //! grams  = heavy:varint  words:bytes  [0:u8, if there are no triples]
-//! words  = up to 256, each padded with zeros to 16 bytes, commonest first; a word's index is its rank
+//! words  = up to 256, each padded with zeros to 16 bytes; a word's index is its rank, and a rank without one is all zeros
 //! pair   = 1:u8  first rank:u8  second rank:u8  1:u8
 //! triple = 1:u8  second rank:u8  third rank:u8  2:u8  first rank:u8  1:u8
 //! ```
 //!
 //! Any three of the words have a list, perhaps an empty one. So do two, if either's rank is below `heavy`, as all are
-//! from format 3 on. Format 1 has no triples, nor has an interim segment.
+//! from format 3 on. Format 1 has no triples, nor has an interim segment before format 7. From then on new ranks follow the order of
+//! the words' bytes, so that the grams of any two segments sort alike.
 
 use bytes::Bytes;
 
@@ -59,6 +60,16 @@ pub(crate) fn ranks(term: &Term) -> impl Iterator<Item = u8> {
     [1, 2, 4].into_iter().map_while(|at| gram.get(at).copied())
 }
 
+/// The same gram with other ranks, if each of its words gets one.
+#[inline]
+pub(crate) fn with_ranks(gram: &Term, new: impl Fn(u8) -> Option<u8>) -> Option<Term> {
+    match *gram.as_bytes() {
+        [_, first, second, _] => Some(pair(new(first)?, new(second)?)),
+        [_, second, third, _, first, _] => Some(triple(new(first)?, new(second)?, new(third)?)),
+        _ => None,
+    }
+}
+
 /// Which grams a segment has lists of.
 #[derive(Debug)]
 pub(crate) struct Grams {
@@ -80,8 +91,17 @@ impl Grams {
         Ok(Grams { heavy, words, has_triples: rest.is_empty() || rest.byte()? != 0 })
     }
 
+    /// Each word with its rank.
+    pub fn ranked(&self) -> impl Iterator<Item = (u8, Word)> {
+        (0..u8::MAX).zip(self.words.as_chunks().0.iter().copied()).filter(|(_, word)| *word != Word::default())
+    }
+
     fn rank(&self, list: &List) -> Option<u8> {
-        let wanted = u128::from_le_bytes(word(list.term.as_bytes())?);
+        self.rank_of(&word(list.term.as_bytes())?)
+    }
+
+    pub fn rank_of(&self, wanted: &Word) -> Option<u8> {
+        let wanted = u128::from_le_bytes(*wanted);
         self.words.as_chunks().0.iter().position(|&word| u128::from_le_bytes(word) == wanted)?.try_into().ok()
     }
 }

@@ -95,7 +95,7 @@ fn filters_that_take_several_reads_are_joined_whole() {
     let texts = Vec::from_iter((0..32).map(|_| Vec::from_iter((0..TOKENS).map(|_| rng.usize(..digests.len())))));
     let filter = |text: &Vec<usize>| {
         let mut keys = Keys::new(TOKENS as u64);
-        keys.make_heritable();
+        keys.make_heritable(8);
         keys.add_run(&Vec::from_iter(text.iter().map(|&word| digests[word])));
         shelf.run(keys.write(&mut shelf.output())).unwrap()
     };

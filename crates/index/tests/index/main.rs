@@ -26,5 +26,7 @@ mod sheet;
 mod shelf;
 mod sizes;
 mod slots;
+mod stacks;
 mod tail_pages;
 mod templates;
+mod volumes;

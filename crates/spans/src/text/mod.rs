@@ -65,14 +65,20 @@ impl Tokenizer {
 
     /// The same, up to a few thousand at a time.
     pub fn batches(&mut self, piece: &str, mode: Mode, each: &mut dyn FnMut(Tokens)) {
+        self.last_batches(piece, mode, None, each);
+    }
+
+    /// The same, but if only so many of the last are `wanted`, it may leave out any before those.
+    pub fn last_batches(&mut self, piece: &str, mode: Mode, wanted: Option<usize>, each: &mut dyn FnMut(Tokens)) {
+        let mut split = |text| self.splitter.batches(wanted.map_or(text, |wanted| split::end_of(text, wanted)), each);
         match mode {
             Mode::NUMBERS => number::tokens(piece, &mut |token| Tokens::give(token.bytes, each)),
             Mode::STRINGS => strings::tokens(self, piece, each),
-            _ if decode::is_verbatim(piece, mode) => self.splitter.batches(piece, each),
+            _ if decode::is_verbatim(piece, mode) => split(piece),
             _ => {
                 self.decoded.clear();
                 self.decoder.decode(piece, mode, &mut self.decoded);
-                self.splitter.batches(&self.decoded, each);
+                split(&self.decoded);
             }
         }
     }

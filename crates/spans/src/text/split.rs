@@ -124,6 +124,20 @@ impl Splitter {
     }
 }
 
+/// An end of some decoded text that has its last tokens, and so many at least unless it is the whole.
+pub(super) fn end_of(text: &str, tokens: usize) -> &str {
+    // A run that starts with an ASCII letter or digit has a token, whatever follows.
+    let is_before_run = |&[before, first]: &[u8; 2]| {
+        before.is_ascii() & !before.is_ascii_alphanumeric() & first.is_ascii_alphanumeric()
+    };
+    let mut runs = 0;
+    let start = text.as_bytes().array_windows().rposition(|pair| {
+        runs += usize::from(is_before_run(pair));
+        runs >= tokens.max(1)
+    });
+    &text[start.unwrap_or(0)..]
+}
+
 /// Tells which of a text's runs are ASCII, if it is asked about them in order.
 struct Ascii<'a> {
     bytes: &'a [u8],

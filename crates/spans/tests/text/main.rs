@@ -73,6 +73,24 @@ fn pieces_give_the_tokens_and_text_of_the_whole_value() {
 }
 
 #[test]
+fn the_last_tokens_of_a_piece_are_found_without_most_of_the_others() {
+    let (mut tokenizer, mut spared, mut tokens) = (Tokenizer::new(), 0, 0);
+    let values =
+        (0..generate::seeds(300)).map(generate::value).chain((0..generate::seeds(20_000)).map(generate::scrap));
+    for (value, wanted) in values.zip((0..6).cycle()) {
+        for (piece, mode) in pieces(&value) {
+            let (all, mut last) = (tokenizer.words(piece, mode), Vec::new());
+            tokenizer.last_batches(piece, mode, Some(wanted), &mut |tokens| {
+                last.extend(tokens.iter().map(|token| String::from_utf8_lossy(token.bytes).into_owned()));
+            });
+            assert!(all.ends_with(&last) && last.len() >= wanted.min(all.len()), "{piece:?}");
+            (spared, tokens) = (spared + all.len() - last.len(), tokens + all.len());
+        }
+    }
+    assert!(spared > tokens / 2, "{spared} of {tokens}");
+}
+
+#[test]
 fn only_ambiguous_pieces_need_reading_again_for_the_second_reading() {
     let (mut tokenizer, mut differing) = (Tokenizer::new(), 0);
     let values =

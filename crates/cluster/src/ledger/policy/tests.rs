@@ -209,16 +209,20 @@ fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_
 }
 
 #[test]
-fn a_merge_that_is_not_the_last_takes_its_words_from_the_newest_whole_segment_with_grams() {
-    let mut view = sending(8, &[]).view;
-    for sealed in Arc::make_mut(&mut view.layout.segments).values_mut().map(Arc::make_mut) {
-        let age = sealed.segment.last_start;
-        (sealed.segment.last_saved, sealed.damaged) = (age, age == 4);
-        sealed.segment.parts = (age <= 4).then_some(Part::Slots).into_iter().collect();
-    }
-    let segments = Vec::from_iter(view.layout.segments.values().map(|sealed| sealed.segment.clone()));
-    let taken = |caps| lexicon(&view, &segments, &caps).map(|segment| segment.last_saved);
-    assert_eq!([taken(CAPS), taken(Caps { spans: FULL / 4, ..CAPS })], [Some(3), None]);
+fn a_merge_that_is_not_the_last_takes_its_words_from_the_newest_full_segment_or_the_oldest_with_grams() {
+    let taken = |full: Range<u64>, caps: Caps| {
+        let mut view = sending(8, &[]).view;
+        let segments = Vec::from_iter(view.layout.segments.values().map(|sealed| sealed.segment.clone()));
+        for sealed in Arc::make_mut(&mut view.layout.segments).values_mut().map(Arc::make_mut) {
+            let age = sealed.segment.last_start;
+            (sealed.segment.last_saved, sealed.damaged) = (age, age == 5);
+            sealed.segment.spans = if full.contains(&age) { FULL } else { 1 };
+            sealed.segment.parts = (age > 1).then_some(Part::Slots).into_iter().collect();
+        }
+        lexicon(&view, &segments, &caps).map(|segment| segment.last_saved)
+    };
+    assert_eq!([taken(0..0, CAPS), taken(3..6, CAPS)], [Some(2), Some(4)]);
+    assert_eq!(taken(3..6, Caps { spans: FULL / 4, ..CAPS }), None);
 }
 
 #[test]
