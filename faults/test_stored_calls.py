@@ -5,7 +5,7 @@ import tarfile
 from dataclasses import replace
 from pathlib import Path
 
-from rig import bug, expect, takes
+from rig import expect, takes
 from rig.otlp import NOW, SECOND, span
 
 SAMPLE = Path(__file__).with_name("samples") / "calls-v5.tar.xz"
@@ -67,7 +67,6 @@ def test_calls_that_an_earlier_release_stored_follow_todays_rules(network, rig):
     expect_runs(23, "merged with new ones")
 
 
-@bug(358, strict=True)
 @takes(10)
 def test_old_calls_that_two_spans_record_count_once(rig):
     """Only the oldest of 60,000 calls has two spans."""

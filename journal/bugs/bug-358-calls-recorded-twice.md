@@ -19,7 +19,6 @@ Conditions on `@call` get a `NOT` of those spans. Counts take them apart, with b
 **Cost.** A search that names `@call` makes one more search, for such spans. If its team has them, a count reads up to 50,000, at about 15 µs each. If there are more, and the newest 2,000 have no pairs, it stops there.
 A count by model of 100,000 small sealed calls took 3 ms of CPU without ids, 47 ms with ids, and 750 ms with pairs (a debug build, three nodes, warm caches).
 
-**Still open.** Beyond 50,000 spans the older calls count twice, and a hint says so. Before the format is raised, a reply that another node has coordinated lacks that hint. If the newest of that many have no pairs, older ones are not looked at,
-and nothing says so; the known kinds are sampled apart to make that rare. An exact answer at any size needs a column for the id and the parent, and a join by ranges of traces.
+**At any size.** That fix read at most 50,000 spans, and older calls counted twice. Since format 7 [sources judge their own calls](../repeats.md).
 
-**Test.** `two_spans_of_one_call_count_once_and_two_calls_twice` in `crates/tidewrack/tests/contract/calls.rs`, and the two tests after it. `test_old_calls_that_two_spans_record_count_once` in `faults/test_stored_calls.py` is marked as this open bug.
+**Test.** `two_spans_of_one_call_count_once_and_two_calls_twice` in `crates/tidewrack/tests/contract/calls.rs`, and the two tests after it. `test_old_calls_that_two_spans_record_count_once` in `faults/test_stored_calls.py` has more calls than that.

@@ -19,7 +19,7 @@ A model tester found it. 20 payments through MCP had 40 hits and no hint, since 
 
 Of six such counts at once, four got a 429. Now none did in one run, and four in another.
 
-**Left.** Hits that have pairs still need the wide reading. Past 500,000, or with over 50,000 calls in one trace that no name or time sets apart, they may count twice, with the hint. Bug 358 stays open, and the wide reading no longer finds some of its older pairs by chance.
+**Replaced.** Since format 7 [sources judge their own calls](../repeats.md), and both readings are gone.
 
 **Tests.** `a_tool_counts_once_however_many_others_its_run_has`, `calls_count_once_however_many_others_their_runs_have` and `calls_without_pairs_are_judged_without_the_rest_of_their_run` in `crates/tidewrack/tests/contract/calls.rs`.
-`a_tool_counts_once_however_many_of_its_name_its_run_has` there is expected to fail, after it has checked the hint.
+`a_tool_counts_once_however_many_of_its_name_its_run_has` is there too.

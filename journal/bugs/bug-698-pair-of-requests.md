@@ -8,6 +8,6 @@ A model tester found it with made-up spans. LiteLLM's embeddings and two tracers
 
 **Cost.** One more read for those teams.
 
-**Still open.** Older pairs are missed if those 64 have none, and there are no other calls.
+**Replaced.** That missed older pairs. Now [all such calls are compared](../repeats.md).
 
-**Test.** `two_spans_of_clients_count_once_with_or_without_other_calls` in `crates/tidewrack/tests/contract/calls.rs`. `an_old_pair_of_clients_counts_once_behind_many_single_ones` is expected to fail.
+**Test.** `two_spans_of_clients_count_once_with_or_without_other_calls` in `crates/tidewrack/tests/contract/calls.rs`. `an_old_pair_of_clients_counts_once_behind_many_single_ones` is there too.

@@ -12,8 +12,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
 use tidewrack_engine::Work;
 use tidewrack_index::{
-    Amount, Breakdown, Counts, Dimension, Facets, Filter, Group, GroupKey, Grouping, Groups, Key, Search, Sighting,
-    Sightings,
+    Amount, Breakdown, CallListing, CallSummary, Counts, Dimension, Facets, Filter, Group, GroupKey, Grouping, Groups,
+    Key, Search, Sighting, Sightings,
 };
 use tidewrack_spans::TraceId;
 
@@ -48,6 +48,7 @@ type Window = RangeInclusive<u64>;
 pub struct Keyed<'a> {
     pub trace: Spill<'a, TraceId>,
     pub sightings: Spill<'a, Sighting>,
+    pub calls: Spill<'a, CallSummary>,
     pub groups: BTreeMap<Grouping, Spill<'a, GroupKey, Group>>,
     /// The scan ends as soon as this one has too many buckets.
     pub histogram: Option<Grouping>,
@@ -79,6 +80,7 @@ impl<'a> Keyed<'a> {
         Self {
             trace: Spill::new(scratch, attempt.room()),
             sightings: Spill::new(scratch, attempt.room()),
+            calls: Spill::new(scratch, attempt.room()),
             groups: asked
                 .groups
                 .keys()
@@ -101,6 +103,10 @@ impl<'a> Keyed<'a> {
         rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages, None).await?;
         let first = take_page(&self.sightings, &mut facets.sightings, &mut pages, None).await?;
         rest.sightings = first.zip(asked.sightings).map(|(first, asked)| Sightings { first, ..asked });
+        if let (Some(&CallListing::Summaries(sides, _)), Some(calls)) = (asked.calls.as_deref(), &mut facets.calls) {
+            let first = take_page(&self.calls, &mut calls.summaries, &mut pages, to_charge).await?;
+            rest.calls = first.map(|first| CallListing::Summaries(sides, first).into());
+        }
         for (grouping, groups) in asked.groups.keys().zip(&mut facets.groups) {
             if self.histogram.as_ref() == Some(grouping) {
                 check_buckets(groups.keys())?;

@@ -23,7 +23,7 @@
 //! | calls | first row | how many of its calls are not kept | the version of the rules that gave them |
 //! | tokens, durations, slots | first row | | |
 //! | slot rows | first slot | | |
-//! | sheet, trace numbers | first row | uncompressed length, or 0 if it is stored as it is | |
+//! | sheet, trace numbers | first row | how many of its rows have a value | how many of those have no entry |
 //!
 //! Before format 7 it has no [parts](super::parts), and the version says how many tables there are. Format 5, which clusters of format 6 write too,
 //! ends with the durations. Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.

@@ -170,7 +170,7 @@ fn a_repeat_is_a_span_without_a_call_in_every_kind_of_answer() {
 }
 
 #[test]
-fn a_reply_says_so_if_it_could_not_compare_all_calls() {
+fn calls_count_once_however_many_have_pairs() {
     let (team, run) = (SHARED.team(), reply("outer", "a", vec![reply("inner", "a", vec![])]));
     team.save((1..=6_000).flat_map(|trace| run.spans(trace)));
     team.save((100_001..=103_000).flat_map(|trace| reply("alone", "a", vec![]).spans(trace)));
@@ -178,7 +178,36 @@ fn a_reply_says_so_if_it_could_not_compare_all_calls() {
     let all = count();
     assert_eq!((&all["total"], &all["hint"]), (&json!(9_000), &Value::Null));
     team.save((200_001..=230_000).flat_map(|trace| run.spans(trace)));
-    assert!(count()["hint"]["message"].as_str().unwrap().contains("may count twice"));
+    let all = count();
+    assert_eq!((&all["total"], &all["hint"]), (&json!(39_000), &Value::Null));
+}
+
+#[test]
+fn a_call_counts_once_though_its_spans_lie_in_different_sources() {
+    let cluster = Cluster::start(&[]);
+    let team = cluster.team();
+    let call = |id: u64| chat(json!({"gen_ai.response.id": id.to_string()}));
+    let (ran, served) =
+        (json!({"gen_ai.tool.name": "pay"}), json!({"gen_ai.tool.name": "pay", "mcp.method.name": "tools/call"}));
+    // Each run has a model's call and a tool's in both sources, and one of each side in either alone.
+    for (side, name, tool) in [(0, "tracer", ran), (1, "sdk", served)] {
+        team.save((1..=300).flat_map(|trace| {
+            [
+                timed(trace, [1 + side, 0], name, 10_000, call(1)),
+                timed(trace, [3 + side, 3 * side], name, 20_000, tool.clone()),
+                timed(trace, [5 + side, 0], name, 30_000 + 10_000 * side, call(2 + side)),
+                timed(trace, [7 + side, 0], name, 50_000, tool.clone()),
+            ]
+        }));
+        if side == 0 {
+            cluster.flush();
+        }
+    }
+    cluster.fresh_and_sealed(|| {
+        assert_eq!(listed_and_counted(&team, "@call.model:*"), json!([900, 900, null, null]));
+        assert_eq!(listed_and_counted(&team, "@call.tool:=pay"), json!([900, 900, null, null]));
+        assert_eq!(team.search(json!({"sum": ["@call.input_tokens"]}))["sums"]["@call.input_tokens"], 90_000);
+    });
 }
 
 #[test]
@@ -311,12 +340,9 @@ fn a_tool_counts_once_however_many_others_its_run_has() {
 }
 
 #[test]
-#[should_panic(expected = "bug 570")]
 fn a_tool_counts_once_however_many_of_its_name_its_run_has() {
     let first = with_long_run("ls").search(json!({"q": "@call.tool:=ls", "limit": 2, "order": "oldest"}));
-    let is_hinted = first["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice"));
-    assert!(is_hinted || numbers(&first["hits"]) == [1, 3], "{first}");
-    assert_eq!(numbers(&first["hits"]), [1, 3], "bug 570");
+    assert_eq!((numbers(&first["hits"]), &first["hint"]), (vec![1, 3], &Value::Null));
 }
 
 #[test]
@@ -326,11 +352,11 @@ fn calls_without_pairs_are_judged_without_the_rest_of_their_run() {
     team.save((1..=60_000).map(|at| timed(1, [at, 0], "chat", 600_000 + 9 * at, call(at, at % 5_000 == 0))));
     assert_eq!(listed_and_counted(&team, "@call.model:* @picked:=true"), json!([12, 12, null, null]));
 
-    // Only the newest have a pair, and the rest are too many to compare.
+    // Only the newest have a pair.
     let pair = |number, name| timed(9, [number, 0], name, 2_000_000, call(0, false));
     team.save([pair(1, "tracer"), pair(2, "sdk")]);
     let all = team.search(json!({"q": "@call.model:*", "limit": 0, "count": true}));
-    assert!(all["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice")), "{all}");
+    assert_eq!((&all["total"], &all["hint"]), (&json!(60_001), &Value::Null));
 
     // Each repeat's original started so long before it. The last is still running.
     for (trace, lead) in (2..).zip([500, 5_000, 30_000, 300_000, 400_000]) {
@@ -394,8 +420,7 @@ fn a_count_of_many_paired_tools_is_not_refused_for_their_memory() {
         team.save((first..first + 25).flat_map(|step| (1..=200).flat_map(move |trace| pair(trace, step))));
     }
     let count = team.search(json!({"q": "@call.tool:=sh", "limit": 0, "count": true}));
-    let is_hinted = count["hint"]["message"].as_str().is_some_and(|hint| hint.contains("may count twice"));
-    assert!(count["total"] == 200 * 167 || is_hinted, "{count}");
+    assert_eq!((&count["total"], &count["hint"]), (&json!(200 * 167), &Value::Null));
 }
 
 #[test]
@@ -544,10 +569,9 @@ fn a_call_counts_once_if_an_unknown_client_without_ids_records_it_too() {
 }
 
 #[test]
-#[should_panic(expected = "bug 698")]
 fn an_old_pair_of_clients_counts_once_behind_many_single_ones() {
     let (team, request) = (SHARED.team(), |inside| Tree("ChatCompletion", chat(json!({})), inside));
     team.save(request(vec![request(vec![])]).spans(1));
     team.save((2..=100).flat_map(|trace| request(vec![]).spans(trace)));
-    assert_eq!(team.count("@call.model:*"), 100, "bug 698");
+    assert_eq!(team.count("@call.model:*"), 100);
 }

@@ -1,0 +1,40 @@
+# The sheet: short values in columns
+
+A total by an attribute read rows, recipes and text, at 80 to 630 CPU-s a TB of real traces. A segment of format 7 now has a *sheet*: a column for each of its 256 commonest fields with short values, and one of trace numbers.
+The layout is in `index/src/sheet/`. `=`, comparisons, `:*`, patterns, `count_by` and measures test each distinct entry once, and then handle numbers (`search/{cells,by_sheet,sheet_values,traces}.rs`).
+
+| Choice | Why |
+|---|---|
+| A dictionary for each block of 32,768 rows | A block is read, merged and erased alone, in bounded memory. A range of time reads only its blocks. A merge writes only the entries of rows that it keeps |
+| Cells are in the order of rows | Postings, dead rows and ranges of time are in that order, and seals have no slots |
+| An entry is all that a span and its resource have in the field | A list is tested once, and a resource needs no join |
+| A cell may say "too long" or "unknown", and its row is then read as before | Answers don't depend on which fields got columns, or on a merge's inputs having sheets. No merge reads text for them |
+| Bounds of numbers in the footer | `@cost>1000` reads nothing |
+| `=` on a column of over 1 MB uses postings | Those are ids, which their words find sooner |
+
+## Measurements
+
+3.9 GB of real traces with added users, sessions and costs: 406,759 spans in three segments. One thread, `examples/totals.rs` in the `quick` profile on a busy machine, with footers cached, the least of three runs. Answers were equal.
+
+| CPU-ms | Format 6 | Format 7 |
+|---|---|---|
+| Count by a field of three values | 489 | 2.6 |
+| Count by user | 1,071 | 8.1 |
+| Cost by model | 453 | 7.4 |
+| Count of `@env:=staging` | 177 | 1.1 |
+| Count of `@cost>0.01` | 17 | 2.7 |
+| Distinct users by model | 828 | 24 |
+| Cost by trace | 571 | 55 |
+| Distinct request ids | 1,150 | 260 |
+| Groups of model and trace | 113 | 115 |
+| Count of traces | 11.8 | 7.9 |
+| Top 20 of a word, which alone takes 1.5, with `@env:=staging` | 18.7 | 3.1 |
+| The same with one user | 15.2 | 5.9 |
+
+The sheet and the trace numbers take 0.23% of the input. Seals cost 0.22 CPU-ms a MB more, and merges 0.08.
+
+## Left
+
+- A group costs about 1 µs, for its key's text, its place in a tree and its encoding. So totals by a trace, a session or an id miss the goal of 2 CPU-s a TB.
+- `TRACE` and `THEN` list a segment's traces from the numbers, but the coordinator still joins them by their ids.
+- Members of tools' arguments, and hashes of arguments and results, have no columns.
