@@ -12,6 +12,7 @@
 
 #![expect(clippy::unwrap_used, reason = "a measurement should stop at the first error")]
 
+mod drain;
 mod input;
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/index/shelf.rs"]
@@ -21,12 +22,13 @@ use std::collections::BTreeMap;
 use std::io::BufReader;
 use std::time::Duration;
 
+use drain::Drain;
 use input::next_request;
 use shelf::{Cost, Shelf, cpu_time};
 use tidewrack_index::directory::Directory;
 use tidewrack_index::{
-    Filter, Io, Keep, Object, Order, Output, Reuse, Search, Segment, Source, Tail, Visible, merge, merge_memory,
-    merge_memory_within, seal, seal_memory,
+    Filter, Io, Keep, Order, Reuse, Search, Segment, Source, Tail, Visible, merge, merge_memory, merge_memory_within,
+    seal, seal_memory,
 };
 use tidewrack_spans::otlp::{self, Span, Value};
 use tidewrack_spans::query::{Phrase, Query};
@@ -49,19 +51,6 @@ struct Run {
     filters: Vec<(u128, Directory)>,
     /// The tokens of some values, to draw queries from.
     samples: Vec<Vec<String>>,
-}
-
-/// An output that keeps nothing, so that it does not count as memory.
-struct Drain;
-
-impl Output for Drain {
-    async fn write(&mut self, _: bytes::Bytes) -> tidewrack_index::Result<()> {
-        Ok(())
-    }
-
-    async fn finish(&mut self) -> tidewrack_index::Result<Object> {
-        Ok(Object { id: 0, len: 0 })
-    }
 }
 
 /// The most that some work adds to the heap, and its longest step. Reads from the shelf are not copies, so they don't count.
