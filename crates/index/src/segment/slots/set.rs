@@ -1,17 +1,19 @@
 //! Stores a set of slots.
 //!
 //! ```text
-//! set = 0:u8  count:varint  frame*  delta:varint*      the slots at which its runs start and end, 128 to a frame
-//!     | 1:u8  zstd(a bit for each slot, in little-endian words of 64)
+//! set = 1:u8  zstd(a bit for each slot, in little-endian words of 64)
+//!     | 2:u8  runs:varint  (gaps:frame  lengths:frame)*  (gap:varint  length:varint)*      128 runs to a pair of frames
 //! ```
+//!
+//! Each gap but the first, and each length, is stored less one. Gaps are much the longer, so they pack better apart.
 
 use crate::Result;
 use crate::codec::{Cursor, compress, corrupt, put_len, put_varints};
 use crate::search::Bits;
 use crate::segment::frame::{self, FRAME, Frame};
 
-const EDGES: u8 = 0;
 const BITMAP: u8 = 1;
+const RUNS: u8 = 2;
 /// With more edges than this in a word, a bitmap is about as short and quicker to read.
 const MOST_EDGES: usize = 8;
 const LEVEL: i32 = 1;
@@ -25,19 +27,28 @@ pub(crate) fn write_set(set: &Bits, out: &mut Vec<u8>) {
         out.push(BITMAP);
         return compress(&set.to_bytes(), LEVEL, out);
     }
-    let edges = edges.some_from(0, usize::MAX);
-    out.push(EDGES);
-    put_len(out, edges.len());
-    let ((frames, rest), mut last) = (edges.as_chunks::<FRAME>(), 0);
-    frames.iter().for_each(|edges| frame::pack(std::mem::replace(&mut last, edges[FRAME - 1]), edges, out));
-    put_varints(out, rest.iter().map(|&edge| edge - std::mem::replace(&mut last, edge)));
+    let mut edges = edges.some_from(0, usize::MAX);
+    edges.extend((edges.len() % 2 == 1).then_some(64 * set.0.len() as u32));
+    out.push(RUNS);
+    put_len(out, edges.len() / 2);
+    let ((frames, rest), mut next) = (edges.as_chunks::<{ 2 * FRAME }>(), 0);
+    let mut step = |&edge: &u32| edge - std::mem::replace(&mut next, edge + 1);
+    for edges in frames {
+        let (mut sums, mut frames) = ([0; 2], [[0; FRAME]; 2]);
+        for (at, step) in edges.iter().map(&mut step).enumerate() {
+            sums[at % 2] += step;
+            frames[at % 2][at / 2] = sums[at % 2];
+        }
+        frames.iter().for_each(|sums| frame::pack(0, sums, out));
+    }
+    put_varints(out, rest.iter().map(step));
 }
 
 /// The set that is stored, for a segment of so many slots.
 pub(crate) fn read_set(stored: &[u8], slots: u32) -> Result<Bits> {
     let mut rest = Cursor(stored);
     let mut set = match rest.byte()? {
-        EDGES => read_edges(rest, slots)?,
+        RUNS => read_runs(rest, slots)?,
         BITMAP => Bits::of_compressed(rest.0, slots)?,
         _ => return Err(corrupt("unknown kind of set")),
     };
@@ -45,18 +56,25 @@ pub(crate) fn read_set(stored: &[u8], slots: u32) -> Result<Bits> {
     Ok(set)
 }
 
-fn read_edges(mut rest: Cursor, slots: u32) -> Result<Bits> {
-    let (count, mut set, mut frame, mut last) = (rest.u32()? as usize, Bits::with_size(slots), Frame::new(), 0);
+fn read_runs(mut rest: Cursor, slots: u32) -> Result<Bits> {
+    let (runs, mut set, mut next) = (rest.u32()? as usize, Bits::with_size(slots), 0u32);
     let mut flip = |edge: u32| set.0.get_mut(edge as usize / 64).into_iter().for_each(|word| *word ^= 1 << (edge % 64));
-    for _ in 0..count / FRAME {
-        frame.load(&mut rest)?;
-        let edges = frame.positions(last);
-        edges.iter().copied().for_each(&mut flip);
-        last = edges[FRAME - 1];
+    let (mut gaps, mut lengths) = (Frame::new(), Frame::new());
+    for _ in 0..runs / FRAME {
+        gaps.load(&mut rest)?;
+        lengths.load(&mut rest)?;
+        let (mut before, mut end) = (0, 0);
+        for ((&gaps, &lengths), at) in gaps.positions(next).iter().zip(lengths.positions(0)).zip(0..) {
+            flip(gaps.wrapping_add(before).wrapping_add(2 * at));
+            (before, end) = (lengths, gaps.wrapping_add(lengths).wrapping_add(2 * at + 1));
+            flip(end);
+        }
+        next = end.wrapping_add(1);
     }
-    for _ in 0..count % FRAME {
-        last = last.wrapping_add(rest.u32()?);
-        flip(last);
+    for _ in 0..2 * (runs % FRAME) {
+        let edge = next.wrapping_add(rest.u32()?);
+        flip(edge);
+        next = edge.wrapping_add(1);
     }
     // A slot is in the set if an odd number of edges are at or before it.
     let mut before = 0;
