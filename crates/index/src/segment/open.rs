@@ -159,8 +159,12 @@ impl<'a, I: Io> SegmentReader<'a, I> {
                 blocks = &blocks[1..];
                 continue;
             }
-            let (mut count, mut len) = (0, 0);
-            while count < blocks.len() && len < ROUND_BYTES.get() {
+            // A long block among short ones that are held is no reason to copy those.
+            let (first, mut count, mut len) = (index.place(blocks[0])?, 0, 0);
+            let is_alone = first.end - first.start > SHORT_BLOCK
+                && table == Table::RowMap
+                && !self.io.lacks(self.segment.object, &first);
+            while count < blocks.len() && len < if is_alone { 1 } else { ROUND_BYTES.get() } {
                 len += index.place(blocks[count]).map(|place| place.end - place.start)?;
                 count += 1;
             }

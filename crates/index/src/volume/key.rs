@@ -5,6 +5,7 @@
 //! stem = for a word, the start of its hash
 //!      | for a gram, the classes of the heavy gram that it extends:42  1 if at the end:1  the class that it adds:14
 //!      | for links, a hash of six classes
+//!      | for a frequent phrase, the start of a hash of its words' keys
 //! ```
 //!
 //! No key spells a word, so none has to be erased.
@@ -19,6 +20,7 @@ const TIER_BITS: u32 = 3;
 const WORDS: u64 = 0;
 const GRAMS: u64 = 1;
 const LINKS: u64 = 2;
+const PHRASES: u64 = 3;
 
 const _: () = assert!(LONGEST as u32 * CLASS_BITS + 1 + TIER_BITS <= SECTION_SHIFT);
 
@@ -41,7 +43,7 @@ pub(super) enum Tier {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Key {
     pub head: u64,
-    /// The rest of a word's hash. Other keys have none.
+    /// The rest of a word's or a phrase's hash. Other keys have none.
     pub check: u64,
 }
 
@@ -53,10 +55,23 @@ impl Key {
         Key { head: section << SECTION_SHIFT | stem << TIER_BITS & !(u64::MAX << SECTION_SHIFT), check }
     }
 
-    pub fn word(term: &Term) -> Key {
-        let hash = blake3::hash(term.as_bytes());
+    fn hashed(section: u64, bytes: &[u8]) -> Key {
+        let hash = blake3::hash(bytes);
         let halves = hash.as_bytes().as_chunks().0;
-        Key::new(WORDS, u64::from_le_bytes(halves[0]), u64::from_le_bytes(halves[1]))
+        Key::new(section, u64::from_le_bytes(halves[0]), u64::from_le_bytes(halves[1]))
+    }
+
+    pub fn word(term: &Term) -> Key {
+        Key::hashed(WORDS, term.as_bytes())
+    }
+
+    pub fn phrase(words: impl Iterator<Item = Key>) -> Key {
+        Key::hashed(PHRASES, Vec::from_iter(words.map(Key::to_bytes)).as_flattened())
+    }
+
+    /// They order keys as the keys do.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.head) << 64 | u128::from(self.check)).to_be_bytes()
     }
 
     /// The gram that has one more word than a heavy one, before it or at its end.
@@ -79,10 +94,10 @@ impl Key {
         self.head >> TIER_BITS
     }
 
-    /// Whether the key with this head is a word's.
+    /// Whether the key with this head is a hash of 128 bits.
     #[inline]
     pub fn has_check(head: u64) -> bool {
-        head >> SECTION_SHIFT == WORDS
+        matches!(head >> SECTION_SHIFT, WORDS | PHRASES)
     }
 
     /// The head of the first tier of the same stem.

@@ -13,6 +13,7 @@ use super::corrupt;
 use super::key::Key;
 use crate::Result;
 use crate::codec::{Cursor, put_bytes};
+use crate::threshold::Threshold;
 
 pub(super) type Class = u16;
 
@@ -21,8 +22,11 @@ pub(super) const CLASS_BITS: u32 = 14;
 pub(super) const LONGEST: usize = 4;
 /// The class of a position without a word, or with one that the column leaves out.
 pub(super) const NO_WORD: Class = 0;
-const FIRST_HEAVY: Class = 257;
+pub(super) const FIRST_HEAVY: Class = 257;
 pub(super) const MOST_HEAVY_WORDS: usize = (1 << CLASS_BITS) - FIRST_HEAVY as usize;
+
+/// A phrase with so many positions has a set, whatever its words.
+pub(super) const FREQUENT: Threshold = Threshold::new(2 << 10, 2);
 
 const WORD_LEN: usize = 18;
 
@@ -36,10 +40,6 @@ pub(super) fn heavy_class(place: usize) -> Class {
     FIRST_HEAVY + place as Class
 }
 
-fn stored(key: Key) -> [u8; 16] {
-    (u128::from(key.head) << 64 | u128::from(key.check)).to_be_bytes()
-}
-
 /// It is searched in place.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Vocabulary<'a> {
@@ -50,7 +50,7 @@ pub(super) struct Vocabulary<'a> {
 impl<'a> Vocabulary<'a> {
     /// The words are in order of term, and the grams are [`packed`] and in order.
     pub fn write(words: &[Key], grams: &[u64]) -> Vec<u8> {
-        let with_class = |(place, &key)| [&stored(key)[..], &heavy_class(place).to_le_bytes()].concat();
+        let with_class = |(place, key): (_, &Key)| [&key.to_bytes()[..], &heavy_class(place).to_le_bytes()].concat();
         let (mut words, mut bytes) = (Vec::from_iter(words.iter().enumerate().map(with_class)), Vec::new());
         words.sort_unstable();
         put_bytes(&mut bytes, &words.concat());
@@ -73,7 +73,7 @@ impl<'a> Vocabulary<'a> {
     }
 
     pub fn class(&self, word: Key) -> Class {
-        let wanted = stored(word);
+        let wanted = word.to_bytes();
         match self.words.binary_search_by(|word| word[..wanted.len()].cmp(&wanted)) {
             Ok(at) => Class::from_le_bytes([16, 17].map(|byte| self.words[at][byte])).min(self.classes() as Class - 1),
             Err(_) => 1 + word.stem() as Class % (FIRST_HEAVY - 1),
@@ -88,6 +88,11 @@ impl<'a> Vocabulary<'a> {
     pub fn is_heavy(&self, gram: &[Class]) -> bool {
         let is_listed = || self.grams.binary_search_by_key(&packed(gram), |&gram| u64::from_le_bytes(gram)).is_ok();
         Self::is_exact(gram) && (gram.len() == 1 || gram.len() < LONGEST && is_listed())
+    }
+
+    /// The key that stands for just these two or more words, if there is one.
+    pub fn exact_gram(&self, gram: &[Class]) -> Option<Key> {
+        ((2..=LONGEST).contains(&gram.len()) && Self::is_exact(gram)).then(|| self.gram(gram))?
     }
 
     /// The key of two or more words, if columns have one. They do if the words are heavy without the first or without the last.

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::grams::Classes;
+use super::classes::Classes;
 use super::owners::Owners;
 use crate::budget::{Claim, Pace, sort};
 use crate::codec::{Cursor, corrupt};
@@ -156,7 +156,7 @@ impl<'a, I: Io> Links<'a, I> {
         while !rest.is_empty() {
             let place = self.bytes.len() - rest.0.len();
             self.claim.reserve(&mut keyed, 1)?;
-            keyed.extend(classes.window(Link::read(0, &mut rest)?.to).map(|window| (Key::links(window).head, place)));
+            keyed.extend(classes.window(Link::read(0, &mut rest)?.to).map(|window| (Key::links(&window).head, place)));
             pace.spent(60).await;
         }
         sort(&mut keyed).await;

@@ -1,15 +1,18 @@
 //! Makes a segment's column from its lists, its map and its recipes. It reads no text.
 //!
 //! 1. The recipes give the [`links`], and the map gives the [`cells`], from which sets are made, and the [`shared`] text.
-//! 2. A pass over all [`words`] makes their records, and notes each position's class.
-//! 3. A pass over the heavy words splits them into [`grams`].
+//! 2. A pass over all [`words`] makes their records, and notes each position's word in [`classes`].
+//! 3. A pass over the frequent words splits the heavy ones into [`grams`], and extends all to [`phrases`].
 //!
 //! Without a vocabulary, a [`survey`] comes first.
 
 mod cells;
+mod classes;
 mod grams;
+mod held;
 mod links;
 mod owners;
+mod phrases;
 mod records;
 mod shared;
 mod survey;
@@ -20,9 +23,12 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use self::cells::Cells;
-use self::grams::{Classes, Splitter};
+use self::classes::{Classes, Id};
+use self::grams::Splitter;
+use self::held::Held;
 use self::links::Links;
 use self::owners::Owners;
+use self::phrases::Phrases;
 use self::records::{Kept, Recorder};
 use self::shared::Shared;
 use self::words::Words;
@@ -30,9 +36,9 @@ use super::cipher::Cipher;
 use super::guide::{Guide, IndexWriter};
 use super::key::Key;
 use super::table::{PartWriter, WRITE};
-use super::vocabulary::{Class, Vocabulary};
+use super::vocabulary::{FREQUENT, Vocabulary};
 use super::{Volume, corrupt};
-use crate::budget::{Claim, Pace, sort};
+use crate::budget::Pace;
 use crate::directory::is_id;
 use crate::search::Opened;
 use crate::segment::SegmentReader;
@@ -94,17 +100,27 @@ impl Volume {
         let mut recorder = Recorder::new(&cipher, cells, shared, owners.standing.clone(), reader.positions());
         drop(owners);
 
-        let (mut classes, mut writer) = (Classes::new(io, reader.positions())?, PartWriter::new());
-        let heavy = Box::pin(write_words(&reader, vocabulary, &mut classes, &mut recorder, (&mut writer, out))).await?;
-        let mut splitter = Splitter::new(vocabulary, &classes, &mut recorder, (&mut writer, out));
-        let mut words = Words::only(&reader, heavy.iter().map(|(term, _)| term));
-        for (term, class) in &heavy {
-            Box::pin(splitter.split(&[*class], words.find(term).await?)).await?;
+        let (mut classes, mut writer) =
+            (Classes::new(io, reader.positions(), vocabulary.classes())?, PartWriter::new());
+        let (held, Frequent { words: frequent, keys }) =
+            Box::pin(all_words(&reader, vocabulary, &mut classes, &mut recorder)).await?;
+        held.write((&mut writer, out)).await?;
+        let (mut words, mut phrases) =
+            (Words::only(&reader, frequent.iter().map(|(term, _)| term)), Phrases::new(vocabulary, &classes, &keys));
+        for &(term, id) in &frequent {
+            let (positions, class) = (words.find(&term).await?, [classes.class(id)]);
+            if vocabulary.is_heavy(&class) {
+                Box::pin(
+                    Splitter::new(vocabulary, &classes, &mut recorder, (&mut writer, out)).split(&class, positions),
+                )
+                .await?;
+            }
+            phrases.extend(&[id], positions, &mut recorder).await?;
         }
-        drop((words, splitter));
         let is_misfit = like.is_some() && recorder.is_misfit(reader.positions());
-        drop(recorder);
+        drop((words, recorder));
         Box::pin(links.write(&classes, &cipher, (&mut writer, out))).await?;
+        phrases.held.write((&mut writer, out)).await?;
 
         if let Some((records, list)) = writer.finish(out).await? {
             index.add(records, &list)?;
@@ -113,75 +129,54 @@ impl Volume {
     }
 }
 
-/// Writes the words' records and notes their classes. Returns the heavy words, in order.
-async fn write_words<I: Io>(
-    reader: &SegmentReader<'_, I>,
+/// The words that have ids of their own.
+struct Frequent {
+    /// In order.
+    words: Vec<(Term, Id)>,
+    /// By id.
+    keys: Vec<Key>,
+}
+
+/// Makes the words' records, and notes where each stands.
+async fn all_words<'a, I: Io>(
+    reader: &SegmentReader<'a, I>,
     vocabulary: Vocabulary<'_>,
     classes: &mut Classes<'_, I>,
     recorder: &mut Recorder<'_, I>,
-    (writer, out): (&mut PartWriter, &mut impl Output),
-) -> Result<Vec<(Term, Class)>> {
-    // They come in order of term, and go in order of key.
-    let (mut held, mut records) = (Held::new(reader.io), Vec::new());
-    let (mut words, mut heavy, mut pace) = (Words::all(reader), Vec::<(Term, Class)>::new(), Pace::default());
+) -> Result<(Held<'a, I>, Frequent)> {
+    let (mut words, mut held, mut pace) = (Words::all(reader), Held::new(reader.io), Pace::default());
+    let (mut frequent, mut last_heavy) =
+        (Frequent { words: Vec::new(), keys: vec![Key::default(); vocabulary.classes()] }, 0);
     while let Some((term, positions)) = words.next().await? {
         pace.spent(300).await;
         let key = Key::word(&term);
         let class = vocabulary.class(key);
         let is_heavy = vocabulary.is_heavy(&[class]);
-        if is_heavy {
-            if heavy.last().is_some_and(|&(_, before)| before >= class) {
-                return Err(corrupt("its heavy words are out of order"));
-            }
-            heavy.push((term, class));
-        } else if positions.len() < LEAST_ID.get() && is_id(term.digest()) && !recorder.is_any_shared(positions) {
+        if is_heavy && std::mem::replace(&mut last_heavy, class) >= class {
+            return Err(corrupt("its heavy words are out of order"));
+        } else if !is_heavy
+            && positions.len() < LEAST_ID.get()
+            && is_id(term.digest())
+            && !recorder.is_any_shared(positions)
+        {
             continue;
         }
-        classes.note(class, positions).await;
+        let id = if is_heavy {
+            Some(class)
+        } else {
+            (positions.len() >= FREQUENT.get()).then(|| classes.add_id(class)).flatten()
+        };
+        if let Some(id) = id {
+            frequent.words.push((term, id));
+            frequent.keys.resize(frequent.keys.len().max(usize::from(id) + 1), key);
+            frequent.keys[usize::from(id)] = key;
+        }
+        classes.note(id.unwrap_or(class), positions).await;
         let has_set = is_heavy || positions.len() >= WORD_SET.get();
         let kept = Kept { has_list: !is_heavy, has_set, may_be_heavy: true };
-        for (key, cell) in recorder.records(key, positions, kept).await? {
-            held.claim.reserve(&mut records, 1)?;
-            records.push((key, held.add(cell)?));
-        }
+        recorder.records(key, positions, kept).await?.try_for_each(|record| held.add(record))?;
     }
-    drop(words);
-    sort(&mut records).await;
-    for (key, place) in records {
-        let cell = held.get(place);
-        writer.add(key, std::iter::once(cell));
-        writer.flush(out).await?;
-        pace.spent(150 + cell.len() / 4).await;
-    }
-    Ok(heavy)
-}
-
-/// Cells that wait for their turn. They are in chunks, since one vector would be held twice as it grows.
-struct Held<'a, I: Io> {
-    chunks: Vec<Vec<u8>>,
-    claim: Claim<'a, I>,
-}
-
-impl<'a, I: Io> Held<'a, I> {
-    fn new(io: &'a I) -> Self {
-        Held { chunks: Vec::new(), claim: Claim::empty(io) }
-    }
-
-    /// Returns the cell's chunk, and where in that it starts and ends.
-    fn add(&mut self, cell: &[u8]) -> Result<[u32; 3]> {
-        if self.chunks.last().is_none_or(|last| last.capacity() - last.len() < cell.len()) {
-            self.claim.grow(cell.len().max(WRITE))?;
-            self.chunks.push(Vec::with_capacity(cell.len().max(WRITE)));
-        }
-        let number = self.chunks.len() - 1;
-        let start = self.chunks[number].len();
-        self.chunks[number].extend_from_slice(cell);
-        Ok([number, start, start + cell.len()].map(|it| it as u32))
-    }
-
-    fn get(&self, [chunk, start, end]: [u32; 3]) -> &[u8] {
-        &self.chunks[chunk as usize][start as usize..end as usize]
-    }
+    Ok((held, frequent))
 }
 
 /// Reads a segment as a search would, but leaves nothing in the caches.

@@ -2,13 +2,13 @@
 
 use futures::future::BoxFuture;
 
-use super::grams::Classes;
+use super::classes::Classes;
 use super::words::Words;
 use crate::search::Opened;
 use crate::segment::SegmentReader;
 use crate::threshold::Threshold;
 use crate::volume::key::Key;
-use crate::volume::vocabulary::{Class, LONGEST, MOST_HEAVY_WORDS, Vocabulary, heavy_class, packed};
+use crate::volume::vocabulary::{CLASS_BITS, Class, LONGEST, MOST_HEAVY_WORDS, Vocabulary, heavy_class, packed};
 use crate::{Io, Result};
 
 /// The least positions of what is heavy in a long stream, and in a short one.
@@ -21,7 +21,7 @@ pub(super) fn least_heavy(positions: u32) -> usize {
 /// Its vocabulary, as that is stored.
 pub(super) async fn survey<I: Io>(reader: &SegmentReader<'_, I>) -> Result<Vec<u8>> {
     let least = least_heavy(reader.positions());
-    let (mut classes, mut heavy) = (Classes::new(reader.io, reader.positions())?, Vec::new());
+    let (mut classes, mut heavy) = (Classes::new(reader.io, reader.positions(), 1 << CLASS_BITS)?, Vec::new());
     let mut words = Words::all(reader);
     while let Some((term, positions)) = words.next().await? {
         if positions.len() >= least && heavy.len() < MOST_HEAVY_WORDS {

@@ -170,7 +170,10 @@ impl<I: Io> Column<'_, I> {
                 Step::Leaf(leaf) => match &plan.leaves[leaf] {
                     Leaf::Other => self.unknown(),
                     Leaf::Key { probe, has_fields } => self.whole(probe, *has_fields).await?,
-                    Leaf::Short { cover, fields } => {
+                    Leaf::Short { own: Some(key), .. } if self.has(key.at(Tier::Set)) => {
+                        Truth::exact(self.set(*key).await?)
+                    }
+                    Leaf::Short { cover, fields, .. } => {
                         if fields.is_some() && selections.is_none() {
                             selections =
                                 Some(Box::pin(Selections::new(self.reader, plan.query, &mut for_fields)).await?);
@@ -187,12 +190,16 @@ impl<I: Io> Column<'_, I> {
         stack.pop().ok_or_else(|| corrupt("a plan has no leaf"))
     }
 
+    async fn set(&mut self, key: Key) -> Result<Bits> {
+        let set = self.open(key.at(Tier::Set))?;
+        self.pace.spent(10_000 + 3 * set.len()).await;
+        read_set(&set, self.reader.rows())
+    }
+
     async fn whole(&mut self, probe: &Probe, has_fields: bool) -> Result<Truth> {
         let mut slots = self.none();
         if self.has(probe.key.at(Tier::Size)) {
-            let set = self.open(probe.key.at(Tier::Set))?;
-            self.pace.spent(10_000 + 3 * set.len()).await;
-            slots = read_set(&set, self.reader.rows())?;
+            slots = self.set(probe.key).await?;
         } else if self.has(probe.key.at(Tier::List)) {
             let positions = read_list(&self.open(probe.key.at(Tier::List))?, 0, &mut self.claim)?;
             self.slotted.mark(&positions, None, &mut slots).await?;

@@ -9,7 +9,7 @@ use crate::term::Term;
 use crate::volume::guide::Guide;
 use crate::volume::key::{Key, Tier};
 use crate::volume::table::Block;
-use crate::volume::vocabulary::{Class, LONGEST, Vocabulary};
+use crate::volume::vocabulary::{Class, FREQUENT, LONGEST, Vocabulary};
 use crate::{Io, Result};
 
 /// A key of a phrase.
@@ -33,6 +33,7 @@ struct Listed {
 
 /// A phrase's tokens.
 pub(super) struct Tokens {
+    words: Vec<Key>,
     classes: Vec<Class>,
     /// For each token, the keys of one word, two words and so on that end with it.
     listed: Vec<[Option<Listed>; LONGEST]>,
@@ -59,11 +60,11 @@ impl Tokens {
                 (!is_heavy).then_some(Listed { key, may_lack, bytes: 0 })
             })
         };
-        let is_whole = classes.len() == 1 || ((2..=LONGEST).contains(&classes.len()) && Vocabulary::is_exact(&classes));
+        let is_whole = classes.len() == 1 || vocabulary.exact_gram(&classes).is_some();
         let whole = is_whole.then(|| key(0..classes.len())).flatten();
         let whole = whole.map(|(key, may_lack, is_heavy)| (Probe { key, after: 0, may_lack }, is_heavy));
         let listed = if whole.is_some() { Vec::new() } else { (0..classes.len()).map(ending).collect() };
-        Tokens { classes, listed, whole }
+        Tokens { words, classes, listed, whole }
     }
 
     /// Finds out how long some phrases' lists are.
@@ -109,6 +110,12 @@ impl Tokens {
         let probe =
             |&(last, Listed { key, may_lack, .. })| Probe { key, after: (own.len() - 1 - last) as u32, may_lack };
         Some((chosen.iter().map(|(_, listed)| price(listed)).sum(), chosen.iter().map(probe).collect()))
+    }
+
+    /// The phrase's own key, unless some list of it is too short for so many columns to have that.
+    pub fn frequent(&self, columns: usize) -> Option<Key> {
+        let is_long = |listed: &Listed| listed.bytes >= (columns * FREQUENT.get() / 2) as u64;
+        self.listed.as_flattened().iter().flatten().all(is_long).then(|| Key::phrase(self.words.iter().copied()))
     }
 
     /// The keys of the links to each token after the first window.

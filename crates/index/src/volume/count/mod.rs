@@ -10,6 +10,7 @@ mod fetch;
 mod paths;
 mod plan;
 mod runs;
+mod turns;
 mod walk;
 
 use std::ops::RangeInclusive;
@@ -18,9 +19,10 @@ use tidewrack_spans::query::Query;
 
 use self::fetch::{Fetched, Located};
 use self::plan::{Plan, Stage};
+use self::turns::in_turns;
 use super::Volume;
 use super::guide::Guide;
-use crate::budget::{Claim, together};
+use crate::budget::Claim;
 use crate::search::Gate;
 use crate::threshold::Threshold;
 use crate::{Error, Filter, Io, Result, Reuse, Segment, Visible};
@@ -32,6 +34,8 @@ const SEGMENT: u64 = 256 << 10;
 const PASSAGE: u64 = 4;
 /// How many segments are worked on together if their footers must be read, which are megabytes each.
 const COLD: usize = 16;
+/// About how long a column takes.
+const COLUMN_NANOS: usize = 100_000;
 
 /// A column to count in.
 #[derive(Debug, Clone, Copy)]
@@ -188,12 +192,9 @@ impl<'a, I: Io> Counter<'a, I> {
         let (io, open) =
             (self.guide.io, Vec::from_iter((0..self.asked.len()).filter(|&at| self.outcomes[at].price > 0)));
         let is_cold = |&at: &usize| io.lacks(self.asked[at].segment.object, &self.asked[at].segment.opening());
-        for some in open.chunks(if open.iter().any(is_cold) { COLD } else { usize::MAX }) {
-            let each = Vec::from_iter(some.iter().map(|&at| self.work_out(at, stage)));
-            for (&at, outcome) in some.iter().zip(together(io, each.into_iter()).await?) {
-                self.outcomes[at] = outcome;
-            }
-        }
+        let most = if open.iter().any(is_cold) { COLD } else { usize::MAX };
+        let outcomes = in_turns(open.iter().map(|&at| self.work_out(at, stage)).collect(), most, COLUMN_NANOS).await?;
+        open.into_iter().zip(outcomes).for_each(|(at, outcome)| self.outcomes[at] = outcome);
         Ok(())
     }
 

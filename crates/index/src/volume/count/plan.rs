@@ -49,8 +49,10 @@ pub(super) enum Leaf<'q> {
         probe: Probe,
         has_fields: bool,
     },
+    /// A column in which it is frequent has a set under its `own` key.
     Short {
         cover: Vec<Probe>,
+        own: Option<Key>,
         fields: Option<&'q Fields>,
     },
     Passage(Box<Passage>),
@@ -101,7 +103,9 @@ impl<'q> Plan<'q> {
         let (mut tokens, mut leaves) = (tokens.iter(), Vec::new());
         for phrase in phrases {
             let own = phrase.and_then(|phrase| Some((phrase, tokens.next()?)));
-            leaves.push(own.and_then(|(phrase, tokens)| leaf(phrase, tokens)).unwrap_or(Leaf::Other));
+            leaves.push(
+                own.and_then(|(phrase, tokens)| leaf(phrase, tokens, guide.volume.columns())).unwrap_or(Leaf::Other),
+            );
             pace.spent(phrase.map_or(0, |phrase| 1000 * phrase.tokens.len())).await;
         }
         Ok(Plan { query, steps, leaves })
@@ -142,7 +146,9 @@ impl<'q> Plan<'q> {
                 Leaf::Other => {}
                 Leaf::Key { probe, .. } if stage == Stage::Sizes => wanted.push((probe.key, Tier::Size..=Tier::List)),
                 Leaf::Key { probe, .. } => wanted.push((probe.key, Tier::Set..=Tier::List)),
-                Leaf::Short { cover, .. } => wanted.extend(cover.iter().map(lists)),
+                Leaf::Short { cover, own, .. } => {
+                    wanted.extend(cover.iter().map(lists).chain(own.map(|key| (key, Tier::Set..=Tier::Set))))
+                }
                 Leaf::Passage(passage) => {
                     wanted.extend(passage.windows(stage).iter().flatten().map(lists));
                     let first_tier = |key| (key, Tier::Shared..=Tier::Shared);
@@ -181,12 +187,15 @@ fn flatten<'q>(query: &'q Query, steps: &mut Vec<Step>, leaves: &mut Vec<Option<
     }
 }
 
-fn leaf<'q>(phrase: &'q Phrase, tokens: &Tokens) -> Option<Leaf<'q>> {
+fn leaf<'q>(phrase: &'q Phrase, tokens: &Tokens, columns: usize) -> Option<Leaf<'q>> {
     let (len, fields) = (phrase.tokens.len(), phrase.fields.as_ref());
     match tokens.whole {
-        Some((probe, false)) if fields.is_some() => return Some(Leaf::Short { cover: vec![probe], fields }),
+        Some((probe, false)) if fields.is_some() => return Some(Leaf::Short { cover: vec![probe], own: None, fields }),
         Some((probe, _)) => return Some(Leaf::Key { probe, has_fields: fields.is_some() }),
-        None if len <= WINDOW => return Some(Leaf::Short { cover: tokens.shortest(0..len)?.1, fields }),
+        None if len <= WINDOW => {
+            let own = tokens.frequent(columns).filter(|_| fields.is_none());
+            return Some(Leaf::Short { cover: tokens.shortest(0..len)?.1, own, fields });
+        }
         None => {}
     }
     let windows = (WINDOW..=len).map(|end| tokens.shortest(end - WINDOW..end)).collect::<Option<Vec<_>>>()?;

@@ -1,0 +1,128 @@
+//! Which word stands at each position of a stream, as far as grams and frequent phrases tell words apart.
+
+use std::ops::Range;
+
+use crate::budget::{Claim, Pace};
+use crate::prefetch::prefetch;
+use crate::term::CONTEXT;
+use crate::volume::vocabulary::{Class, NO_WORD};
+use crate::{Io, Result, pause};
+
+/// How many positions take about a millisecond.
+const STEP: usize = 1 << 17;
+/// How far ahead of its use a position is fetched.
+const AHEAD: usize = 48;
+
+/// A word's class, or a number past the classes that stands for just that word.
+pub(super) type Id = u16;
+
+pub(super) struct Classes<'a, I: Io> {
+    pub io: &'a I,
+    ids: Vec<Id>,
+    /// Of each id.
+    classes: Vec<Class>,
+    _claim: Claim<'a, I>,
+}
+
+impl<'a, I: Io> Classes<'a, I> {
+    /// For a stream of this length, and so many classes.
+    pub fn new(io: &'a I, positions: u32, classes: usize) -> Result<Self> {
+        let _claim = Claim::new(io, (positions as usize + (2 << Id::BITS)) * size_of::<Id>())?;
+        Ok(Classes { io, ids: vec![NO_WORD; positions as usize], classes: (0..classes as Class).collect(), _claim })
+    }
+
+    /// A new id for a word of this class, unless none is left.
+    pub fn add_id(&mut self, class: Class) -> Option<Id> {
+        let id = self.classes.len().try_into().ok()?;
+        self.classes.push(class);
+        Some(id)
+    }
+
+    #[inline]
+    pub fn class(&self, id: Id) -> Class {
+        self.classes[usize::from(id)]
+    }
+
+    #[inline]
+    fn id(&self, position: usize) -> Id {
+        self.ids.get(position).copied().unwrap_or(NO_WORD)
+    }
+
+    pub async fn note(&mut self, id: Id, positions: &[u32]) {
+        for some in positions.chunks(STEP) {
+            for (at, &position) in some.iter().enumerate() {
+                prefetch(&self.ids, some[(at + AHEAD).min(some.len() - 1)] as usize);
+                self.ids[position as usize] = id;
+            }
+            if some.len() == STEP {
+                pause().await;
+            }
+        }
+    }
+
+    /// Those of the words that end at a position, if none is missing.
+    pub fn window(&self, last: u32) -> Option<[Class; CONTEXT + 1]> {
+        let ids = self.ids.get(..=last as usize)?.last_chunk().filter(|ids| !ids.contains(&NO_WORD))?;
+        Some(ids.map(|id| self.class(id)))
+    }
+
+    /// What `near` makes of each of some positions, by looking near it.
+    async fn gather<T>(&self, positions: &[u32], near: impl Fn(usize) -> T) -> Vec<T> {
+        let mut found = Vec::with_capacity(positions.len());
+        for some in positions.chunks(STEP) {
+            found.extend(some.iter().enumerate().map(|(at, &position)| {
+                prefetch(&self.ids, some[(at + AHEAD).min(some.len() - 1)] as usize);
+                near(position as usize)
+            }));
+            pause().await;
+        }
+        found
+    }
+
+    /// The id after each of some positions.
+    pub async fn next_ids(&self, positions: &[u32]) -> Vec<Id> {
+        self.gather(positions, |position| self.id(position + 1)).await
+    }
+
+    /// The classes before and after the places where so many words end.
+    pub async fn neighbours<'p>(&self, words: usize, positions: &'p [u32]) -> Result<Neighbours<'a, 'p, I>> {
+        let _claim = Claim::new(self.io, 2 * size_of_val(positions))?;
+        let near = |position: usize| [position.wrapping_sub(words), position + 1].map(|at| self.class(self.id(at)));
+        Ok(Neighbours {
+            positions,
+            classes: self.gather(positions, near).await,
+            sorted: vec![0; positions.len()],
+            _claim,
+        })
+    }
+}
+
+pub(super) struct Neighbours<'a, 'p, I: Io> {
+    positions: &'p [u32],
+    classes: Vec<[Class; 2]>,
+    /// Where the longer grams end, by the class that each adds.
+    pub sorted: Vec<u32>,
+    _claim: Claim<'a, I>,
+}
+
+impl<I: Io> Neighbours<'_, '_, I> {
+    /// Sorts them by the word before or after, of which there are so many classes. Returns each class with its part of `sorted`.
+    pub async fn sort(&mut self, is_at_end: bool, classes: usize) -> Vec<(Class, Range<usize>)> {
+        let (side, mut places, mut pace) = (usize::from(is_at_end), vec![0u32; classes], Pace::default());
+        for some in self.classes.chunks(STEP) {
+            some.iter().for_each(|near| places[usize::from(near[side])] += 1);
+            pace.spent(some.len()).await;
+        }
+        places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+        for (some, positions) in self.classes.chunks(STEP).zip(self.positions.chunks(STEP)) {
+            for (near, &position) in some.iter().zip(positions) {
+                let place = &mut places[usize::from(near[side])];
+                self.sorted[*place as usize] = position + side as u32;
+                *place += 1;
+            }
+            pace.spent(4 * some.len()).await;
+        }
+        let parts = (NO_WORD + 1..).zip(places.windows(2).map(|two| two[0] as usize..two[1] as usize));
+        parts.filter(|(_, part)| !part.is_empty()).collect()
+    }
+}

@@ -1,0 +1,93 @@
+//! Gives a set to every frequent phrase of up to six words that is no gram. A count then never looks up very many positions in a map.
+
+use futures::future::BoxFuture;
+
+use super::classes::{Classes, Id};
+use super::held::Held;
+use super::records::{Kept, Recorder};
+use crate::budget::{Claim, Pace};
+use crate::term::CONTEXT;
+use crate::volume::key::Key;
+use crate::volume::vocabulary::{FIRST_HEAVY, FREQUENT, Vocabulary};
+use crate::{Io, Result};
+
+/// How many positions take about a millisecond.
+const STEP: usize = 1 << 18;
+
+pub(super) struct Phrases<'s, 'a, I: Io> {
+    vocabulary: Vocabulary<'s>,
+    classes: &'s Classes<'a, I>,
+    /// By id.
+    keys: &'s [Key],
+    /// The same, for one extension. Between those they are all 0.
+    counts: Vec<u32>,
+    pub held: Held<'a, I>,
+    pace: Pace,
+}
+
+impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
+    pub fn new(vocabulary: Vocabulary<'s>, classes: &'s Classes<'a, I>, keys: &'s [Key]) -> Self {
+        let (counts, held) = (vec![0; keys.len()], Held::new(classes.io));
+        Phrases { vocabulary, classes, keys, counts, held, pace: Pace::default() }
+    }
+
+    /// Adds the frequent phrases that start with one, which ends at these positions.
+    pub fn extend<'f>(
+        &'f mut self,
+        phrase: &'f [Id],
+        positions: &'f [u32],
+        recorder: &'f mut Recorder<'a, I>,
+    ) -> BoxFuture<'f, Result<()>> {
+        Box::pin(async move {
+            if phrase.len() > CONTEXT || positions.len() < FREQUENT.get() {
+                return Ok(());
+            }
+            let _claim = Claim::new(self.classes.io, 6 * positions.len())?;
+            for (id, own) in self.frequent_after(positions).await {
+                let longer = [phrase, &[id]].concat();
+                let classes = Vec::from_iter(longer.iter().map(|&id| self.classes.class(id)));
+                if self.vocabulary.exact_gram(&classes).is_none() {
+                    let key = Key::phrase(longer.iter().map(|&id| self.keys[usize::from(id)]));
+                    let kept = Kept { has_list: false, has_set: true, may_be_heavy: false };
+                    recorder.records(key, &own, kept).await?.try_for_each(|record| self.held.add(record))?;
+                }
+                self.extend(&longer, &own, recorder).await?;
+            }
+            Ok(())
+        })
+    }
+
+    /// The words that often come after some positions, each with where it does.
+    async fn frequent_after(&mut self, positions: &[u32]) -> Vec<(Id, Vec<u32>)> {
+        let (ids, least, mut seen) = (self.classes.next_ids(positions).await, FREQUENT.get() as u32, Vec::new());
+        for ids in ids.chunks(STEP) {
+            for &id in ids {
+                seen.extend((self.counts[usize::from(id)] == 0).then_some(id));
+                self.counts[usize::from(id)] += 1;
+            }
+            self.pace.spent(2 * ids.len()).await;
+        }
+        // From here on a count is one more than a word's place among the frequent.
+        let mut frequent = Vec::new();
+        for id in seen {
+            let count = std::mem::take(&mut self.counts[usize::from(id)]);
+            if count >= least && id >= FIRST_HEAVY {
+                frequent.push((id, Vec::with_capacity(count as usize)));
+                self.counts[usize::from(id)] = frequent.len() as u32;
+            }
+        }
+        for (ids, positions) in ids.chunks(STEP).zip(positions.chunks(STEP)) {
+            if frequent.is_empty() {
+                break;
+            }
+            for (&id, &position) in ids.iter().zip(positions) {
+                if let Some(place) = self.counts[usize::from(id)].checked_sub(1) {
+                    frequent[place as usize].1.push(position + 1);
+                }
+            }
+            self.pace.spent(4 * ids.len()).await;
+        }
+        frequent.iter().for_each(|&(id, _)| self.counts[usize::from(id)] = 0);
+        frequent
+    }
+}
