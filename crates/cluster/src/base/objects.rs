@@ -164,6 +164,12 @@ impl Uploader {
         }
     }
 
+    /// An object may have any id of its job's, so it gets one whose endpoint is not slower than the others.
+    fn begin(&mut self) -> (Upload, u64) {
+        self.next_id = self.work.prompt_id(self.next_id);
+        (self.work.upload(self.next_id), 0)
+    }
+
     async fn wait_for_one(&mut self) -> index::Result<()> {
         if let Some(joined) = self.finishing.join_next().await {
             let (id, uploaded) = joined.map_err(|error| index::Error::Unavailable(error.to_string()))?;
@@ -193,13 +199,14 @@ impl Drop for Uploader {
 impl Output for Uploader {
     async fn write(&mut self, bytes: Bytes) -> index::Result<()> {
         self.has_orphans = true;
-        let (upload, len) = self.current.get_or_insert_with(|| (self.work.upload(self.next_id), 0));
+        let current = self.current.take().unwrap_or_else(|| self.begin());
+        let (upload, len) = self.current.insert(current);
         *len += bytes.len() as u64;
         upload.write(bytes).await.map_err(index_error)
     }
 
     async fn finish(&mut self) -> index::Result<Object> {
-        let (upload, len) = self.current.take().unwrap_or_else(|| (self.work.upload(self.next_id), 0));
+        let (upload, len) = self.current.take().unwrap_or_else(|| self.begin());
         let object = Object { id: self.next_id, len };
         self.next_id += 1;
         self.finishing_bytes += len;

@@ -7,6 +7,8 @@
 //! A test that fails must not add to the trouble. So the bucket is tried no more often than usual, except for the moment in which a
 //! node confirms that it fails alone.
 //!
+//! One endpoint of several may be slow for all nodes, and yet quick for a moment for a witness. So its answers count however late.
+//!
 //! | It can't | It | The others |
 //! |---|---|---|
 //! | reach or write to the others' bucket, or finish a write to its disk | sends back work that needs the bucket, and hands over what it leads. It still votes and holds logs | pass it over |
@@ -50,6 +52,8 @@ const EVERY: Duration = Duration::from_millis(500);
 const HUNG: Duration = Duration::from_millis(1_500);
 /// How long a node's own try may take, and a witness's. The gap keeps nodes that are alike from accusing each other.
 const TRY: (Duration, Duration) = (Duration::from_millis(1_500), Duration::from_millis(700));
+/// For so long an endpoint that is silent may only be slow, while most others answer.
+const SLOW_ENDPOINT: Duration = Duration::from_secs(12);
 /// A test that has not passed is started again at this interval. One of the bucket is only while it is being confirmed.
 const ROUND: Duration = Duration::from_millis(250);
 /// A node that is sick for want of the bucket pauses so long between questions, each of which costs its witnesses a request.
@@ -103,7 +107,8 @@ struct Trial {
     /// The time between its tries, and the news that that has become shorter.
     pause: Mutex<Duration>,
     hastened: Notify,
-    failure: Mutex<Option<Fault>>,
+    /// Why its last try failed, and how many have.
+    failure: Mutex<Option<(Fault, u32)>>,
 }
 
 impl Health {
@@ -229,8 +234,10 @@ impl Members {
             true => IN_USE.1,
             false => RARELY * self.cx.engine.store().each_endpoint().len() as u32,
         };
-        let is_well =
-            |it: Store| it.last_answer().is_some_and(|at| Some(at) >= it.last_read() && at.elapsed() < rarely);
+        let is_well = |it: Store| {
+            !it.has_lagging_endpoint()
+                && it.last_answer().is_some_and(|at| Some(at) >= it.last_read() && at.elapsed() < rarely)
+        };
         match test {
             Test::Bucket(at) => !self.lease.is_relieved() || !self.endpoint(at).is_ok_and(is_well),
             Test::Permission(at) => self.endpoint(at).is_ok_and(|it| it.has_refused_a_write()),
@@ -280,17 +287,19 @@ impl Members {
 
     async fn try_until_it_passes(&self, test: Test, trial: &Trial) {
         let (began, mut tries) = (Instant::now(), FuturesUnordered::new());
-        let mut tried = None;
+        let is_one_of_several = test.is_of_bucket() && self.cx.engine.store().each_endpoint().len() > 1;
+        let (mut tried, patience) = (None, if is_one_of_several { SLOW_ENDPOINT } else { TRY.0 });
         while self.last_pass(test).is_none_or(|at| at < began) {
             if tried.is_none_or(|at: Instant| at.elapsed() >= *trial.pause.lock()) {
                 tried = Some(Instant::now());
-                tries.push(self.try_once(test, self.witnesses(), self.unanswered(test), TRY.0));
+                tries.push(self.try_once(test, self.witnesses(), self.unanswered(test), patience));
             }
             let next = Instant::now() + ROUND;
             let round = async {
                 while let Some(outcome) = tries.next().await {
                     let Err(fault) = outcome else { return };
-                    *trial.failure.lock() = Some(fault);
+                    let mut failure = trial.failure.lock();
+                    *failure = Some((fault, failure.take().map_or(1, |(_, count)| count + 1)));
                 }
                 std::future::pending().await
             };
@@ -324,11 +333,22 @@ impl Members {
         passes > 0
     }
 
+    /// Whether it is of an endpoint that has given no more errors than chance would, while most others are in no doubt.
+    fn may_be_only_slow(&self, test: Test, trial: &Trial) -> bool {
+        let (doubted, all) = (self.health.vouching.doubted_endpoints(), self.cx.engine.store().each_endpoint().len());
+        test.is_of_bucket()
+            && doubted <= all.div_ceil(4).min(all - 1)
+            && trial.failure.lock().as_ref().is_none_or(|&(_, count)| count < 2)
+    }
+
     /// It begins once the test has taken longer than is `usual`.
     async fn compare_with_peers(&self, test: Test, trial: &Trial, usual: Duration) -> Infallible {
         sleep(usual).await;
         let _doubted = self.health.vouching.doubt(test);
-        let mut doubts = 0;
+        let (mut doubts, began) = (0, Instant::now());
+        while began.elapsed() < SLOW_ENDPOINT && self.may_be_only_slow(test, trial) {
+            sleep(ROUND).await;
+        }
         loop {
             let (is_odd, was_sick) =
                 (self.is_odd_one_out(test).await, self.health.failing.borrow().contains_key(&test));
@@ -341,7 +361,7 @@ impl Members {
             }
             doubts = if is_odd { 0 } else { doubts + 1 };
             if doubts == 0 {
-                let how = trial.failure.lock().as_ref().map_or("there is no answer".into(), Fault::to_string);
+                let how = trial.failure.lock().as_ref().map_or("there is no answer".into(), |(it, _)| it.to_string());
                 self.conclude(test, Some(test.describe(&self.cx.me, &how)));
             } else if doubts >= MOST_DOUBTS {
                 self.conclude(test, None);

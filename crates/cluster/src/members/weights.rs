@@ -4,7 +4,8 @@
 //! time. A node that is only busy is not slower, so a load or a fault that all share moves nothing. Slow or full links
 //! to all its peers count as a slow CPU does.
 //!
-//! That takes two heartbeats, and a third for the news. A node that suddenly starves can't wait for those, so it reports out
+//! A cut is dear: writers move and store their traces' text again, and searches meet the old ones and the new. So a mild slowness
+//! must last, since on shared hosts most nodes have some seconds of that. A grave one takes two heartbeats, and a third for the news. A node that suddenly starves can't wait for those, so it reports out
 //! of turn, and the leader tells the others at once. They then take back what they have with it. See `journal/node-score.md`.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -36,7 +37,12 @@ pub const LATE: Duration = Duration::from_millis(10);
 const TOO_FAR: Duration = Duration::from_millis(100);
 /// It starves if its sudden speed is under this in reports that are so far apart, while most nodes are well.
 const STARVING: (f64, Duration) = (0.25, Duration::from_millis(100));
-/// The others can take the work of one node in so many. Past that, a node keeps the weight that its speed is worth.
+/// A node is gravely slow if its delay is over this, or its speed under this part of the median.
+const GRAVE: (Duration, f64) = (Duration::from_millis(100), 0.5);
+/// How many reports in a row it takes for a step, and for a cut of a node that is not gravely slow. One may be of a single stall,
+/// or from before the others heard of the last step.
+const REPORTS: (u32, u32) = (2, 10);
+/// The others can take the work of one node in so many, and of no more than may be [`IDLE`]. Past that, a node keeps the weight that its speed is worth.
 const SPARE: usize = 5;
 /// A node with no weight is not even asked for its own segments, and others search those cold. So only one node in so many may have
 /// none, or two in a small cluster.
@@ -74,9 +80,10 @@ struct Room {
 struct Node {
     boot: u64,
     weight: u8,
-    /// The step that its last report called for, and when that came. It takes two in a row: one may be of a single stall,
-    /// or from before the others heard of the last step.
-    due: Option<(Option<Step>, Instant)>,
+    /// When the last report came that was judged.
+    judged: Option<Instant>,
+    /// The step that it called for, how many in a row have, and how many of the last of those were grave.
+    due: Option<(Step, u32, u32)>,
     /// When the first of its present run of reports came that say that it starves.
     starving: Option<Instant>,
     /// The last step, and when it was taken.
@@ -90,7 +97,8 @@ impl Weights {
         let (mut known, mut reports) = (std::mem::take(&mut self.nodes), Vec::new());
         for (addr, member) in roster.members.iter().filter(|(_, member)| member.standing == Standing::Serving) {
             let (boot, last) = (member.profile.boot, (Step::Raise, Instant::now()));
-            let new = |weight| Node { boot, weight, due: None, starving: None, last, hold: Duration::ZERO };
+            let new =
+                |weight| Node { boot, weight, judged: None, due: None, starving: None, last, hold: Duration::ZERO };
             let node = known.remove(addr).unwrap_or_else(|| new(roster.assignment.weight(addr)));
             self.nodes.insert(addr.clone(), if node.boot == boot { node } else { new(FULL_WEIGHT) });
             reports
@@ -107,9 +115,10 @@ impl Weights {
 
         let (full, limit) = (usize::from(FULL_WEIGHT), limit(self.median_delay));
         let working: usize = reports.iter().map(|(addr, ..)| usize::from(self.nodes[*addr].weight)).sum();
-        let mut spare = (working + full.max(full * self.nodes.len() / SPARE)).saturating_sub(full * self.nodes.len());
+        let (all, most_idle) = (full * self.nodes.len(), (self.nodes.len() / IDLE.0).max(IDLE.1));
+        let mut spare = (working + (all / SPARE).clamp(full, full * most_idle)).saturating_sub(all);
         let idle = reports.iter().filter(|(addr, ..)| self.nodes[*addr].weight == 0).count();
-        let mut may_idle = (self.nodes.len() / IDLE.0).max(IDLE.1).saturating_sub(idle);
+        let mut may_idle = most_idle.saturating_sub(idle);
         for (addr, pace, at) in reports.into_iter().rev() {
             let Some(node) = self.nodes.get_mut(addr) else { continue };
             let (before, room) = (node.weight, Room { spare, may_idle: may_idle > 0 });
@@ -117,7 +126,7 @@ impl Weights {
             node.starving = sudden.and(node.starving.or(Some(at)));
             match sudden.zip(node.starving).filter(|(_, since)| at - *since >= STARVING.1) {
                 Some((speed, _)) if before > node.least(speed, room) => node.take(Step::Cut, node.least(speed, room)),
-                _ => node.judge(pace.delay.div_duration_f64(limit), pace.speed / median_speed, at, room),
+                _ => node.judge((pace.delay, limit), pace.speed / median_speed, at, room),
             }
             spare = spare.saturating_sub(before.saturating_sub(node.weight).into());
             may_idle -= usize::from(before > 0 && node.weight == 0);
@@ -128,26 +137,33 @@ impl Weights {
 }
 
 impl Node {
-    /// `delay` is against the limit, and `speed` against the median.
-    fn judge(&mut self, delay: f64, speed: f64, at: Instant, room: Room) {
-        if self.due.is_some_and(|(_, last)| at < last + HEARTBEAT * 9 / 10) {
+    /// `speed` is against the median.
+    fn judge(&mut self, (delay, limit): (Duration, Duration), speed: f64, at: Instant, room: Room) {
+        if self.judged.is_some_and(|last| at < last + HEARTBEAT * 9 / 10) {
             return;
         }
-        let (least, is_slow) = (self.least(speed, room), speed < Pace::SLOW);
+        self.judged = Some(at);
+        let (is_slow, is_grave) = (speed < Pace::SLOW, delay > GRAVE.0 || speed < GRAVE.1);
+        // A slow node's delay grows with its load sooner than the others', so it gets less than its speed is worth.
+        let due = if is_slow { worth(speed * speed) } else { FULL_WEIGHT };
+        let least = self.least(speed, room).max(if is_grave { 0 } else { due });
         let is_held = self.last.0 == Step::Cut && self.last.1.elapsed() < self.hold;
-        let step = if delay > 1.0 && is_slow && self.weight > least {
-            Some(Step::Cut)
+        let step = if delay > limit && self.weight > least {
+            Some(Step::Cut).filter(|_| is_slow)
         } else {
-            // A slow node's delay grows with its load sooner than the others', so it gets less than its speed is worth.
-            let most = if is_slow { worth(speed * speed) } else { FULL_WEIGHT };
-            (delay <= 0.5 && self.weight < most && !is_held).then_some(Step::Raise)
+            let is_prompt = delay <= if is_slow { limit / 2 } else { limit };
+            (is_prompt && self.weight < due && !is_held).then_some(Step::Raise)
         };
-        let confirmed = step.filter(|_| self.due.is_some_and(|(before, _)| before == step));
-        self.due = Some((step.xor(confirmed), at));
-        match confirmed {
-            Some(Step::Cut) => self.take(Step::Cut, least.max((f64::from(self.weight) / delay) as u8)),
-            Some(Step::Raise) => self.take(Step::Raise, self.weight + 1),
-            None => {}
+        self.due = step.map(|step| {
+            let (_, all, grave) = self.due.filter(|&(before, ..)| before == step).unwrap_or((step, 0, 0));
+            (step, all + 1, if is_grave { grave + 1 } else { 0 })
+        });
+        match self.due {
+            Some((Step::Cut, all, grave)) if grave >= REPORTS.0 || all >= REPORTS.1 => {
+                self.take(Step::Cut, least.max((f64::from(self.weight) / delay.div_duration_f64(limit)) as u8));
+            }
+            Some((Step::Raise, all, _)) if all >= REPORTS.0 => self.take(Step::Raise, self.weight + 1),
+            _ => {}
         }
     }
 
@@ -160,7 +176,7 @@ impl Node {
         if (self.last.0, step) == (Step::Raise, Step::Cut) {
             self.hold = if self.last.1.elapsed() > HOLD.1 { HOLD.0 } else { (2 * self.hold).clamp(HOLD.0, HOLD.1) };
         }
-        (self.weight, self.last) = (weight, (step, Instant::now()));
+        (self.weight, self.last, self.due) = (weight, (step, Instant::now()), None);
     }
 }
 
@@ -268,7 +284,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::members::placement::tests::placement;
+    use crate::members::{mix, placement::tests::placement};
 
     const WELL: (u64, f64) = (2, 1.0);
 
@@ -330,6 +346,19 @@ mod tests {
         let seen = play(100, 6, |_, node, _| if node < 30 { (400, 0.6) } else { WELL }).await;
         let count = |test: fn(&&u8) -> bool| seen[5].iter().filter(test).count();
         assert_eq!([count(|&&weight| weight == 0), count(|&&weight| weight < FULL_WEIGHT)], [5, 30]);
+    }
+
+    /// On shared hosts. Each node is mildly slow for one stretch of four seconds in eight, and three are all the time.
+    #[tokio::test(start_paused = true)]
+    async fn only_a_mild_slowness_that_lasts_costs_weight_and_it_costs_no_segments() {
+        let dips =
+            |second: usize, node: usize| node < 3 || mix(node as u64, (second + node) as u64 / 4).is_multiple_of(8);
+        let seen = play(100, 180, |second, node, _| if dips(second, node) { (40, 0.65) } else { (4, 1.0) }).await;
+        let lost = |weights: &Vec<u8>| weights.iter().map(|&weight| usize::from(FULL_WEIGHT - weight)).sum::<usize>();
+        let cuts = seen.windows(2).flat_map(|pair| pair[0].iter().zip(&pair[1])).filter(|(a, b)| a > b).count();
+        let (most_lost, idle) = (seen.iter().map(lost).max(), seen.concat().contains(&0));
+        assert!(most_lost < Some(80) && cuts < 20 && !idle, "{most_lost:?} of 1,600 in {cuts} cuts; any at 0: {idle}");
+        assert_eq!(seen[179][..3], [7; 3]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -17,7 +17,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicUsize},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -61,6 +61,8 @@ pub fn team_of(stream: u128) -> TeamId {
 pub struct SharedTail {
     pub tail: Arc<RwLock<Tail>>,
     memory: Charge,
+    /// How many batches it had when it was last weighed. Its lock is held for all of a replay's round.
+    batches: AtomicU32,
     /// Whether its replay is waiting for a turn, or to index a giant text.
     waiting: AtomicBool,
     /// Each search that waits for it holds a clone.
@@ -136,6 +138,7 @@ impl Tails {
         let empty = || SharedTail {
             tail: Arc::default(),
             memory: self.engine.charge(Share::Tails, 0),
+            batches: 0.into(),
             waiting: false.into(),
             searches: Arc::default(),
             round_text: 0.into(),
@@ -186,6 +189,11 @@ impl Tails {
         self.released.notify_waiters();
     }
 
+    /// About how many of an extent's batches are in memory.
+    fn batches_of(&self, stream: u128) -> u32 {
+        self.entries.lock().get(&stream).map_or(0, |entry| entry.held.batches.load(Relaxed))
+    }
+
     pub fn streams(&self) -> Vec<u128> {
         self.entries.lock().keys().copied().collect()
     }
@@ -214,6 +222,7 @@ impl Tails {
     /// Records a tail's size after it grew.
     pub fn weigh(&self, held: &SharedTail, tail: &Tail) {
         held.memory.set(tail.memory());
+        held.batches.store(tail.indexed_batches(), Relaxed);
         self.gauge.set(self.memory() as i64);
         if self.memory() > self.budget {
             self.trim();

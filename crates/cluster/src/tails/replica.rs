@@ -26,6 +26,8 @@ use crate::base::{
 
 /// How much of the journal a replay reads at a time.
 const REPLAY_BYTES: usize = 2 << 20;
+/// A tail that lacks no more bytes of records catches up in about the time of a store read.
+const NEARLY_THERE: usize = 1 << 20;
 
 pub struct Replica {
     pub cx: Arc<Context>,
@@ -66,6 +68,17 @@ impl Replica {
             AbortOnDropHandle::new(tokio::spawn(replay)).await.map_err(Fault::elsewhere)??;
         }
         Ok(Pinned::new(held, batches, self.tails.released.clone()))
+    }
+
+    /// The same, unless much of it would have to be rebuilt.
+    pub async fn pin_standby(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
+        let stream = stream(work.team(), extent);
+        let next = self.tails.batches_of(stream);
+        let behind = self.journal.record_lengths(stream, next).into_iter().zip(next..batches).map(|(len, _)| len);
+        if behind.sum::<usize>() > NEARLY_THERE {
+            return Err(Fault::elsewhere(format!("{} has no standby for extent {extent}", self.cx.me)));
+        }
+        self.pin_tail(work, extent, batches).await
     }
 
     /// It may be dropped at any time. The next one goes on from there.

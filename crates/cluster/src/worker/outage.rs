@@ -91,12 +91,23 @@ impl Worker {
         }
     }
 
-    /// Writes an empty record to each endpoint, unless another job has just done so.
+    /// Writes an empty record to each endpoint, unless another job has just done so. One that lags gets no objects, and is not awaited.
     async fn try_a_write(&self) -> Outcome<()> {
         let mut written = self.written.lock().await;
         if written.is_none_or(|at| at.elapsed() > PROMPT) {
             let name = self.bucket.charter.name(&format!("probes/{:016x}", Placement::hash(&self.cx.me)));
-            let write = async |endpoint: Store| endpoint.put_named(&name, Bytes::new()).await;
+            let write = async |endpoint: Store| {
+                let lags = async {
+                    while !endpoint.has_lagging_endpoint() {
+                        sleep(PROMPT / 5).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = lags => Ok(()),
+                    written = endpoint.put_named(&name, Bytes::new()) => written,
+                }
+            };
             try_join_all(self.cx.engine.store().each_endpoint().map(write)).await?;
             *written = Some(Instant::now());
         }

@@ -42,6 +42,8 @@ pub enum Access {
     Full,
     /// Its requests are never answered.
     Unreachable,
+    /// They take two seconds more.
+    Slow,
     /// They are refused.
     Expired,
     /// Only its writes are.
@@ -68,6 +70,8 @@ pub struct Bucket {
     sent: Arc<Mutex<BTreeMap<Path, u64>>>,
     /// The store's own runtime, which no node's crash touches.
     runtime: Handle,
+    /// The store's other endpoints, if this is the first.
+    further: Arc<Mutex<Vec<Bucket>>>,
 }
 
 struct Weather {
@@ -144,6 +148,7 @@ impl Bucket {
             sent: Arc::default(),
             weather: Arc::new(Mutex::new(weather)),
             runtime: Handle::current(),
+            further: Arc::default(),
         }
     }
 
@@ -173,7 +178,15 @@ impl Bucket {
 
     /// The store as one process sees it, or as the test does.
     pub fn store(&self, process: Option<Process>) -> Store {
-        Store::new(vec![Arc::new(Client { bucket: self.clone(), process })])
+        let buckets = [self.clone()].into_iter().chain(self.further.lock().clone());
+        Store::new(buckets.map(|bucket| Arc::new(Client { bucket, process: process.clone() }) as _).collect())
+    }
+
+    /// Gives those stores one more endpoint.
+    pub fn add_endpoint(&self) -> Self {
+        let endpoint = Self::new(self.weather.lock().rng.fork());
+        self.further.lock().push(endpoint.clone());
+        endpoint
     }
 
     /// A store with one endpoint in each of these, as the test sees it.
@@ -412,6 +425,9 @@ impl Client {
             sleep(Duration::from_millis(10)).await;
             let code = if access == Access::Expired { "ExpiredToken" } else { "AccessDenied" };
             return Err(Error::PermissionDenied { path: path.to_string(), source: code.into() });
+        }
+        if access == Access::Slow {
+            sleep(Duration::from_secs(2)).await;
         }
         if access == Access::WritesFail && verb == Verb::Put {
             sleep(Duration::from_millis(10)).await;

@@ -3,7 +3,11 @@
 //! Requests to the bucket are billed, and in an outage all nodes ask at once. So a witness that has just failed says no untried,
 //! and one that has just passed in full tries only once.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -75,6 +79,15 @@ impl Vouching {
     pub fn doubt(&self, test: Test) -> impl Sized + Send {
         self.change(test, |record| (record.is_in_doubt, record.passed_until) = (true, None));
         scopeguard::guard((), move |()| self.change(test, |record| record.is_in_doubt = false))
+    }
+
+    /// For how many endpoints this node's own tests are overdue.
+    pub fn doubted_endpoints(&self) -> usize {
+        let endpoint = |(test, record): (&Test, &Record)| match *test {
+            Test::Bucket(at) | Test::Permission(at) if record.is_in_doubt => Some(at),
+            _ => None,
+        };
+        BTreeSet::from_iter(self.0.lock().iter().filter_map(endpoint)).len()
     }
 
     /// One try at least is new, since an outage may have just begun.

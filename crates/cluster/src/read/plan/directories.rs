@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     pin::pin,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -85,7 +85,17 @@ impl<'a> Directories<'a> {
                 },
                 passes = &mut read, if is_beyond || self.is_being_read(directory) => return passes,
             }
-            read.await
+            // A keeper that was given up may still be sooner than the store.
+            let call = self.started.kept(self.directory(directory));
+            let late = async { call.as_ref()?.reply.clone().await.ok()?.sifted.get(call.as_ref()?.at)?.clone() };
+            tokio::select! {
+                biased;
+                Some(passes) = late => {
+                    self.started.reads.lock().remove(&self.directory(directory).object.id);
+                    Ok(passes)
+                }
+                passes = read => passes,
+            }
         };
         Ok(self.answers[directory as usize].get_or_try_init(ask).await?)
     }
@@ -204,14 +214,15 @@ impl<'a> Directories<'a> {
         self.answer(call).await?.sifted.get(at)?.clone()
     }
 
-    async fn answer(&self, Kept { mut reply, sent, .. }: Kept) -> Option<Arc<Response>> {
+    async fn answer(&self, Kept { mut reply, sent, is_given_up, .. }: Kept) -> Option<Arc<Response>> {
         let work = &self.attempt.work;
         let (step, mut due) = (work.trail().step(), sent + KEEPER_PATIENCE);
         let response = loop {
             match timeout_at(due, &mut reply).await {
                 Ok(Ok(response)) => break Some(response),
-                Err(_) if !work.may_hedge() => due = Instant::now() + KEEPER_PATIENCE,
+                Err(_) if !is_given_up.load(Relaxed) && !work.may_hedge() => due = Instant::now() + KEEPER_PATIENCE,
                 _ => {
+                    is_given_up.store(true, Relaxed);
                     step.waited_for(Wait::Retry);
                     break None;
                 }

@@ -7,6 +7,7 @@ mod early_snippets;
 mod failures;
 mod fetch;
 mod page;
+mod standbys;
 mod started;
 mod tails;
 mod waves;

@@ -13,7 +13,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -35,7 +35,7 @@ use crate::{
     base::fault::Outcome,
     read::{
         attempt::Attempt,
-        wire::{Ask, FirstWave, Hits, OfTails, Operation, Question, Response},
+        wire::{FirstWave, Hits, OfTails, Question, Response},
     },
 };
 
@@ -64,6 +64,8 @@ pub struct Kept {
     /// The directory's place in it.
     pub at: usize,
     pub sent: Instant,
+    /// Giving the call up is one hedge, however many directories it names.
+    pub is_given_up: Arc<AtomicBool>,
 }
 
 /// A question to some segments of the last view.
@@ -100,20 +102,18 @@ impl Started {
         }
         let is_confirmed = attempt.is_confirmed;
         let wave = Arc::new(FirstWave { search: search.clone(), tails, directories, is_confirmed });
-        let (team, operation) = (attempt.current.view.team, Operation::FirstWave(wave.clone()));
-        let question = Arc::new(Question { team, snapshot: 0, deleted: Arc::default(), operation });
+        let ask = wave.clone().ask(attempt.current.view.team);
         let (reading, work, spent, to) =
             (attempt.reading.clone(), attempt.work.clone(), attempt.remote.clone(), node.clone());
         let call = async move {
             work.earn_hedge();
-            let ask = Ask { question, targets: Vec::new(), is_first_choice: true };
             let response = reading.ask(&to, &ask, &work).await?;
             spent.lock().add(response.remote);
             Ok(Arc::new(response))
         };
-        let (reply, sent) = (call.boxed().shared(), Instant::now());
+        let (reply, sent, is_given_up) = (call.boxed().shared(), Instant::now(), Arc::<AtomicBool>::default());
         for (at, directory) in wave.directories.iter().enumerate() {
-            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent });
+            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent, is_given_up: is_given_up.clone() });
         }
         if wave.tails.is_some() {
             of_tails.insert(node.clone(), reply);

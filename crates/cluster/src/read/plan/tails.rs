@@ -11,14 +11,15 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
+use futures::{StreamExt, stream::FuturesOrdered};
 use scopeguard::ScopeGuard;
 use tidewrack_engine::Stage;
 use tidewrack_index::{Hit, Search};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::SpanKey;
+use tokio::time::sleep;
 
-use super::started::Started;
+use super::{standbys::STANDBYS_AFTER, started::Started};
 use crate::{
     base::fault::Outcome,
     read::{
@@ -29,11 +30,12 @@ use crate::{
     },
 };
 
-/// The soonest that a writer is late. Its stand-in can then still answer within a search's two rounds of reads.
-const HEDGE_AFTER: Duration = Duration::from_millis(100);
+/// The soonest that a writer which answers pings is so late that its open tails are rebuilt elsewhere.
+const REBUILD_AFTER: Duration = Duration::from_millis(400);
 
 enum Answer {
     Writer(Arc<Response>),
+    Standbys(Vec<TailPage>),
     StandIns(Hits),
 }
 
@@ -59,7 +61,7 @@ impl Attempt {
         let (open, page) = (Vec::from_iter(open), search.limit + search.limit.div_ceil(4));
         let share = share(search.limit, open.len()).min(page);
         let with_snippets = if search.snippets { page.min(2 * share) } else { 0 };
-        OfTails { share, with_snippets, open, first_new: self.current.view.next_id }
+        OfTails { share, with_snippets, open, first_new: self.current.view.next_id, standby: None }
     }
 
     /// The page of those tails that their writers answer for in the first wave, and the other tails.
@@ -75,20 +77,23 @@ impl Attempt {
         let answers: Vec<_> = FuturesOrdered::from_iter(answers).collect().await;
         let (mut shares, mut others) = (Shares::default(), Vec::new());
         for (tails, answer) in by_writer.values().zip(answers) {
-            match answer {
-                Some(Answer::Writer(response)) => {
-                    for &tail in tails {
-                        match response.tails.iter().find(|page| page.extent == self.extent_id(tail)) {
-                            Some(page) => self.judge(tail, page, search, &mut shares),
-                            None => others.push(tail),
-                        }
-                    }
-                }
+            let pages = match &answer {
+                Some(Answer::Writer(response)) => &response.tails[..],
+                Some(Answer::Standbys(pages)) => pages,
                 Some(Answer::StandIns(hits)) => {
-                    shares.hits.extend(hits);
+                    shares.hits.extend_from_slice(hits);
                     others.extend(tails.iter().filter(|&&tail| !self.is_open(tail)));
+                    continue;
                 }
-                None => others.extend(tails),
+                None => &[],
+            };
+            for &tail in tails {
+                let Some(page) = pages.iter().find(|page| page.extent == self.extent_id(tail)) else {
+                    others.push(tail);
+                    continue;
+                };
+                self.judge(tail, page, search, &mut shares);
+                self.passed_on.lock().extend(matches!(answer, Some(Answer::Standbys(_))).then_some(tail));
             }
         }
         Ok((self.complete(search, shares).await?, others))
@@ -103,7 +108,19 @@ impl Attempt {
         search: &Search,
     ) -> Option<Answer> {
         let (reading, node) = (&self.reading, writer?);
-        let first = started.tails_of(node)?.map(|response| Ok((response.ok().map(Answer::Writer), Duration::ZERO)));
+        let (own, step) = (started.tails_of(node)?, self.work.trail().step());
+        let of_standbys = async {
+            sleep(reading.first_waves.late_after(STANDBYS_AFTER)).await;
+            Box::pin(self.ask_standbys(search, tails)).await
+        };
+        let first = async {
+            let answer = tokio::select! {
+                biased;
+                response = own => response.ok().map(Answer::Writer),
+                Some(pages) = of_standbys => Some(Answer::Standbys(pages)),
+            };
+            Ok((answer, Duration::ZERO))
+        };
         let open = || tails.iter().copied().filter(|&tail| self.is_open(tail));
         let second = || {
             Box::pin(async {
@@ -114,8 +131,7 @@ impl Attempt {
                 Ok(Some(Answer::StandIns(found)))
             })
         };
-        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.first_waves, HEDGE_AFTER));
-        let step = self.work.trail().step();
+        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.first_waves, REBUILD_AFTER));
         let answer = reading.hedged(Hop { node, work: &self.work, until }, first, second).await;
         step.was(Stage::Tails);
         answer.ok()?

@@ -30,7 +30,7 @@ impl Usual {
 
     /// When all calls are slow, the nodes or the store are overloaded, and hedges would keep them so. The allowance
     /// alone would not prevent that, since a call's many reads earn more than its hedge is charged.
-    fn late_after(&self, least: Duration) -> Duration {
+    pub fn late_after(&self, least: Duration) -> Duration {
         least.max(*self.0.lock() * 2)
     }
 }

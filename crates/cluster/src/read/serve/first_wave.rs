@@ -28,8 +28,11 @@ use crate::{
 
 impl Reading {
     pub(super) async fn answer_first_wave(&self, wave: &Arc<FirstWave>, work: &Work) -> Outcome<Response> {
-        let tails = if wave.tails.is_some() { self.replica.tails.in_memory(work.team()).await } else { Vec::new() };
-        let tails = Arc::new(tails);
+        let tails = Arc::new(match wave.tails.as_ref().map(|wanted| wanted.standby) {
+            None => Vec::new(),
+            Some(None) => self.replica.tails.in_memory(work.team()).await,
+            Some(Some((extent, batches))) => vec![(extent, self.replica.pin_standby(work, extent, batches).await?)],
+        });
         let answer = |io: Arc<Reader>| {
             let (wave, tails) = (wave.clone(), tails.clone());
             async move {

@@ -117,6 +117,44 @@ fn a_page_and_its_snippets_do_not_wait_for_a_writer_that_is_late_and_answers_pin
     });
 }
 
+/// Its answers come 250 ms late. The first page earns no standby, and the next two do.
+#[test]
+fn a_late_writers_large_tail_is_asked_of_its_standby_and_never_rebuilt_for_a_page() {
+    play(3, calm(), async |world| {
+        for id in 0..12 {
+            assert!(world.write_noise(100 + id, 20_000).await);
+        }
+        world.save(TEAM, &[span(1 << 20)]).await;
+        let with_tails = || Vec::from_iter(world.machines().into_iter().filter(|it| it.metric("tail_bytes") > 0));
+        let late = with_tails()[0].addr.clone();
+        let via = world.machines().into_iter().find(|machine| machine.addr != late).unwrap();
+        let filter = Filter { start: span(1 << 20).key.start, ..Filter::default() };
+        let page = async || {
+            let question = Question { limit: 20, count: false, filter: filter.clone(), ..Question::everything() };
+            assert!(world.search(TEAM, &via, question).await.unwrap().contains(&span(1 << 20)));
+        };
+        let waits_for_writer = async || {
+            let late = late.clone();
+            world.sim.intercept(move |message| only_if(message.to == late && is(message, Service::Ask), Verdict::Hold));
+            let mut page = std::pin::pin!(page());
+            let waits = tokio::time::timeout(Duration::from_millis(250), &mut page).await.is_err();
+            world.let_everything_pass();
+            if waits {
+                page.await;
+            }
+            waits
+        };
+        assert!(waits_for_writer().await);
+        assert_eq!((with_tails().len(), world.total("tail_replays")), (1, 0));
+
+        page().await;
+        world.save(TEAM, &[span((1 << 20) + 1)]).await;
+        world.save(TEAM, &[span((1 << 20) + 2)]).await;
+        wait(500).await;
+        assert_eq!((with_tails().len(), waits_for_writer().await), (2, false));
+    });
+}
+
 /// A team's limit is charged what its searches are.
 #[test]
 #[should_panic(expected = "bug 390")]

@@ -1,5 +1,7 @@
 //! One node that is alive but can't do its work costs the others nothing.
 
+mod endpoints;
+
 use std::sync::{
     Arc,
     atomic::{AtomicU64, Ordering::Relaxed},

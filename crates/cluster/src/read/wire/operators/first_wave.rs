@@ -6,8 +6,11 @@ use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{self as index, Search, directory::Directory};
 
-use super::{Cost, Kind, Operator, Visit};
-use crate::read::wire::Response;
+use super::{Cost, Kind, Operation, Operator, Visit};
+use crate::{
+    ledger::TeamId,
+    read::wire::{Ask, Question, Response},
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct FirstWave {
@@ -29,6 +32,16 @@ pub struct OfTails {
     /// The open extents, with how many batches each has committed, and the number from which extents are new to the caller.
     pub open: Vec<(u64, u32)>,
     pub first_new: u64,
+    /// Asks for another writer's extent in place of the node's own, with so many batches, if that needs next to no rebuilding.
+    #[serde(with = "index::stored::since_7")]
+    pub standby: Option<(u64, u32)>,
+}
+
+impl FirstWave {
+    pub fn ask(self: Arc<Self>, team: TeamId) -> Ask {
+        let question = Question { team, snapshot: 0, deleted: Arc::default(), operation: Operation::FirstWave(self) };
+        Ask { question: Arc::new(question), targets: Vec::new(), is_first_choice: true }
+    }
 }
 
 impl Operator for Arc<FirstWave> {
