@@ -344,7 +344,7 @@ impl Ledger {
             TeamCommand::Delete { key, trace } => account.delete(&key, trace, is_full),
             TeamCommand::Begin(job) => account.begin(job),
             TeamCommand::Abort { job } => account.abort(job).map(|_| Done::Plain).ok_or(Refusal::Gone),
-            TeamCommand::Finish { job, outputs, .. } => account.finish(job, outputs),
+            TeamCommand::Finish { job, outputs, keeper, .. } => account.finish(job, outputs, keeper),
             TeamCommand::Damaged { objects } => Ok(account.damaged(&objects)),
             TeamCommand::Purged { through, except } => {
                 account.change(Change::Purged(through, except));

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tidewrack_index::Mark;
+use tidewrack_mesh::Addr;
 
 use super::{
     Change, Done, Extent, Inputs, Job, Layout, Listing, LongMerge, Outputs, Refusal, Sealed, Swap, VOID,
@@ -58,7 +59,7 @@ impl Account {
         Some(listed)
     }
 
-    pub fn finish(&mut self, job: u64, outputs: Outputs) -> Result<Done, Refusal> {
+    pub fn finish(&mut self, job: u64, outputs: Outputs, keeper: Option<Addr>) -> Result<Done, Refusal> {
         let Job { inputs, worker, .. } = self.abort(job).ok_or(Refusal::Gone)?;
         if !self.is_current(&inputs) {
             return Err(Refusal::Gone);
@@ -100,8 +101,8 @@ impl Account {
                 // Marks that came while the job ran stay, and now name copies in its outputs.
                 swap.marks = applied;
                 for (segment, directory) in segments {
-                    let maker = Some(&worker).filter(|_| segment.format >= 3);
-                    swap.new_directories.push(Arc::new(Listing::new(directory, vec![segment.object.id], maker)));
+                    let keeper = keeper.as_ref().or(Some(&worker)).filter(|_| segment.format >= 3);
+                    swap.new_directories.push(Arc::new(Listing::new(directory, vec![segment.object.id], keeper)));
                     swap.new_segments.push(Arc::new(Sealed {
                         segment,
                         marked_through,

@@ -165,6 +165,9 @@ pub enum TeamCommand {
         outputs: Outputs,
         #[serde(with = "tidewrack_index::stored::since_4")]
         leftovers: Leftovers,
+        /// The [keeper](super::Listing::keeper) of its new segments' filters, if that is not its worker.
+        #[serde(with = "tidewrack_index::stored::since_7")]
+        keeper: Option<Addr>,
     },
     /// These objects are missing or corrupt.
     Damaged {

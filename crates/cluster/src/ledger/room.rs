@@ -209,7 +209,7 @@ mod tests {
                 let ids = ledger.living(team)?.to_archive(TraceId::default());
                 archived.extend(ids.iter().copied());
                 let outputs = Outputs::Leaves { ids: ids.into(), replaced: Vec::new(), leaves: Vec::new() };
-                run(&mut ledger, TeamCommand::Finish { job, outputs, leftovers: Default::default() })?;
+                run(&mut ledger, TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None })?;
             }
             let tick =
                 Tick { from: ledger.clock, elapsed: 1_000, now: None, budget: 1 << 20, writer_rate: 1, trims: true };

@@ -60,7 +60,7 @@ fn the_records_of_400_tb_fit_in_one_group() {
             marked_through: 0,
             purged_through: 0,
         };
-        run(TeamCommand::Finish { job, outputs, leftovers: Default::default() });
+        run(TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None });
     }
     fn timed<T>(what: &str, step: impl FnOnce() -> T) -> T {
         let (began, result) = (std::time::Instant::now(), step());

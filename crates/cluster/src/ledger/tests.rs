@@ -100,7 +100,7 @@ impl Team {
 
     fn finish(&mut self, job: u64, applied: Vec<Mark>) -> Result<Done, Refusal> {
         let outputs = Outputs::Segments { segments: Vec::new(), applied, marked_through: 0, purged_through: 0 };
-        self.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() })
+        self.run(TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None })
     }
 
     fn seal(&mut self, extent: u64) {
@@ -249,7 +249,7 @@ async fn keeps_undated_notes(is_lost: bool, seconds: u64) -> bool {
     (segment.first_noted, segment.last_start) = (Some(1_000 * SECOND), u64::MAX);
     let (objects, segments) = (vec![segment.object.id], vec![(segment, scale::some_directory().await)]);
     let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
-    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None }).unwrap();
     let retention = Some(std::time::Duration::from_secs(100));
     team.run(TeamCommand::Retention { retention, now: at(1_090 * SECOND), nonce: 99 }).unwrap();
     team.ledger.apply(Command::Date(1_090 * SECOND)).unwrap();
@@ -521,7 +521,7 @@ fn a_directorys_parts_stay_and_go_together_and_its_segment_stays_for_a_new_filte
     (directory.object, directory.further) = (first, vec![second, third]);
     let segments = vec![(Segment::placeholder(id), directory)];
     let outputs = Outputs::Segments { segments, applied: Vec::new(), marked_through: 0, purged_through: 0 };
-    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None }).unwrap();
     assert_eq!(Vec::from_iter(team.view().objects()), [id, first, second, third]);
     assert!(team.view().may_need(third.id) && !team.view().may_need(third.id + 1));
 
@@ -529,7 +529,7 @@ fn a_directorys_parts_stay_and_go_together_and_its_segment_stays_for_a_new_filte
     let inputs = Inputs::Segments(vec![id.id]);
     let job = team.numbered(TeamCommand::Begin(Job { inputs, worker: "a".into(), ticket: 0 }));
     let outputs = Outputs::Directory(Some(Arc::new(Listing::new(filter.clone(), vec![id.id], None))));
-    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default() }).unwrap();
+    team.run(TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None }).unwrap();
     assert_eq!(Vec::from_iter(team.view().objects()), [id, filter.object]);
     assert_eq!(Vec::from_iter(team.ledger.retired.iter().map(|&(_, id)| id)), [first.id, second.id, third.id]);
 }

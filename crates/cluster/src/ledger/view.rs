@@ -153,7 +153,7 @@ impl Bounds {
 pub struct Listing {
     pub directory: Directory,
     pub segments: Vec<u128>,
-    /// The node that made it, if it is small enough for that node to cache whole and answer for.
+    /// The node that caches it whole and answers for it, if it is small enough.
     #[serde(with = "tidewrack_index::stored::since_3")]
     pub keeper: Option<Addr>,
 }

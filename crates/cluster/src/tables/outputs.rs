@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Essentials, Object, volume::Volume};
+use tidewrack_mesh::Addr;
 use tokio::time::{Instant, timeout};
 
 use super::{
@@ -141,8 +142,8 @@ fn of_volume(catalog: &Catalog, shelved: &Shelved) -> Vec<(Placed, Output)> {
     outputs.into_iter().chain(index).collect()
 }
 
-/// Tells the owners of new segments and volumes, and this node of the directories that it will keep, and waits for them a while.
-pub async fn announce(members: &Members, cx: &Context, catalog: &Catalog, outputs: &Outputs) {
+/// Tells the owners of new segments and volumes, and the keeper of new directories, and waits for them a while.
+pub async fn announce(members: &Members, cx: &Context, catalog: &Catalog, (outputs, keeper): (&Outputs, &Addr)) {
     let (owned, directories): (Vec<_>, Vec<_>) = match outputs {
         Outputs::Segments { segments, .. } => {
             segments.iter().map(|(it, filter)| ((it.into(), Output::segment(it.essentials())), filter)).unzip()
@@ -162,7 +163,7 @@ pub async fn announce(members: &Members, cx: &Context, catalog: &Catalog, output
         }
     }
     for directory in directories.into_iter().filter(|directory| is_keepable(directory)) {
-        lists.entry(&cx.me).or_default().push(Output::directory(directory.object, directory.words_end()));
+        lists.entry(keeper).or_default().push(Output::directory(directory.object, directory.words_end()));
     }
     let most = lists.values().map(|list| list.iter().map(Output::bytes).sum()).max().unwrap_or(0u64);
     let calls = lists.into_iter().map(async |(node, list)| cx.call(node, &Warm(list, Haste::AtOnce)).await);

@@ -177,12 +177,13 @@ impl RunningJob {
             }
         };
         let shown = async {
-            let outputs = work.await?;
-            let warm = announce(&worker.members, &worker.cx, current.catalog(), &outputs).map(Ok);
+            let mut outputs = work.await?;
+            let keeper = worker.choose_keeper(view, job, &mut outputs);
+            let warm = announce(&worker.members, &worker.cx, current.catalog(), (&outputs, &keeper)).map(Ok);
             futures::try_join!(worker.members.show(Uploaded::by(&outputs)), warm)?;
-            Outcome::Ok(outputs)
+            Outcome::Ok((outputs, Some(keeper).filter(|keeper| *keeper != worker.cx.me)))
         };
-        let outputs = tokio::select! {
+        let (outputs, keeper) = tokio::select! {
             biased;
             outputs = shown => outputs?,
             never = worker.spare_tail_if_stuck(self.team, &self.inputs) => match never {},
@@ -195,7 +196,8 @@ impl RunningJob {
             }
         };
         // The work is worth keeping through a change of leader.
-        let finish = TeamCommand::Finish { job, outputs: outputs.clone(), leftovers: self.leftovers.lock().clone() };
+        let finish =
+            TeamCommand::Finish { job, outputs: outputs.clone(), leftovers: self.leftovers.lock().clone(), keeper };
         while let Err(fault) = worker.ledger.propose(self.team, finish.clone()).await {
             match fault {
                 Fault::Final(Error::Unavailable(_)) => sleep(Duration::from_millis(200)).await,

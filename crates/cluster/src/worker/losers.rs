@@ -99,7 +99,7 @@ impl Worker {
         let leftovers = Leftovers { has_orphans: unread > 0 || found.len() < objects.len(), may_return };
         let outputs = Outputs::Found { read: Vec::new(), found, has_strays: false };
         self.members.show(Uploaded::by(&outputs)).await?;
-        self.ledger.propose(view.team, TeamCommand::Finish { job, outputs, leftovers }).await.map(drop)
+        self.ledger.propose(view.team, TeamCommand::Finish { job, outputs, leftovers, keeper: None }).await.map(drop)
     }
 
     /// The keys of an extent's losers whose standing copy is in another extent, with an end that `beats` theirs. It leaves out

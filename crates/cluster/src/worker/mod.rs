@@ -1,6 +1,7 @@
 //! Does the seals and merges that this node has taken on. Its writer starts the seals, and a group's leader the rest.
 
 mod job;
+mod keeper;
 mod losers;
 mod outage;
 mod slots;

@@ -108,7 +108,10 @@ impl Writing {
         let outputs = Outputs::Found { read, found: revised.into_iter().map(Arc::new).collect(), has_strays: false };
         let job = Job { inputs: Inputs::Found, worker: self.cx.me.clone(), ticket: self.cx.random.number() };
         let job = self.ledger.propose_new(team, TeamCommand::Begin(job)).await?;
-        self.ledger.propose(team, TeamCommand::Finish { job, outputs, leftovers: Leftovers::default() }).await.map(drop)
+        self.ledger
+            .propose(team, TeamCommand::Finish { job, outputs, leftovers: Leftovers::default(), keeper: None })
+            .await
+            .map(drop)
     }
 
     /// Does what their claims allow with the unchecked spans that need no damaged object any more.

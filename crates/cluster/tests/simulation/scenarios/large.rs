@@ -148,6 +148,41 @@ fn pages_of_a_team_with_many_writers_are_exact() {
     );
 }
 
+/// No merge is assigned, so each seal keeps its filter.
+#[test]
+fn a_page_calls_eight_keepers_however_many_nodes_have_sealed_for_its_team() {
+    let config = Config { writer_rate: Some(1), seal_after: seconds(4), ..calm() };
+    play_placed(
+        24,
+        config,
+        |_, machine| machine.caches.set(Some(true)),
+        async |world| {
+            let asked = Arc::new(Mutex::new(BTreeSet::new()));
+            let note = asked.clone();
+            world.sim.intercept(move |message| {
+                note.lock().extend((is(message, Service::Ask) && !message.is_reply).then(|| message.to.clone()));
+                only_if(is(message, Service::Assign), Verdict::Lose)
+            });
+            for round in 0..12 {
+                world.save(TEAM, &Vec::from_iter((1..100).map(|trace| Version::new(trace, 1 + round, 1_000)))).await;
+                wait(500).await;
+            }
+            wait(15_000).await;
+            let makers = world.machines().iter().filter(|machine| machine.counter("seals") > 0).count();
+            let words = crate::spans::Words::Phrase("absent".into());
+            let page = Question { words, limit: 20, count: false, ..Question::everything() };
+            let via = world.any();
+            let search = async move |node: tidewrack_cluster::Node, caller, work| {
+                node.search(&caller, &work, page.request()).await
+            };
+            asked.lock().clear();
+            let reply = world.request((TEAM, &via), tidewrack_engine::Class::Search, search).await.unwrap().unwrap();
+            let (called, reads) = (asked.lock().len(), reply.stats.store_requests);
+            assert!(makers >= 20 && (4..=8).contains(&called) && reads == 0, "{called} of {makers}; {reads} reads");
+        },
+    );
+}
+
 #[test]
 fn nodes_whose_small_echoes_are_as_late_as_the_large_make_few_handshakes() {
     play(5, calm(), async |world| {

@@ -22,7 +22,10 @@ fn play_on_endpoints(scenario: impl AsyncFnOnce(&World, &Bucket)) {
 #[test]
 fn a_slow_endpoint_makes_no_node_sick_and_jobs_write_elsewhere_meanwhile() {
     play_on_endpoints(async |world, slow| {
-        let set_access = |access| world.machines()[1..].iter().for_each(|it| slow.set_access(&it.addr, access));
+        world.save(TEAM, &[span(99)]).await;
+        let mut others = world.machines();
+        let lucky = others.remove(others.iter().position(|machine| machine.metric("tail_bytes") == 0).unwrap());
+        let set_access = |access| others.iter().for_each(|it| slow.set_access(&it.addr, access));
         let stays_ready = async {
             loop {
                 world.machines().iter().for_each(|machine| assert_eq!(machine.ready(), Ok(())));
@@ -36,10 +39,10 @@ fn a_slow_endpoint_makes_no_node_sick_and_jobs_write_elsewhere_meanwhile() {
                 assert!(world.write_noise(100 + id, 70_000).await);
                 world.flush().await;
             }
-            let by_others = world.total("seals") - world.machines()[0].counter("seals");
+            let by_others = world.total("seals") - lucky.counter("seals");
             assert_eq!((by_others, world.total("failed_jobs")), (12, 0));
             // The node that gets through may have merged some.
-            assert!(slow.data().await.len() as u64 <= world.machines()[0].counter("merges"));
+            assert!(slow.data().await.len() as u64 <= 2 * lucky.counter("merges"));
 
             set_access(Access::Full);
             wait(10_000).await;
