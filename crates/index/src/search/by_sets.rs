@@ -44,8 +44,14 @@ pub(super) async fn rows<R: Reader>(
     Ok(sets)
 }
 
-/// Cuts a scope down to the rows that the sets leave, if those are at most `few`.
-pub(super) async fn narrow(reader: &impl Reader, plan: &Plan, scope: &mut Vec<Range<u32>>, few: u64) -> Result<()> {
+/// Cuts a scope down to the rows that the sets leave. Unless a mask has cut it before, that takes two sets, and they must leave at most `few`.
+/// Returns whether it did, with a set for each leaf that no column has decided.
+pub(super) async fn narrow(
+    reader: &impl Reader,
+    plan: &Plan,
+    scope: &mut Vec<Range<u32>>,
+    few: Option<u64>,
+) -> Result<bool> {
     let set_of = |leaf: &Leaf| match leaf {
         Leaf::Set(set) => Some(*set),
         Leaf::Phrase(phrase) => phrase.set,
@@ -53,8 +59,11 @@ pub(super) async fn narrow(reader: &impl Reader, plan: &Plan, scope: &mut Vec<Ra
     };
     let (leaves, sets): (Vec<usize>, Vec<u32>) =
         (0..).zip(&plan.leaves).filter_map(|(at, leaf)| Some((at, set_of(leaf)?))).unzip();
-    if sets.len() < 2 || plan.leaves.len() > MOST_LEAVES || plan.phrases().all(|(_, phrase)| phrase.set.is_none()) {
-        return Ok(());
+    if (sets.len() < 2 && few.is_some())
+        || plan.leaves.len() > MOST_LEAVES
+        || plan.phrases().all(|(_, phrase)| phrase.set.is_none())
+    {
+        return Ok(false);
     }
     let (mut claim, within) = (Claim::new(reader.io(), reader.rows() as usize / 2)?, stretch_of(scope));
     let sets = read(reader, &sets, &within, &mut claim).await?;
@@ -65,8 +74,12 @@ pub(super) async fn narrow(reader: &impl Reader, plan: &Plan, scope: &mut Vec<Ra
     }
     let mut left = RowSet::of_ranges(scope);
     left.keep(|word| members.word(word));
-    if left.count() as u64 <= few {
-        *scope = left.ranges();
+    if few.is_some_and(|few| left.count() as u64 > few) {
+        return Ok(false);
     }
-    Ok(())
+    *scope = left.ranges();
+    Ok(plan
+        .leaves
+        .iter()
+        .all(|leaf| set_of(leaf).is_some() || matches!(leaf, Leaf::Column(_) | Leaf::Row(_) | Leaf::Rows(_))))
 }

@@ -237,6 +237,17 @@ impl<'a, I: Io> Findings<'a, I> {
         Possible { all, sure }
     }
 
+    /// The same without those that the source's columns show the gate to shut out.
+    pub(super) async fn admissible(&self, reader: &impl Reader, (plan, gate): (&Plan, &Gate<'_>)) -> Result<Possible> {
+        let mut possible = self.possible(plan).await;
+        if (gate.asks_for_labels() || gate.filter.min_duration_ns > 0) && !possible.all.is_empty() {
+            let (_claim, mut rows) = (Claim::new(reader.io(), reader.rows() as usize / 2)?, possible.all.to_source());
+            Box::pin(reader.thin(gate, &mut rows)).await?;
+            possible.all.keep(|word| rows.word(word));
+        }
+        Ok(possible)
+    }
+
     /// Whether any leaf is unsure of a subject.
     pub(super) fn is_unsure(&self, subject: Subject) -> bool {
         self.leaves.iter().any(|owners| owners.is_unsure(subject))
@@ -363,7 +374,7 @@ impl<'a, I: Io> Findings<'a, I> {
                 let found = candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
                 let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect();
                 match page.take().filter(|_| parts.len() == 0) {
-                    Some(page) => Box::pin(self.add_for_page(reader, plan, found, page)).await?,
+                    Some(page) => Box::pin(self.add_for_page(reader, (plan, gate), found, page)).await?,
                     None => self.add(reader, found).await?,
                 }
             }

@@ -11,7 +11,8 @@ use std::ops::Range;
 
 use super::candidates::Candidates;
 use super::plan::{PhrasePlan, Plan};
-use super::{Findings, Reader, split};
+use super::subjects::RowSet;
+use super::{Findings, Gate, Reader, split};
 use crate::budget::Claim;
 use crate::{Io, Order, Result};
 
@@ -36,7 +37,7 @@ impl<I: Io> Findings<'_, I> {
     pub(super) async fn add_for_page<R: Reader<Io = I>>(
         &mut self,
         reader: &R,
-        plan: &Plan,
+        (plan, gate): (&Plan, &Gate<'_>),
         mut found: Vec<((usize, &PhrasePlan), Candidates)>,
         Page { hits, order }: Page,
     ) -> Result<()> {
@@ -65,9 +66,9 @@ impl<I: Io> Findings<'_, I> {
             let (first, _) = split(&self.scope, size, order);
             self.add_within(reader, &mut found, &reader.zones(&first)).await?;
             let all = std::mem::replace(&mut self.scope, first);
-            let possible = self.possible(plan).await;
+            let possible = self.admissible(reader, (plan, gate)).await?;
             let matches =
-                if self.is_rough { possible.count() * MATCHES_PER_HIT / DOUBTED.1 } else { possible.sure.count() };
+                if self.is_rough { possible.count() * MATCHES_PER_HIT / DOUBTED.1 } else { possible.sure_count() };
             is_filled = matches >= enough;
             if !is_filled {
                 self.scope = all;
@@ -78,7 +79,8 @@ impl<I: Io> Findings<'_, I> {
             self.add(reader, found).await?;
         }
         if std::mem::take(&mut self.is_rough) {
-            self.cut_to_doubted(plan, Page { hits, order }).await;
+            let possible = self.admissible(reader, (plan, gate)).await?.all;
+            self.cut_to_doubted(possible, Page { hits, order });
             self.add_within(reader, &mut partial, &reader.zones(&self.scope)).await?;
         }
         for Candidates { whole, partial, .. } in self.leaves.iter_mut().map(|owners| &mut owners.candidates) {
@@ -99,8 +101,7 @@ impl<I: Io> Findings<'_, I> {
     }
 
     /// Cuts the scope down to the first rows that may match, if there are more than are worth settling one by one.
-    async fn cut_to_doubted(&mut self, plan: &Plan, Page { hits, order }: Page) {
-        let mut possible = self.possible(plan).await.all;
+    fn cut_to_doubted(&mut self, mut possible: RowSet, Page { hits, order }: Page) {
         let first = possible.take(hits.saturating_mul(DOUBTED.1).saturating_add(1), order);
         // The rows of the scope that come before one.
         let before = |row: u32| {

@@ -34,6 +34,7 @@ mod gate;
 mod groups;
 mod inspect;
 mod lookups;
+mod masks;
 mod measure;
 mod narrowing;
 mod numbers;
@@ -70,6 +71,7 @@ pub(crate) use self::findings::{Evidence, Findings};
 use self::first_rows::{Page, count};
 pub(crate) use self::gate::Gate;
 use self::lookups::Lookups;
+use self::masks::Left;
 pub(crate) use self::numbers::NumberTerms;
 use self::plan::Plan;
 pub(crate) use self::reader::{
@@ -89,13 +91,18 @@ use crate::{Found, Order, Result, Search};
 
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
     let mut claim = Claim::new(reader.io(), Plan::memory(&search.query))?;
+    claim.grow(if gate.asks_for_labels() { reader.rows() as usize / 4 } else { 0 })?;
+    let labelled = masks::labelled(reader, gate).await?;
+    if labelled.as_ref().is_some_and(Bits::is_empty) {
+        return Ok(Found::default());
+    }
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
     let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
     let mut plan = Plan::new(reader, search, (&selections, &lookups));
     if scout::may_improve(reader, &plan) {
         Box::pin(scout::improve(reader, gate, &mut plan)).await?;
     }
-    let found = follow(reader, search, gate, &plan).await?;
+    let found = follow(reader, search, gate, &plan, labelled.as_ref()).await?;
     with_snippets(reader, search, found).await
 }
 
@@ -111,7 +118,13 @@ async fn with_snippets<R: Reader>(reader: &R, search: &Search, mut found: Found)
     Ok(found)
 }
 
-async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &Plan) -> Result<Found> {
+async fn follow<R: Reader>(
+    reader: &R,
+    search: &Search,
+    gate: &Gate<'_>,
+    plan: &Plan,
+    labelled: Option<&Bits>,
+) -> Result<Found> {
     if plan.plenty() == 0 {
         return Ok(Found::default());
     }
@@ -122,32 +135,41 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
     let mut walk = Walk::new(reader, search, gate, plan);
     let every_row = walk.needs_every_row();
     let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };
+    let Left { one_in, is_cut } = masks::apply(reader, (plan, gate), labelled, &mut scope).await?;
+    size = size.saturating_mul(one_in);
     // A wave costs its rounds again, which pays only if it spares most of the work.
-    let (rows, mut most) = (u64::from(reader.rows()), u64::from(reader.rows() / 4));
-    let few = (search.limit as u64).saturating_mul(12);
-    // Sets take a round of their own, so they are asked only once matches have proved scarce, in other sources or in this one.
-    let mut may_ask_sets = !every_row;
-    if u64::from(search.spacing) > rows && std::mem::take(&mut may_ask_sets) {
-        Box::pin(by_sets::narrow(reader, plan, &mut scope, few)).await?;
-        if scope.is_empty() {
-            return walk.finish().await;
+    let rows = if is_cut { count(&scope) } else { reader.rows().into() };
+    let (mut most, few) = (rows / 4, (search.limit as u64).saturating_mul(12));
+    // Sets take a round of their own, so they are asked only once matches have proved scarce: by a mask, in other sources or in this one.
+    let (mut may_ask_sets, mut is_decided) = (!every_row, false);
+    if is_cut && !scope.is_empty() && std::mem::take(&mut may_ask_sets) {
+        is_decided = Box::pin(by_sets::narrow(reader, plan, &mut scope, None)).await?;
+        if is_decided {
+            size = (search.limit as u64).saturating_mul(2).saturating_mul(one_in);
+            most = count(&scope) / 2;
         }
+    } else if u64::from(search.spacing) > rows && std::mem::take(&mut may_ask_sets) {
+        Box::pin(by_sets::narrow(reader, plan, &mut scope, Some(few))).await?;
+    }
+    if scope.is_empty() {
+        return walk.finish().await;
     }
     let listed = if size > most { plan.positions() } else { (plan.positions() / rows.max(1)).saturating_mul(size) };
-    if let Some(rare) = rare_part(reader, plan, listed).filter(|_| !scope.is_empty()) {
+    if let Some(rare) = rare_part(reader, plan, listed).filter(|_| !is_decided) {
         // The long lists are then read only where the rows are that the rare part leaves.
         let findings = Box::pin(Findings::gather(reader, &rare, gate, &scope, (Effort::Lazy, None))).await?;
-        let possible = findings.possible(&rare).await;
+        let possible = findings.admissible(reader, (&rare, gate)).await?;
         size = if every_row { u64::MAX } else { few };
         (scope, most) = (possible.all.ranges(), possible.count() as u64 / 2);
     }
 
-    if size <= most && has_short_lists(reader, plan) {
+    if size <= most && !is_decided && has_short_lists(reader, plan) {
         // Waves then only spare looking up holders, and cost no round.
         load_whole(reader, plan, &reader.zones(&scope)).await?;
     }
 
-    let (mut is_first, mut is_sparing) = (true, !every_row);
+    // Each step of sparing would read durations.
+    let (mut is_first, mut is_sparing) = (true, !every_row && gate.filter.min_duration_ns == 0);
     while !scope.is_empty() && walk.wants_more() {
         let (rows, rest) = split(&scope, if size > most { u64::MAX } else { size }, search.order);
         let effort = match (every_row, rest.is_empty()) {
@@ -157,7 +179,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         };
         let page = is_sparing.then(|| Page { hits: walk.missing(), order: search.order });
         let findings = Findings::gather(reader, plan, gate, &rows, (effort, page)).await?;
-        let possible = findings.possible(plan).await;
+        let possible = findings.admissible(reader, (plan, gate)).await?;
         if count(&findings.scope) < count(&rows) {
             // If the gate shuts too many of these out, the rest of the wave has its lists in the cache.
             (_, scope) = split(&scope, count(&findings.scope), search.order);
@@ -178,7 +200,7 @@ async fn follow<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>, plan: &
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
         if size > most && !scope.is_empty() && walk.wants_more() && std::mem::take(&mut may_ask_sets) {
-            Box::pin(by_sets::narrow(reader, plan, &mut scope, few)).await?;
+            Box::pin(by_sets::narrow(reader, plan, &mut scope, Some(few))).await?;
         }
     }
     walk.finish().await

@@ -25,13 +25,18 @@ pub(super) async fn reach<R: Reader>(
     let total = |ranges: &[Range<u32>]| ranges.iter().map(|range| range.len()).sum::<usize>();
     let zones = reader.zones(rows);
     let listed_there = listed * total(&zones) as u64 / u64::from(reader.positions().max(1));
-    // Recipes cost a cold node two rounds. They pay much sooner for the few rows of one trace or rare term.
+    // Recipes cost a cold node a round or two. They pay much sooner for the few rows of one trace or rare term.
     let worth = if gate.filter.trace.is_some() || total(rows) <= 32 { reader.wave() } else { 5 * reader.wave() };
     if listed_there < worth || total(rows) > MAX_ROWS.get().min(reader.rows() as usize / 4) {
         return Ok(zones);
     }
 
-    let owners = Box::pin(admitted_owners(reader, gate, &rows.iter().cloned().flatten().collect::<Vec<_>>())).await?;
+    // Few of a block's rows are of one trace, which only they tell.
+    let known = if gate.filter.trace.is_none() { Box::pin(reader.owners_of(rows)).await? } else { None };
+    let owners = match known {
+        Some(owners) => owners,
+        None => Box::pin(admitted_owners(reader, gate, &Vec::from_iter(rows.iter().cloned().flatten()))).await?,
+    };
     let _claim = Claim::new(reader.io(), 2 * MAX_RUNS.get() * size_of::<Range<u32>>())?;
     let (mut ranges, mut is_whole) = (Vec::new(), true);
     let add = |_, _, runs: &[Run]| {

@@ -2,10 +2,19 @@
 
 use std::ops::Range;
 
+use tidewrack_spans::query::SpanField;
+
 use super::{SegmentReader, Table, replaced};
-use crate::budget::Pace;
-use crate::search::{Bits, Gate, Opened, Rows, Sifted};
+use crate::budget::{Claim, Pace};
+use crate::column::{Column, Intrinsic};
+use crate::search::{Bits, Columns, Gate, Opened, Rows, Sifted};
+use crate::threshold::Threshold;
 use crate::{Filter, Io, Mark, Result};
+
+/// So many rows are read in place of a column that would take a round.
+pub(super) const FEW_ROWS: Threshold = Threshold::new(32, 0);
+/// The durations of so many rows are read together.
+const DURATIONS: Threshold = Threshold::new(1 << 18, 5);
 
 impl<I: Io> SegmentReader<'_, I> {
     /// `None` if every row must be read to tell.
@@ -14,10 +23,48 @@ impl<I: Io> SegmentReader<'_, I> {
             return Ok(None);
         }
         let mut sifted = self.sift_unlabelled(gate).await?;
-        if let Some(sifted) = sifted.as_mut().filter(|_| gate.asks_for_labels()) {
-            Box::pin(self.sift_labels(gate, sifted)).await?;
+        match (sifted.as_mut().filter(|_| gate.asks_for_labels()), self.slotted()) {
+            (Some(sifted), Some(slotted)) => Box::pin(slotted.sift_rows(gate, sifted)).await?,
+            (Some(sifted), None) => Box::pin(self.sift_labels(gate, sifted)).await?,
+            (None, _) => {}
         }
         Ok(sifted)
+    }
+
+    /// [`Rows::thin`].
+    pub(super) async fn thin_rows(&self, gate: &Gate<'_>, rows: &mut Bits) -> Result<()> {
+        let is_worth = |table, rows: &Bits| {
+            let (index, few) = (self.footer.index(table), rows.some_from(0, FEW_ROWS.get() + 1));
+            let mut blocks = Vec::from_iter(few.iter().map(|&row| index.find(row)));
+            blocks.dedup();
+            Ok::<_, crate::Error>(index.blocks() > 0 && (few.len() > FEW_ROWS.get() || !self.lacks(table, &blocks)?))
+        };
+        if gate.asks_for_labels() && is_worth(Table::Labels, rows)? {
+            let mut sifted = Sifted { admitted: std::mem::take(rows), unknown: Bits::with_size(self.rows()) };
+            self.sift_labels(gate, &mut sifted).await?;
+            sifted.admitted.unite(&sifted.unknown);
+            *rows = sifted.admitted;
+        }
+        if gate.filter.min_duration_ns > 0 && is_worth(Table::Durations, rows)? {
+            self.keep_lasting(gate.filter.min_duration_ns, rows).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the rows that last at least so many nanoseconds, by their column.
+    pub(super) async fn keep_lasting(&self, least: u64, rows: &mut Bits) -> Result<()> {
+        let (mut first, mut claim) = (0, Claim::empty(self.io));
+        while let some = rows.some_from(first, DURATIONS.get())
+            && let Some(last) = some.last()
+        {
+            first = last + 1;
+            claim.cover(12 * some.len())?;
+            if let Column::Durations(all) = self.column(&some, Intrinsic::Span(SpanField::Duration), &mut claim).await?
+            {
+                some.iter().zip(all).filter(|&(_, nanos)| nanos < least).for_each(|(&row, _)| rows.remove(row));
+            }
+        }
+        Ok(())
     }
 
     /// The same, as if the gate asked for no labels.

@@ -112,6 +112,45 @@ fn a_count_with_a_filter_reads_no_more_than_one_without() {
     }
 }
 
+fn page(query: &str, filter: Filter) -> Search {
+    Search { filter, snippets: true, ..Search::new(Query::parse(query).unwrap(), 20) }
+}
+
+#[test]
+fn a_page_with_a_filter_takes_at_most_one_round_more_and_reads_only_for_its_hits() {
+    let (chats, all) = (chats(), Filter::default);
+    let narrowings = [
+        ("", Filter { status: Some(Status::Error), ..all() }),
+        ("", Filter { service: Some("s3".into()), name: Some("plan".into()), ..all() }),
+        ("", Filter { name: Some("rare".into()), ..all() }),
+        ("", Filter { min_duration_ns: 500, ..all() }),
+        ("@span.status:=error", all()),
+    ];
+    for query in ["", "w1", "w20", "w5 NOT w900", "@said:w2", r#""w1 w1""#] {
+        let plain = chats.cost(&chats.slotted, &page(query, all()));
+        for (more, filter) in narrowings.clone() {
+            let search = page(&format!("{query} {more}"), filter);
+            let cost = chats.cost(&chats.slotted, &search);
+            // A hit may have a block each of rows, of recipes and of text to itself.
+            assert!(
+                cost.rounds <= plain.rounds + 1 && cost.requests <= plain.requests + 3 * 24,
+                "{search:?}: {cost:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_filter_that_no_label_passes_reads_nothing() {
+    let Chats { shelf, slotted, .. } = &*chats();
+    let filter = Filter { status: Some(Status::Ok), ..Filter::default() };
+    for search in [page("w1 w2*", filter.clone()), Search { filter, ..count("w1 topic7") }] {
+        shelf.cache_essentials(slotted);
+        let (found, cost) = shelf.measure(Source::Segment(slotted).search(shelf, &search, &everything()));
+        assert_eq!((found.unwrap(), cost.requests), (Default::default(), 0));
+    }
+}
+
 #[test]
 fn narrowed_searches_match_the_oracle_beside_dead_rows_and_after_a_rewrite() {
     let Chats { shelf, copies, slotted, .. } = &*chats();

@@ -8,7 +8,7 @@ use super::Opened;
 use crate::Result;
 use crate::recipe::{Owner, Run};
 use crate::row::Row;
-use crate::search::{Gate, Sifted};
+use crate::search::{Bits, Gate, Sifted};
 
 /// Rows, which pass a gate or not, and their recipes.
 pub(crate) trait Rows: Opened {
@@ -22,6 +22,16 @@ pub(crate) trait Rows: Opened {
 
     /// Which rows pass the gate, if that is known of any without reading them.
     fn sift(&self, _gate: &Gate) -> impl Future<Output = Result<Option<Sifted>>> + Send {
+        async { Ok(None) }
+    }
+
+    /// Drops those of some rows that the gate shuts out for their labels or durations, if that is cheaper to learn than by reading them.
+    fn thin(&self, _gate: &Gate, _rows: &mut Bits) -> impl Future<Output = Result<()>> + Send {
+        async { Ok(()) }
+    }
+
+    /// The spans and origins of some rising rows, if it takes no read to tell.
+    fn owners_of(&self, _rows: &[Range<u32>]) -> impl Future<Output = Result<Option<Vec<Owner>>>> + Send {
         async { Ok(None) }
     }
 

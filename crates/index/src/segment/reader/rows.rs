@@ -9,7 +9,7 @@ use crate::budget::Claim;
 use crate::codec::{Cursor, corrupt, decompress};
 use crate::recipe::{Owner, Run, read_parts};
 use crate::row::Row;
-use crate::search::{Gate, Opened, Rows, Sifted, recipes_in_rows};
+use crate::search::{Bits, Gate, Opened, Rows, Sifted, recipes_in_rows};
 use crate::segment::grid::{Grid, partition_point};
 use crate::segment::rows::{RowKeys, trace_hash};
 use crate::segment::{SegmentReader, Table};
@@ -19,6 +19,9 @@ use crate::{Io, Result};
 
 /// Looking a trace up costs about as much as checking so many rows.
 const ROWS_PER_LOOK_UP: Threshold = Threshold::new(16, 1);
+
+/// So many blocks of origins are read together with the recipes of spans.
+const EARLY_ORIGINS: usize = 16;
 
 impl<I: Io> SegmentReader<'_, I> {
     /// The rows of some blocks, as ranges.
@@ -111,6 +114,22 @@ impl<I: Io> Rows for SegmentReader<'_, I> {
         self.sift_rows(gate).await
     }
 
+    async fn thin(&self, gate: &Gate<'_>, rows: &mut Bits) -> Result<()> {
+        self.thin_rows(gate, rows).await
+    }
+
+    async fn owners_of(&self, rows: &[Range<u32>]) -> Result<Option<Vec<Owner>>> {
+        if self.footer.version == 1 {
+            return Ok(None);
+        }
+        let mut owners = Vec::new();
+        self.visit_row_origins(rows, |origin, recipe| owners.extend([Owner::Span(recipe), Owner::Origin(origin)]))
+            .await?;
+        owners.sort_unstable();
+        owners.dedup();
+        Ok(Some(owners))
+    }
+
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
         if self.origins() == 1 {
             return Ok(vec![0; rows.len()]);
@@ -182,11 +201,20 @@ impl<I: Io> Rows for SegmentReader<'_, I> {
                 Owner::Origin(number) => origins.push((number, at)),
             }
         }
-        for (table, mut wanted) in [(Table::Recipes, spans), (Table::Origins, origins)] {
-            wanted.sort_unstable();
-            self.visit_recipe_table(table, &wanted, &mut each).await?;
-        }
-        Ok(())
+        spans.sort_unstable();
+        origins.sort_unstable();
+        // The two tables share a round.
+        let mut early = self.recipe_blocks(Table::Origins, origins.iter().map(|&(number, _)| number));
+        early.truncate(if spans.is_empty() { 0 } else { EARLY_ORIGINS });
+        let fetch = async {
+            if self.lacks(Table::Origins, &early)? {
+                Box::pin(self.fetch(Table::Origins, &early)).await
+            } else {
+                Ok(())
+            }
+        };
+        futures::try_join!(self.visit_recipe_table(Table::Recipes, &spans, &mut each), fetch)?;
+        self.visit_recipe_table(Table::Origins, &origins, &mut each).await
     }
 
     async fn read_ahead(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {

@@ -4,8 +4,9 @@ use super::Slotted;
 use crate::budget::Claim;
 use crate::row::Row;
 use crate::search::{Bits, Gate, Opened, Rows, Sifted};
+use crate::segment::sift::FEW_ROWS;
 use crate::threshold::Threshold;
-use crate::{Io, Result};
+use crate::{Filter, Io, Result};
 
 /// The most rows that are read together.
 const BATCH: Threshold = Threshold::new(16 << 10, 3);
@@ -25,6 +26,21 @@ impl<I: Io> Slotted<'_, I> {
         Ok(sifted)
     }
 
+    /// Shuts out the admitted rows whose labels a gate does not ask for.
+    pub(in crate::segment) async fn sift_rows(
+        self,
+        gate: &Gate<'_>,
+        Sifted { admitted, unknown }: &mut Sifted,
+    ) -> Result<()> {
+        let (all, _claim) = (0..self.reader.rows(), Claim::new(self.reader.io, self.reader.rows() as usize / 2)?);
+        let slots = self.sift_labels(gate).await?;
+        let mut unlisted = self.rows_of(&slots.unknown, all.clone()).await?;
+        unlisted.keep(admitted);
+        unknown.unite(&unlisted);
+        admitted.keep(&self.rows_of(&slots.admitted, all).await?);
+        Ok(())
+    }
+
     /// Keeps the slots that a gate admits. It reads only the rows that the small tables say too little about.
     pub async fn admit(self, gate: &Gate<'_>, slots: &mut Bits) -> Result<()> {
         let (reader, all) = (self.reader, self.reader.rows());
@@ -42,6 +58,14 @@ impl<I: Io> Slotted<'_, I> {
         if slots.is_empty() {
             return Ok(());
         }
+        let (mut filter, least) = (None, gate.filter.min_duration_ns);
+        if least > 0 && reader.has_computed() && slots.count() > FEW_ROWS.get() {
+            let mut rows = self.rows_of(slots, 0..all).await?;
+            reader.keep_lasting(least, &mut rows).await?;
+            *slots = self.slots_of(&rows).await?;
+            filter = Some(Filter { min_duration_ns: 0, ..gate.filter.clone() });
+        }
+        let gate = &Gate { filter: filter.as_ref().unwrap_or(gate.filter), times: gate.times.clone(), ..*gate };
         let all_unknown = || Sifted { admitted: Bits::default(), unknown: Bits::default().others(all) };
         let Sifted { admitted, unknown } = reader.sift_unlabelled(gate).await?.unwrap_or_else(all_unknown);
         let (open, members) = (admitted.others(all), slots.clone());
