@@ -61,7 +61,7 @@ fn narrowed(form: &str, query: &str) -> Option<Search> {
     fits.then(|| Search {
         filter,
         snippets: true,
-        ..Search::new(Query::parse(&form.replace("{}", query)).unwrap(), 20)
+        ..Search::new(Query::parse(&form.replace("{}", query)).unwrap().with_mixed_fields(), 20)
     })
 }
 

@@ -31,7 +31,7 @@ fn build(file: &str, option: Option<&str>) {
     let gram_bytes = option.filter(|_| !is_interim).map(|bytes| bytes.parse().unwrap());
     let keep = Keep { gram_bytes, is_interim, ..Keep::default() };
     let (shelf, mut input) = (Shelf::default(), BufReader::new(std::io::stdin().lock()));
-    let (mut tail, mut sealed) = (Tail::new(), Vec::new());
+    let (mut tail, mut sealed) = (Tail::with_roles(), Vec::new());
     let mut more = true;
     while more {
         let request = input::next_request(&mut input);
@@ -41,7 +41,7 @@ fn build(file: &str, option: Option<&str>) {
             shelf.run(tail.index());
         }
         if !more || tail.text_bytes() >= TAIL_TEXT {
-            let tail = std::mem::take(&mut tail);
+            let tail = std::mem::replace(&mut tail, Tail::with_roles());
             let written = shelf.run(seal(&tail, &vec![1; tail.batches() as usize], &keep, &mut shelf.output()));
             sealed.extend(written.unwrap().segments.into_iter().map(|(segment, _)| segment));
         }

@@ -6,6 +6,7 @@ use super::feed::{Feed, Inputs};
 use crate::budget::Pace;
 use crate::codec::{corrupt, decompress};
 use crate::names::Names;
+use crate::search::Opened;
 use crate::segment::{FieldWriter, SegmentWriter, Table, read_names};
 use crate::{Io, Output, Result, Segment};
 
@@ -100,6 +101,7 @@ impl FieldMap {
         writer: &mut SegmentWriter<'_, impl Output>,
     ) -> Result<FieldWriter> {
         let mut feed = NameFeed { feed: opened.feed(self.last, Table::Fields).await?.in_turn(), raw: Vec::new() };
+        writer.tables.note_roles(opened.readers.iter().all(Opened::has_roles));
         let mut fields = FieldWriter::default();
         for name in self.names.list.iter() {
             fields.push(writer, name);

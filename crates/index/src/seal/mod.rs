@@ -185,6 +185,7 @@ impl<'a> Sealer<'a> {
     async fn segment(&mut self, spans: &[u32], keep: &Keep, out: &mut impl Output) -> Result<(Segment, Directory)> {
         let tokens = keys_at_most(self.tail, spans.len());
         let mut writer = SegmentWriter::new(out, Keys::within(tokens, keys_memory(tokens)), keep);
+        writer.tables.note_roles(!self.tail.lacks_roles);
         let by_trace = self.rows_by_trace(spans).await;
         spans.iter().for_each(|&span| _ = self.origins.number(self.tail.row(span, self.saved).origin));
         let origins: Vec<Owner> = self.origins.old.iter().map(|&origin| Owner::Origin(origin)).collect();

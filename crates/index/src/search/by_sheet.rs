@@ -47,8 +47,7 @@ fn asked(leaf: &Query, selections: &Selections) -> Option<(Selection, Test)> {
 
 /// What some fields select, unless they take anything that is not all of a stored value.
 pub(super) fn whole(fields: &Fields, selections: &Selections) -> Option<Selection> {
-    let is_mixed = fields.mixed_fields().is_some_and(|mixed| !selections.of(&mixed).is_empty());
-    (!fields.is_computed() && !is_mixed).then(|| selections.of(fields))
+    (!fields.is_computed() && selections.mixed(fields).is_empty()).then(|| selections.of(fields))
 }
 
 /// The rows that pass, and those that must be read to tell, for each leaf whose columns are worth reading. They are added to `claim`.

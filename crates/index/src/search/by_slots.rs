@@ -10,13 +10,16 @@ use crate::budget::{Claim, Pace};
 
 /// The slots that match and that the gate admits. `None` if some may have to be read to tell.
 pub(super) async fn matches<R: Reader>(reader: &R, plan: &Plan, gate: &Gate<'_>) -> Result<Option<Bits>> {
+    let Some(slotted) = reader.slotted() else { return Ok(None) };
     let is_settled = |leaf: &Leaf| match leaf {
-        Leaf::Phrase(phrase) => phrase.is_settled_by_map(),
+        Leaf::Phrase(phrase) => phrase.is_settled_by_map() && slotted.is_map_held(),
         Leaf::Row(plan) => plan.sifted.as_ref().is_some_and(|sifted| sifted.unknown.is_empty()),
         Leaf::Set(_) | Leaf::Rows(_) | Leaf::Column(_) => true,
         _ => false,
     };
-    let Some(slotted) = reader.slotted().filter(|_| plan.leaves.iter().all(is_settled)) else { return Ok(None) };
+    if !plan.leaves.iter().all(is_settled) {
+        return Ok(None);
+    }
     let (scope, all) = (plan.narrow(reader.scope(gate).await?), reader.rows());
     let (mut claim, mut found) = (Claim::new(reader.io(), all as usize / 8)?, vec![Bits::default(); plan.leaves.len()]);
     if scope.is_empty() {

@@ -1,5 +1,7 @@
 //! Lists the fields of the spans that a search may see.
 
+use tidewrack_spans::query::Role;
+
 use super::reach::admitted_owners;
 use super::{Gate, Reader};
 use crate::budget::Claim;
@@ -30,7 +32,7 @@ pub(crate) async fn fields<R: Reader>(reader: &R, gate: &Gate<'_>, first: &str, 
     }
     let (mut names, mut claim) = (Counter::new(first.to_owned(), room), Claim::empty(reader.io()));
     let list = |number: u32, name: &str| {
-        if unused.get(number as usize) == Some(&true) {
+        if unused.get(number as usize) == Some(&true) || Role::of_field(name).is_some() {
             return Ok(10);
         }
         claim.cover(names.memory() + name.len())?;

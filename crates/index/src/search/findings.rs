@@ -1,6 +1,7 @@
 //! What postings say about the rows of one wave.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use super::bits::WIDE;
 use super::candidates::{self, Candidates, Judge, Proof};
@@ -11,7 +12,7 @@ use super::reach::reach;
 use super::schedule::{FEW_CANDIDATES, Schedule};
 use super::snippets::surroundings;
 use super::subjects::{BySubject, RowSet, Subject, Subjects, stretch_of};
-use super::{Bits, Blocks, Effort, Gate, Reader, by_sets, verify};
+use super::{Bits, Blocks, Effort, Gate, Reader, by_sets, masks, verify};
 use crate::budget::{Claim, Pace};
 use crate::model::Witness;
 use crate::recipe::Owner;
@@ -64,6 +65,8 @@ pub(crate) struct Findings<'a, I: Io> {
     pub is_exhaustive: bool,
     /// Set while every owner of a candidate may be left unsure, since only the first few will be settled.
     pub is_rough: bool,
+    /// The slots that labels and columns leave, if those tell. Nothing is known of the others.
+    pub wanted: Option<Arc<Bits>>,
     origins: u32,
     pub(super) leaves: Vec<Owners>,
     /// One more than the index of each subject's last link, or 0.
@@ -291,6 +294,7 @@ impl<'a, I: Io> Findings<'a, I> {
             rows,
             is_exhaustive: effort == Effort::Exhaustive,
             is_rough: false,
+            wanted: None,
             origins,
             leaves: Vec::with_capacity(plan.leaves.len()),
             heads: BySubject::default(),
@@ -372,6 +376,10 @@ impl<'a, I: Io> Findings<'a, I> {
             while parts.len() > 0 {
                 let mut claim = Claim::empty(reader.io());
                 let found = candidates::find(reader, &phrases, &schedule, (&mut parts, &postings), &mut claim).await?;
+                if self.wanted.is_none() && self.are_shown() && found.iter().any(|own| !own.is_empty()) {
+                    self.wanted =
+                        masks::wanted(reader, (plan, gate), &self.scope, &mut self.claim).await?.map(Arc::new);
+                }
                 let found = leaves.iter().copied().zip(phrases.iter().copied()).zip(found).collect();
                 match page.take().filter(|_| parts.len() == 0) {
                     Some(page) => Box::pin(self.add_for_page(reader, (plan, gate), found, page)).await?,

@@ -118,7 +118,7 @@ impl<I: Io> Visitor for Showing<'_, I> {
 impl InspectPlan {
     /// `None` if it cannot match. Witnesses are numbered on from those of the query's phrases.
     pub fn new(reader: &impl Reader, inspection: &Inspection, fields: &Selections, shown: Option<u32>) -> Option<Self> {
-        let mixed = inspection.fields.mixed_fields().map(|mixed| fields.of(&mixed)).unwrap_or_default();
+        let mixed = fields.mixed(&inspection.fields);
         let (by_pieces, whole) = match inspection.test {
             _ if !reader.lists_numbers() || inspection.is_default() => (Selection::default(), None),
             Test::Pattern(_) => (fields.of(&inspection.fields), Some(mixed)),

@@ -43,16 +43,11 @@ pub(super) async fn apply<R: Reader>(
     scope: &mut Vec<Range<u32>>,
 ) -> Result<Left> {
     let by_duration = if gate.filter.min_duration_ns > 0 { LONG_SPANS } else { 1 };
-    let has_masks = plan.leaves.iter().any(|leaf| truth(leaf, 0).is_some());
-    if labelled.is_none() && !has_masks {
+    if labelled.is_none() && !has_masks(plan) {
         return Ok(Left { one_in: by_duration, is_cut: false });
     }
     let _claim = Claim::new(reader.io(), 2 * reader.rows() as usize)?;
-    let (all, mut left) = (count(scope), RowSet::of_ranges(scope));
-    if has_masks {
-        let unknown = Truth { sure: 0, possible: u64::MAX };
-        left.keep(|word| plan.evaluate(&|leaf| truth(&plan.leaves[leaf], word).unwrap_or(unknown)).possible);
-    }
+    let (all, mut left) = (count(scope), left_by_columns(plan, scope));
     let by_labels = labelled.map_or(1, |slots| u64::from(reader.rows()) / slots.count().max(1) as u64);
     let one_in = by_labels.saturating_mul(all / left.count().max(1) as u64).max(1);
     if !left.is_empty() && (one_in < SCARCE.get() || plan.positions() <= 2 * reader.wave()) {
@@ -64,6 +59,36 @@ pub(super) async fn apply<R: Reader>(
     }
     *scope = left.ranges();
     Ok(Left { one_in: by_duration, is_cut: true })
+}
+
+/// The slots among which are all that labels and columns leave of a scope, if the source has slots and they are scarce or known at once.
+/// They are added to `claim`.
+pub(super) async fn wanted<R: Reader>(
+    reader: &R,
+    (plan, gate): (&Plan, &Gate<'_>),
+    scope: &[Range<u32>],
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Option<Bits>> {
+    let Some(slotted) = reader.slotted().filter(|_| gate.asks_for_labels() || has_masks(plan)) else { return Ok(None) };
+    claim.grow(reader.rows() as usize / 2)?;
+    match Some(left_by_columns(plan, scope))
+        .filter(|left| SCARCE.get() * left.count() as u64 <= stretch_of(scope).len() as u64)
+    {
+        Some(left) => Box::pin(slotted.slots_of(&left.to_source())).await.map(Some),
+        None => labelled(reader, gate).await,
+    }
+}
+
+fn has_masks(plan: &Plan) -> bool {
+    plan.leaves.iter().any(|leaf| truth(leaf, 0).is_some())
+}
+
+fn left_by_columns(plan: &Plan, scope: &[Range<u32>]) -> RowSet {
+    let (mut left, unknown) = (RowSet::of_ranges(scope), Truth { sure: 0, possible: u64::MAX });
+    if has_masks(plan) {
+        left.keep(|word| plan.evaluate(&|leaf| truth(&plan.leaves[leaf], word).unwrap_or(unknown)).possible);
+    }
+    left
 }
 
 /// What a leaf says of the rows of a word, if a column has told.

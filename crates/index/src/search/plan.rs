@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query, Traces};
+use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Phrase, Query, Test, Traces};
 
 use super::bits::Word;
 use super::by_row::RowPlan;
@@ -483,7 +483,16 @@ impl<R: Reader> Planner<'_, '_, R> {
     /// An inspection that reads spans, perhaps only `among` some.
     fn reading(&mut self, inspection: &Inspection, shown: Option<u32>, among: Option<Node>) -> Option<Node> {
         let plan = InspectPlan::new(self.reader, inspection, self.fields, shown)?;
-        let guard = among.into_iter().fold(self.node(&inspection.guard), |guard, rows| Node::And(vec![rows, guard]));
+        // Any other test is about the alias's mixed fields alone.
+        let role = self
+            .fields
+            .role_of(&inspection.fields)
+            .filter(|_| !matches!(inspection.test, Test::Pattern(_) | Test::Exists));
+        let unkept = role.map(|role| self.node(&role.unkept()));
+        let guard = among
+            .into_iter()
+            .chain(unkept)
+            .fold(self.node(&inspection.guard), |guard, rows| Node::And(vec![rows, guard]));
         let is_possible = guard.evaluate(&|_| Truth { sure: 0u64, possible: 1 }).possible & 1 == 1;
         is_possible.then(|| Node::And(vec![guard.clone(), self.leaf(Leaf::Inspect(plan, guard))]))
     }

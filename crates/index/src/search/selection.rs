@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Comparison, Fields, Query};
+use tidewrack_spans::query::{Comparison, Fields, Query, Role};
 use tidewrack_spans::text::Tag;
 
 use super::Reader;
@@ -85,11 +85,13 @@ pub(crate) struct Selections<'q> {
     exact: HashMap<&'q str, Option<u32>>,
     /// However many terms name an alias, they share its selection.
     aliases: Vec<(Fields, Selection)>,
+    /// Whether those have the fields of their roles too, so that their mixed fields need not be read.
+    has_roles: bool,
 }
 
 impl<'q> Selections<'q> {
     pub async fn new<R: Reader>(reader: &R, query: &'q Query, claim: &mut Claim<'_, R::Io>) -> Result<Selections<'q>> {
-        let mut selections = Selections::default();
+        let mut selections = Selections { has_roles: reader.has_roles(), ..Selections::default() };
         selections.note(query);
         selections.look_up(reader, claim).await
     }
@@ -108,11 +110,15 @@ impl<'q> Selections<'q> {
         if self.exact.is_empty() {
             return Ok(self);
         }
-        let Selections { exact, aliases } = &mut self;
+        let Selections { exact, aliases, has_roles } = &mut self;
+        let roles = Vec::from_iter(aliases.iter().map(|(alias, _)| Role::of(alias).filter(|_| *has_roles)));
         let select = |number, name: &str| {
             exact.get_mut(name).into_iter().for_each(|field| *field = Some(number));
-            for (_, selection) in aliases.iter_mut().filter(|(alias, _)| alias.contains(name)) {
-                selection.push(number, Tag::of(name), claim)?;
+            let given = Role::of_field(name).map(|(role, _)| role);
+            for ((alias, selection), role) in aliases.iter_mut().zip(&roles) {
+                if given.map_or_else(|| alias.contains(name), |given| given.is_some() && given == *role) {
+                    selection.push(number, Tag::of(name), claim)?;
+                }
             }
             Ok(20 + 100 * aliases.len())
         };
@@ -138,6 +144,7 @@ impl<'q> Selections<'q> {
 
     fn note_fields(&mut self, fields: &'q Fields) {
         self.exact.insert(fields.name(), None);
+        self.exact.extend(self.role_of(fields).map(|role| (role.unkept_field(), None)));
         let context = fields.is_computed().then(Fields::context);
         for alias in fields.is_alias().then(|| fields.clone()).into_iter().chain(fields.mixed_fields()).chain(context) {
             if self.aliases.iter().all(|(known, _)| *known != alias) {
@@ -155,6 +162,19 @@ impl<'q> Selections<'q> {
     pub fn of(&self, fields: &Fields) -> Selection {
         let alias = self.aliases.iter().find(|(alias, _)| alias == fields);
         alias.map_or_else(|| self.only(fields.name()), |(_, selection)| selection.clone())
+    }
+
+    /// The fields without which a span need not be read to tell what some others take from it. If [roles](Self::role_of) tell the rest, that is one.
+    pub fn mixed(&self, fields: &Fields) -> Selection {
+        match self.role_of(fields) {
+            Some(role) => self.only(role.unkept_field()),
+            None => fields.mixed_fields().map(|mixed| self.of(&mixed)).unwrap_or_default(),
+        }
+    }
+
+    /// An alias's role, if [`Self::of`] has all that it takes but from the [unkept](Role::unkept) spans.
+    pub fn role_of(&self, fields: &Fields) -> Option<Role> {
+        Role::of(fields).filter(|_| self.has_roles)
     }
 
     /// The field of this very name, as a selection.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tidewrack_spans::query::{Phrase, Query};
+use tidewrack_spans::query::{Phrase, Query, Role};
 use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, snippet};
 
 use super::Reader;
@@ -131,7 +131,7 @@ async fn names<R: Reader>(reader: &R, fields: Vec<u32>, claim: &mut Claim<'_, R:
     let keep = |number, name: &str| {
         if let Some(kept) = names.get_mut(&number) {
             claim.grow(name.len())?;
-            name.clone_into(kept);
+            Role::of_field(name).map_or(name, |(_, own)| own).clone_into(kept);
         }
         Ok(20)
     };

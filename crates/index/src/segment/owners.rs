@@ -158,10 +158,11 @@ impl<I: Io> SegmentReader<'_, I> {
         let (within, evidence) = (findings.rows.clone(), |anchor| {
             if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } }
         });
+        let wanted = findings.wanted.clone();
         for anchors in [judge.whole(), &partial] {
             if let Some(slotted) = self.slotted() {
                 let note = |subject, anchor| findings.note(judge.leaf, [subject], evidence(anchor));
-                slotted.visit_subjects((anchors, judge.fields()), &within, note).await?;
+                slotted.visit_subjects((anchors, judge.fields()), (&within, wanted.as_deref()), note).await?;
                 continue;
             }
             self.visit_shares(anchors, |share, held| {

@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tidewrack_spans::query::Role;
 
+use super::Tables;
+use super::footer::WITH_PARTS;
 use crate::Result;
 use crate::codec::{Cursor, put_bytes, put_varint};
 
@@ -23,6 +26,8 @@ pub enum Part {
     Slots = 1,
     /// A column for each of its commonest fields, with their short values.
     Sheet = 2,
+    /// The writers of all its spans gave them [roles](Role), by the rules of this version.
+    Roles = 3,
 }
 
 /// Which parts a segment has.
@@ -39,6 +44,13 @@ impl Parts {
 impl FromIterator<Part> for Parts {
     fn from_iter<I: IntoIterator<Item = Part>>(parts: I) -> Parts {
         Parts(parts.into_iter().fold(0, |mask, part| mask | (1 << part as u8)))
+    }
+}
+
+impl Tables {
+    /// Notes whether all the segment's spans have roles.
+    pub fn note_roles(&mut self, has_roles: bool) {
+        self.parts.extend((has_roles && self.segment.format >= WITH_PARTS).then(|| (Part::Roles, vec![Role::RULES])));
     }
 }
 

@@ -4,6 +4,8 @@
 //! so are the short strings of a span that has very many. A second reading is a further value of the same field: the same texts again, but for those
 //! that read differently, each of which has a *twin* with the same bytes and another form.
 
+mod roles;
+
 use std::hash::{BuildHasher, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use tidewrack_spans::query::CallReader;
 use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tag, Tokenizer, cut, push_string};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use self::roles::{Giving, KnownRoles};
 use super::packs::{Kind, PACK, Pack, Packs, Shared, Slice};
 use super::parts::{LONG, cut_json, long_strings, split_head};
 use super::{Batch, Draft, Prepared, SpanEntry, Tail, Text, Texts, Values};
@@ -57,6 +60,7 @@ pub(super) struct Known {
     fields: Names,
     /// By field, whether [`CallReader::reads`] it, once that has been asked.
     tells_calls: Vec<Option<bool>>,
+    roles: KnownRoles,
     labels: Names,
     hasher: foldhash::fast::RandomState,
 }
@@ -83,8 +87,20 @@ impl Known {
             + self.origins.capacity() * size_of::<(u128, u32)>()
             + self.fields.memory()
             + heap(&self.tells_calls)
+            + self.roles.memory()
             + self.labels.memory()
     }
+}
+
+/// A value, and where it stands.
+#[derive(Clone, Copy)]
+struct Added<'v> {
+    value: Value<'v>,
+    field: u32,
+    tag: Tag,
+    /// How many doubles its field has had, and whether its owner has had a [`CROWD`] of values. Both count it too.
+    doubles: usize,
+    is_crowded: bool,
 }
 
 struct Preparer<'a> {
@@ -120,7 +136,13 @@ impl Tail {
         let mut preparer = Preparer {
             tail: self,
             known,
-            batch: Batch { number: self.batches(), chunk, spans: Vec::with_capacity(spans.len()), ..Batch::default() },
+            batch: Batch {
+                number: self.batches(),
+                chunk,
+                spans: Vec::with_capacity(spans.len()),
+                has_roles: self.gives_roles || tidewrack_format::current() >= 7,
+                ..Batch::default()
+            },
             packs: Packs::default(),
             shared: Shared::default(),
             apart: Vec::new(),
@@ -167,8 +189,8 @@ impl Batch {
 impl<'a> Preparer<'a> {
     async fn add_span(&mut self, span: &'a Span, origin: u32) {
         let mut values = std::mem::take(&mut self.batch.span_values);
-        let mut call = CallReader::default();
-        self.add_values(span.value_reader(), Some(&mut call), &mut values).await;
+        let (mut call, giving) = (CallReader::default(), self.batch.has_roles.then(|| Giving::new(span)));
+        self.add_values(span.value_reader(), (Some(&mut call), giving), &mut values).await;
         let start = self.batch.chunk.len();
         self.skeleton.finish(&span.body, &mut self.batch.chunk);
         self.add_skeleton(start, &mut values);
@@ -187,7 +209,7 @@ impl<'a> Preparer<'a> {
         let number = *self.known.origins.entry(origin.digest()).or_insert(next);
         if number == next {
             let mut values = std::mem::take(&mut self.batch.origin_values);
-            self.add_values(origin.value_reader(), None, &mut values).await;
+            self.add_values(origin.value_reader(), (None, None), &mut values).await;
             let (start, chunk) = (self.batch.chunk.len(), &mut self.batch.chunk);
             put_len(chunk, origin.resource.len());
             self.skeleton.finish(&origin.resource, chunk);
@@ -202,7 +224,7 @@ impl<'a> Preparer<'a> {
     async fn add_values(
         &mut self,
         mut values: otlp::Values<'a>,
-        mut call: Option<&mut CallReader<'a>>,
+        (mut call, mut giving): (Option<&mut CallReader<'a>>, Option<Giving<'a>>),
         out: &mut Values,
     ) {
         let (mut count, mut field, mut tag, mut doubles) = (0, 0, Tag::of(""), 0);
@@ -216,48 +238,58 @@ impl<'a> Preparer<'a> {
                         self.pace.spent(nanos).await;
                     }
                 }
+                giving
+                    .iter_mut()
+                    .for_each(|giving| giving.begin(&mut self.known, (field, name), || values.event_name()));
                 self.pace.spent(name.len() / 4).await;
             }
             count += 1;
             doubles += usize::from(matches!(value, Value::Double(_)));
-            let text = match value {
-                Value::Text { text, .. } => text,
-                Value::Bool(value) => ["false", "true"][usize::from(value)],
-                _ => "",
-            };
-            let full = match value {
-                Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack, tag)),
-                Value::Double(_) if doubles > LISTED_DOUBLES + 1 => None,
-                Value::Double(_) if doubles > LISTED_DOUBLES => {
-                    self.packs.add(field, Kind::Numbers, Number::push_unlisted)
-                }
-                Value::Double(double) => {
-                    self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack, tag))
-                }
-                _ if count > CROWD && text.len() <= LONG => self.packs.add(field, Kind::Strings, |pack| {
-                    let mode = Mode::of_whole(text);
-                    push_string(pack, text, mode);
-                    if text.contains('\\') && self.tokenizer.is_ambiguous(text, mode) {
-                        push_string(pack, text, mode.read_as(Reading::Second));
-                    }
-                }),
-                Value::Text { at, .. } => {
-                    self.add_string(field, text, Some(at..at + text.len()), out).await;
-                    None
-                }
-                _ => {
-                    self.add_string(field, text, None, out).await;
-                    None
-                }
-            };
-            full.into_iter().for_each(|pack| self.add_pack(pack, count > CROWD, out));
+            let (added, first) = (Added { value, field, tag, doubles, is_crowded: count > CROWD }, out.texts.len());
+            let has_texts = self.add_value(added, out).await;
+            if let Some(giving) = giving.as_mut().filter(|giving| giving.has_any()) {
+                self.add_roles(giving, added, has_texts.then_some(first), out).await;
+            }
             self.pace.spent(300).await;
         }
+        giving.iter().for_each(|giving| self.end_roles(giving, count > CROWD, out));
         while let Some(pack) = self.packs.close_one() {
             self.add_pack(pack, count > CROWD, out);
             self.pace.spent(500).await;
         }
         self.add_shared(out);
+    }
+
+    /// Returns whether it got texts of its own, and did not join a pack.
+    #[inline]
+    async fn add_value(&mut self, added: Added<'_>, out: &mut Values) -> bool {
+        let Added { value, field, tag, doubles, is_crowded } = added;
+        let (text, place) = match value {
+            Value::Text { text, at } => (text, Some(at..at + text.len())),
+            Value::Bool(value) => (["false", "true"][usize::from(value)], None),
+            _ => ("", None),
+        };
+        let full = match value {
+            Value::Int(int) => self.packs.add(field, Kind::Numbers, |pack| Number::Int(int).push_to(pack, tag)),
+            Value::Double(_) if doubles > LISTED_DOUBLES + 1 => None,
+            Value::Double(_) if doubles > LISTED_DOUBLES => self.packs.add(field, Kind::Numbers, Number::push_unlisted),
+            Value::Double(double) => {
+                self.packs.add(field, Kind::Numbers, |pack| Number::Double(double).push_to(pack, tag))
+            }
+            _ if is_crowded && text.len() <= LONG => self.packs.add(field, Kind::Strings, |pack| {
+                let mode = Mode::of_whole(text);
+                push_string(pack, text, mode);
+                if text.contains('\\') && self.tokenizer.is_ambiguous(text, mode) {
+                    push_string(pack, text, mode.read_as(Reading::Second));
+                }
+            }),
+            _ => {
+                self.add_string(field, text, place, out).await;
+                return true;
+            }
+        };
+        full.into_iter().for_each(|pack| self.add_pack(pack, is_crowded, out));
+        false
     }
 
     fn add_pack(&mut self, pack: Pack, is_crowded: bool, out: &mut Values) {

@@ -5,8 +5,9 @@
 //! note    = any bytes of the caller's, to the end     from format 4 on
 //! packed  = len:varint  (frame length:varint, zstd frame of the next 256 KiB)*
 //! stretch = bytes of loose text before it  length  frame:bytes      all in order are the new texts, end to end
-//! entries = fields:names  labels:names  count text*  count origin*  count span*  rules
+//! entries = fields:names  labels:names  count text*  count origin*  count span*  rules  [roles]
 //! rules   = u8, the version of those that gave the calls. Release 0.3.0 neither writes nor reads it
+//! roles   = u8, the version of the rules that gave them. Clusters before format 7 give none
 //! names   = count (length, UTF-8)*                    numbered on from the records before
 //! text    = length  (0 for skeleton, else 1 + form)
 //! origin  = service:label  values
@@ -23,7 +24,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewrack_spans::query::CallReader;
+use tidewrack_spans::query::{CallReader, Role};
 use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::frames::{Frame, Frames, LONGEST_STRETCH, stretches};
@@ -106,6 +107,7 @@ impl Batch {
             write_values(values, out, &mut pace).await;
         }
         out.push(CallReader::RULES);
+        out.extend(self.has_roles.then_some(Role::RULES));
         let stretches = stretches(&self.texts);
         self.frames = (!stretches.is_empty()).then(Arc::default);
         Draft { stretches, frames: self.frames.clone(), number: self.number, entries: std::mem::take(out), texts }
@@ -207,6 +209,7 @@ impl Batch {
         if bytes.0.first() != Some(&CallReader::RULES) {
             batch.spans.iter_mut().for_each(|span| span.call = CallEntry::default());
         }
+        batch.has_roles = bytes.0.get(1) == Some(&Role::RULES);
         Ok(batch)
     }
 }

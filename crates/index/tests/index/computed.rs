@@ -6,10 +6,10 @@ use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, KeyValue, any
 use opentelemetry_proto::tonic::trace::v1 as proto;
 use serde_json::json;
 use tidewrack_index::directory::Lookup;
-use tidewrack_index::{Filter, Keep, Order, Search, Source, Visible, merge, seal, with_shrunk_thresholds};
+use tidewrack_index::{Filter, Keep, Order, Part, Search, Source, Tail, Visible, merge, seal, with_shrunk_thresholds};
 use tidewrack_spans::Status;
 use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::{Fields, Query};
+use tidewrack_spans::query::{Fields, Picker, Query};
 
 use crate::corpus::{attribute, draft, prose, sealed, spans, tail_of, text, with_resource};
 use crate::exact::seeds;
@@ -240,4 +240,137 @@ fn a_page_or_a_count_leaves_the_conversations_unread() {
         assert!(bytes(text, 1) < none + (all - none) / 10, "{text}");
     }
     assert_eq!(bytes("@call.model:*", 40), none, "a column tells");
+}
+
+/// A model's answer with calls in it, as JSON that may be cut short.
+fn answer(rng: &mut Rng) -> KeyValue {
+    let arguments = match (json_value(rng, 0), rng.u8(..8)) {
+        (value, 0..3) => value,
+        (value, 3..6) => value.to_string().into(),
+        // Too deep to read alone as it does here.
+        (_, 6) => (0..4).fold(json!("x\nfox"), |inner, _| json!([inner]).to_string().into()),
+        _ => json!(any(rng, &TEXTS)),
+    };
+    let call = json!({"type": "tool_call", "name": any(rng, &TEXTS), "arguments": arguments});
+    let mut json = json!([{"parts": [{"type": "text", "content": any(rng, &TEXTS)}, call]}]).to_string();
+    json.truncate(json.floor_char_boundary(if rng.u8(..6) == 0 { rng.usize(..json.len()) } else { usize::MAX }));
+    text(any(rng, &["gen_ai.output.messages", "output.value", "message", "input.value"]), json)
+}
+
+/// Spans whose fields are input, output or a tool's by their events and kinds.
+fn mixed_batch(rng: &mut Rng, first: u64) -> Vec<Span> {
+    let values = |rng: &mut Rng| {
+        let value = |_| match rng.u8(..8) {
+            0..3 => answer(rng),
+            3 => attribute("body.index", Value::IntValue(rng.i64(5..9))),
+            4 => text(any(rng, &["content", "tool_calls.0.function.name", "input.value"]), any(rng, &TEXTS)),
+            5 => json_attribute(rng),
+            _ => call_attribute(rng),
+        };
+        Vec::from_iter((0..3).map(value))
+    };
+    let names = ["chat", "gen_ai.choice", "gen_ai.user.message", "gen_ai.tool.message"];
+    let drafts = (first..first + 40).map(|start| {
+        let mut span = proto::Span { name: any(rng, &names).into(), ..draft(rng.u64(..6), start, values(rng)) };
+        for _ in 0..rng.u8(..3) {
+            let event =
+                proto::span::Event { name: any(rng, &names).into(), attributes: values(rng), ..Default::default() };
+            span.events.push(event);
+        }
+        if rng.u8(..40) == 0 {
+            let values = vec![AnyValue { value: Some(Value::StringValue("new".into())) }; any(rng, &[200, 4100])];
+            span.attributes
+                .insert(0, attribute(any(rng, &["crowd", "body"]), Value::ArrayValue(ArrayValue { values })));
+        }
+        span
+    });
+    spans(drafts.collect())
+}
+
+/// Whether anything that a query's only condition selects of a span passes it.
+fn passes(span: &Span, query: &Query) -> bool {
+    let condition = query.positive_conditions().remove(0);
+    let (fields, mut passes) = ([&condition.fields], false);
+    let mut picker = Picker::of_span(span, &fields);
+    while let Some((_, picked)) = picker.step() {
+        passes |= picked.is_some_and(|picked| condition.test.accepts(picked.value));
+    }
+    passes
+}
+
+#[test]
+fn aliases_select_the_same_with_roles_and_without() {
+    let mut matched = 0;
+    for seed in seeds(0, 12) {
+        let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(seed));
+        let batches = [1, 41].map(|first| mixed_batch(&mut rng, first));
+        let ((_, records), mut replica, mut without) = (tail_of(&shelf, &batches), Tail::new(), Tail::new());
+        records.iter().for_each(|record| shelf.run(replica.replay(record)).unwrap());
+        shelf.run(without.append(&batches[0]));
+        [&mut replica, &mut without].into_iter().for_each(|tail| shelf.run(tail.index()));
+        let former =
+            shelf.run(seal(&without, &[1], &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+        let [first, second] = batches.clone().map(|batch| sealed(&shelf, batch, 1));
+        let merged = [first, former].map(|input| crate::grams::with_grams(&shelf, &[input, second.clone()], 1 << 20));
+        assert_eq!(merged.each_ref().map(|segment| segment.parts.has(Part::Roles)), [true, false]);
+        let sources =
+            [Source::Tail { tail: &replica, saved: &[1, 1] }, Source::Segment(&merged[0]), Source::Segment(&merged[1])];
+        let copies = Vec::from_iter(batches.iter().flatten().map(|span| Copy::new(span, 1)));
+        for source in sources {
+            crate::oracle::check_fields(&shelf, source, &copies, &everything());
+        }
+        for round in 0..60 {
+            let alias = any(&mut rng, &["input", "output", "tool", "tool"]);
+            let query = Query::parse(&condition(&mut rng, alias)).unwrap();
+            let expected =
+                Vec::from_iter(batches.iter().flatten().rev().filter(|it| passes(it, &query)).map(|it| it.key));
+            matched += usize::from(!expected.is_empty());
+            let search = Search { count: true, ..Search::new(query.with_mixed_fields(), any(&mut rng, &[0, 100])) };
+            for source in sources {
+                let check = || {
+                    let found = shelf.run(source.search(&shelf, &search, &everything())).unwrap();
+                    let (keys, places): (Vec<_>, Vec<_>) =
+                        found.hits.into_iter().map(|hit| (hit.key, hit.place)).unzip();
+                    assert_eq!(found.total as usize, expected.len(), "seed {seed}: {query}");
+                    assert!(search.limit == 0 || keys == expected, "seed {seed}: {query}");
+                    for snippets in shelf.run(source.snippets(&shelf, &search.query, &places)).unwrap() {
+                        assert_eq!(!snippets.is_empty(), search.query.has_snippets(), "seed {seed}: {query}");
+                        assert!(snippets.iter().all(|snippet| snippet.field.is_ascii()), "{snippets:?}");
+                    }
+                };
+                if round % 2 == 0 { check() } else { with_shrunk_thresholds(seed + round, check) }
+            }
+        }
+        // What roles add is found by no other search, and is no part of a span.
+        for text in ["fox", "nfox", "new", r#""x fox""#, "7", "REGEX(\"^red$\")", ""] {
+            let search = Search { count: true, ..Search::new(Query::parse(text).unwrap(), 100) };
+            sources.into_iter().for_each(|source| _ = check(&shelf, source, &copies, &search, &everything()));
+        }
+    }
+    assert!(matched > 400, "{matched}");
+}
+
+#[test]
+fn a_count_in_an_alias_reads_no_span() {
+    let shelf = Shelf::default();
+    let span = |start: u64| {
+        let event = |name: &str, said: String| {
+            let attributes = vec![text("content", prose(start, 600) + &said)];
+            proto::span::Event { name: name.into(), attributes, ..Default::default() }
+        };
+        let call = json!({"tool_calls": [{"function": {"name": format!("run{}", start % 3), "arguments": "{\"a\":\"fox\"}"}}]});
+        let mut span = draft(start, start, vec![text("output.value", call.to_string())]);
+        span.events =
+            vec![event("gen_ai.user.message", " fox".into()), event("gen_ai.choice", format!(" fox{}", start % 2))];
+        span
+    };
+    let segment = crate::grams::with_grams(&shelf, &[sealed(&shelf, spans((0..600).map(span).collect()), 1)], 1 << 20);
+    for (text, total) in
+        [("@output:fox1", 300), ("@input:fox1", 0), ("@input:fox", 600), ("@tool:fox", 600), ("@tool:=run1", 200)]
+    {
+        let search = Search { count: true, ..Search::new(Query::parse(text).unwrap().with_mixed_fields(), 0) };
+        shelf.cache_essentials(&segment);
+        let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        assert_eq!((found.unwrap().total, cost.rounds, cost.requests), (total, 1, 1), "{text}");
+    }
 }

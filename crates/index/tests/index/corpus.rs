@@ -49,7 +49,7 @@ pub fn spans(drafts: Vec<proto::Span>) -> Vec<Span> {
 
 /// An indexed tail of these batches, and their records.
 pub fn tail_of(shelf: &Shelf, batches: &[Vec<Span>]) -> (Tail, Vec<bytes::Bytes>) {
-    let mut tail = Tail::new();
+    let mut tail = Tail::with_roles();
     let mut records = Vec::new();
     for batch in batches {
         records.push(shelf.run(tail.append(batch)));

@@ -144,7 +144,7 @@ fn a_page_with_a_filter_takes_at_most_one_round_more_and_reads_only_for_its_hits
 fn a_filter_that_no_label_passes_reads_nothing() {
     let Chats { shelf, slotted, .. } = &*chats();
     let filter = Filter { status: Some(Status::Ok), ..Filter::default() };
-    for search in [page("w1 w2*", filter.clone()), Search { filter, ..count("w1 topic7") }] {
+    for search in [page("w1 w20*", filter.clone()), Search { filter, ..count("w1 topic7") }] {
         shelf.cache_essentials(slotted);
         let (found, cost) = shelf.measure(Source::Segment(slotted).search(shelf, &search, &everything()));
         assert_eq!((found.unwrap(), cost.requests), (Default::default(), 0));

@@ -338,6 +338,10 @@ fn is_listed(alias: &str, field: &str) -> bool {
 }
 
 fn covers(key: &str, field: &str) -> bool {
+    // A search asks this of all a segment's fields, and most differ from the key at once.
+    if key.bytes().zip(field.bytes()).take_while(|&(wanted, _)| wanted != b'*').any(|(wanted, own)| wanted != own) {
+        return false;
+    }
     let mut parts = field.split('.');
     key.split('.').all(|wanted| parts.next().is_some_and(|part| wanted == "*" || wanted == part))
 }

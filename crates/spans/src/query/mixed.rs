@@ -1,7 +1,7 @@
 //! What an alias takes from *mixed* fields, whose names don't say what they hold.
 //!
 //! `content` is input in one event and output in the next. `input.value` is a tool's arguments only in a tool's span. A model's
-//! answer has prose beside its calls. So these rules need the span itself, and they apply when it is searched, not when it is stored.
+//! answer has prose beside its calls. So these rules need the span itself. A writer applies them once, as [roles](super::roles), and a search only to spans that have none.
 
 use super::calls::{Member, Role};
 use super::fields::{Fields, Keys, is_input_or_output};

@@ -42,6 +42,9 @@ pub(crate) trait Opened: Sync {
     /// The length of the position stream.
     fn positions(&self) -> u32;
 
+    /// Whether the writers of all its spans gave them [roles](tidewrack_spans::query::Role), by today's rules.
+    fn has_roles(&self) -> bool;
+
     /// The source, if it numbers its rows in slots too.
     fn slotted(&self) -> Option<Slotted<'_, Self::Io>> {
         None

@@ -5,9 +5,11 @@ mod postings;
 mod rows;
 mod text;
 
+use tidewrack_spans::query::Role;
+
 use crate::Io;
 use crate::search::Opened;
-use crate::segment::{SegmentReader, Slotted};
+use crate::segment::{Part, SegmentReader, Slotted};
 use crate::term::CONTEXT;
 
 impl<I: Io> Opened for SegmentReader<'_, I> {
@@ -30,6 +32,10 @@ impl<I: Io> Opened for SegmentReader<'_, I> {
 
     fn positions(&self) -> u32 {
         self.segment.layout.positions
+    }
+
+    fn has_roles(&self) -> bool {
+        self.footer.part(Part::Roles).is_some_and(|rules| rules[..] == [Role::RULES])
     }
 
     fn slotted(&self) -> Option<Slotted<'_, I>> {

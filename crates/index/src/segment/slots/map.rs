@@ -33,7 +33,7 @@ pub(crate) const CLASS_FIELDS: usize = 4;
 pub(crate) type Class = [u32; CLASS_FIELDS];
 
 /// A group closes with the cell that takes it to so many shares. A look-up reads half of one.
-const GROUP_SHARES: Threshold = Threshold::new(64, 1);
+const GROUP_SHARES: Threshold = Threshold::new(32, 1);
 /// No gap, the one before a value, and a whole lead. Any other is written out.
 const GAPS: [u32; 3] = [0, 1, CONTEXT as u32 + 1];
 
@@ -96,7 +96,7 @@ impl<'a> Cells<'a> {
     }
 
     /// The positions of the next cell, whose [shares](Self::shares) must be read before another.
-    #[inline]
+    #[inline(always)]
     pub fn next_cell(&mut self) -> Result<Option<Range<u32>>> {
         if self.rest.is_empty() {
             return Ok(None);
@@ -108,7 +108,7 @@ impl<'a> Cells<'a> {
         Ok(Some(start..self.position))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn shares(&mut self, mut each: impl FnMut(&Share<'a>) -> Result<()>) -> Result<()> {
         loop {
             let head = self.rest.byte()?;
@@ -318,17 +318,20 @@ impl<I: Io> Slotted<'_, I> {
     }
 
     /// Calls `each` once with every origin, and every row `within`, that holds one of those positions, and with the first that it holds.
+    /// Slots that are not `wanted` are left out.
     pub(in crate::segment) async fn visit_subjects(
         self,
         (positions, fields): (&[u32], Option<&Selection>),
-        within: &Range<u32>,
+        (within, wanted): (&Range<u32>, Option<&Bits>),
         mut each: impl FnMut(Subject, u32) + Send,
     ) -> Result<()> {
         if positions.is_empty() {
             return Ok(());
         }
-        let (mut claim, all) = (Claim::new(self.reader.io, self.owners() as usize / 4)?, self.reader.rows());
+        let (mut claim, all) = (Claim::new(self.reader.io, self.owners() as usize / 2)?, self.reader.rows());
         let (mut seen, mut firsts, mut covered) = (Bits::with_size(self.owners()), Vec::new(), Ok(()));
+        let others = wanted.map(|wanted| wanted.others(all)).unwrap_or_default();
+        seen.unite(&others);
         let note = |mut run: Range<u32>, position| {
             while let Some(new) = seen.first_run_in(run.clone(), false).filter(|_| covered.is_ok()) {
                 covered = claim.reserve(&mut firsts, 1).map(|()| firsts.push((new.start, new.end, position)));
@@ -338,6 +341,7 @@ impl<I: Io> Slotted<'_, I> {
         };
         self.visit_runs(positions, fields, note).await?;
         covered?;
+        seen.subtract(&others);
         seen.cut(all);
         let (pairs, mut pace) = (self.pairs(&seen, within, &mut claim).await?, Pace::default());
         for (start, end, position) in firsts {

@@ -50,6 +50,11 @@ impl<'r, I: Io> Slotted<'r, I> {
         self.reader.has_row_map()
     }
 
+    /// Whether that is among its essentials, in place of the holders.
+    pub fn is_map_held(self) -> bool {
+        self.reader.footer.is_led_by_map
+    }
+
     /// The grids of the labels' ranges and of the classes.
     fn grids(self) -> Result<(Grid<2>, Grid<{ map::CLASS_FIELDS }>)> {
         let mut rest = Cursor(self.part);

@@ -69,6 +69,10 @@ impl<I: Io> Opened for TailReader<'_, I> {
         self.io
     }
 
+    fn has_roles(&self) -> bool {
+        !self.tail().lacks_roles
+    }
+
     fn rows(&self) -> u32 {
         self.order.len() as u32
     }
