@@ -1,5 +1,8 @@
 //! The volumes that a view lists. Each is a copy of its segments' short lists, so it can be dropped at any time. See `journal/shelves.md`.
 
+#[cfg(test)]
+mod tests;
+
 use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};

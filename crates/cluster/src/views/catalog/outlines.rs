@@ -162,7 +162,7 @@ fn difference<'a>(
 
 #[cfg(test)]
 mod tests {
-    use tidewrack_index::Segment;
+    use tidewrack_index::{Segment, volume::Volume};
 
     use super::*;
     use crate::{
@@ -198,17 +198,23 @@ mod tests {
                     swap.new_directories.extend((kind > 5).then(|| listing(all)));
                 }
             }
+            // Every other directory has a volume of its segments, in the opposite order.
+            for listing in swap.new_directories.iter().filter(|_| step % 2 == 0) {
+                let volume = Volume::placeholder(listing.directory.object, Vec::new(), listing.segments.len(), 0);
+                let segments = listing.segments.iter().rev().copied().collect();
+                swap.new_volumes.push(Arc::new(Shelved { volume, segments, shelf: None }));
+            }
             view.apply(&Change::Swap(swap.into()));
             if draw(8, 3) > 0 {
                 continue;
             }
             outlines = outlines.updated(&view);
             let mut expected = Vec::from_iter(view.layout.segments.values().map(|sealed| {
-                let mut listings = view.layout.directories.values().zip(0..);
-                let column = listings.find_map(|(listing, directory)| {
-                    Some((directory, listing.segments.iter().position(|&id| id == sealed.id())? as u32))
-                });
-                Outline { column, ..Outline::of(sealed) }
+                let find =
+                    |(ids, at): (&Vec<u128>, u32)| Some((at, ids.iter().position(|&id| id == sealed.id())? as u32));
+                let column = view.layout.directories.values().map(|it| &it.segments).zip(0..).find_map(find);
+                let volume = view.layout.volumes.values().map(|it| &it.segments).zip(0..).find_map(find);
+                Outline { column, volume, ..Outline::of(sealed) }
             }));
             expected.sort_by_key(|outline| Reverse(outline.bounds.starts.1));
             assert_eq!(outlines.outlines(), expected);
