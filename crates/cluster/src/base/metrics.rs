@@ -21,6 +21,8 @@ pub struct Metrics {
     pub write_retries: Counter,
     pub replans: Counter,
     pub hedges: Counter,
+    pub counted_in_volumes: Counter,
+    pub left_by_volumes: Counter,
     pub seals: Counter,
     pub merges: Counter,
     pub merged_bytes: Counter,
@@ -61,8 +63,14 @@ impl Metrics {
             ("write_retries", "Requests written again because the ledger refused their parts", &self.write_retries),
             ("search_replans", "Searches planned again because data had moved", &self.replans),
             ("search_hedges", "Times that a slow or quiet node's work was also sent to another", &self.hedges),
+            ("volume_counts", "Segments that volumes counted for this node's searches", &self.counted_in_volumes),
+            (
+                "volume_misses",
+                "Segments that volumes were asked to count, and left to themselves",
+                &self.left_by_volumes,
+            ),
             ("seals", "Extents that this node sealed", &self.seals),
-            ("merges", "Merges of segments or directories that this node finished", &self.merges),
+            ("merges", "Merges of segments, directories or volumes that this node finished", &self.merges),
             ("merged_bytes", "Stored bytes that those merges wrote", &self.merged_bytes),
             ("failed_jobs", "Seals and merges that failed, and will be tried again", &self.failed_jobs),
             (
@@ -70,7 +78,11 @@ impl Metrics {
                 "Deletions of objects and unfinished uploads that this node made",
                 &self.deleted_objects,
             ),
-            ("damage_found", "Segments and directories that this node found missing or corrupt", &self.damage_found),
+            (
+                "damage_found",
+                "Segments, directories and volumes that this node found missing or corrupt",
+                &self.damage_found,
+            ),
             ("tail_replays", "Times that a tail was caught up from the log on disk", &self.tail_replays),
         ] {
             registry.register(name, help, counter.clone());

@@ -259,6 +259,7 @@ impl Args {
             seal_after: self.tuning.seal_after.unwrap_or(usual.seal_after),
             replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),
             writer_rate: self.writer_rate,
+            shelving: self.tuning.shelving.unwrap_or(usual.shelving),
             scratch: self.data_dir.clone(),
             ..usual
         }

@@ -45,7 +45,7 @@ impl Account {
     /// Ends a job with a volume of two objects, and returns its id.
     fn end(&mut self, job: u64, segments: Vec<u128>, vocabulary: u64, shelf: Option<u32>) -> Result<u128, Refusal> {
         let volume = Volume::placeholder(object(job, 1), vec![object(job, 0)], segments.len(), vocabulary);
-        self.finish(job, Outputs::Volume(Some(Arc::new(Shelved { volume, segments, shelf }))))
+        self.finish(job, Outputs::Volume(Some(Arc::new(Shelved { volume, segments, shelf }))), None)
             .map(|_| object(job, 1).id)
     }
 
@@ -57,7 +57,8 @@ impl Account {
     /// A long merge without parts. Returns its number.
     fn plan(&mut self, ids: &[u128]) -> u64 {
         let (id, inputs) = (self.start(Inputs::Volumes(ids.into())).unwrap(), self.view.live_inputs(ids).unwrap());
-        self.finish(id, Outputs::Plan(Arc::new(LongMerge { id, inputs, parts: Vec::new(), shelf: None }))).unwrap();
+        self.finish(id, Outputs::Plan(Arc::new(LongMerge { id, inputs, parts: Vec::new(), shelf: None })), None)
+            .unwrap();
         id
     }
 

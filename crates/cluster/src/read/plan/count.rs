@@ -54,6 +54,8 @@ impl Plan<'_> {
         counted.retain(|(_, bounds)| bounds.start() == bounds.end());
         counted.sort_unstable_by_key(|&(segment, _)| segment);
         segments.retain(|segment| counted.binary_search_by_key(segment, |&(segment, _)| segment).is_err());
+        self.attempt.reading.cx.metrics.counted_in_volumes.inc_by(counted.len() as u64);
+        self.attempt.reading.cx.metrics.left_by_volumes.inc_by(segments.len() as u64);
         self.attempt.read.lock().extend(counted.iter().map(|&(segment, _)| segment));
         Ok((counted.iter().map(|(_, bounds)| bounds.start()).sum(), segments))
     }
