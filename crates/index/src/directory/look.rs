@@ -9,13 +9,15 @@ use tidewrack_spans::TraceId;
 use super::{
     COMMON_WORDS, Directory, KEYS_PER_ROUND, LONG_RUNS, SHORT_RUNS, corrupt,
     key::Key,
-    plan::{FIRST_LOOK, Lookup, Plan, Purpose, Ranks},
+    plan::{FIRST_LOOK, Lookup, Plan, Purpose, Ranks, Wide},
     section::{LEFT_OUT, Section},
 };
 use crate::{Error, Io, Result, Reuse, budget::Claim, pause};
 
 /// Searching a segment in vain costs about so many requests, and one more for so many bytes of its filter.
 const VISIT: (usize, u64) = (3, 8 << 20);
+/// A segment has about one block of terms for so many bytes of its filter.
+const FILTER_PER_BLOCK: u64 = 8 << 10;
 /// A second look may cost one part in so many of the searches that it could spare.
 const SECOND_LOOK_SHARE: f64 = 3.0;
 /// Below this cost, the segments that pass are too likely to be those that match.
@@ -48,6 +50,7 @@ impl Directory {
     /// For each column, whether its segment may match. It takes at most one round, with more keys the more it lists.
     pub async fn candidates(&self, io: &impl Io, lookup: &Lookup) -> Result<Vec<bool>> {
         self.check()?;
+        let lookup = lookup.wide.as_ref().filter(|wide| self.is_worth(wide)).map_or(lookup, |wide| &wide.lookup);
         let mut look = Look::new(self, lookup, vec![true; self.columns()]);
         let mut claim = Claim::empty(io);
         // Single words rule out less than runs do, but they are what a small cache keeps.
@@ -108,6 +111,12 @@ impl Directory {
             found.iter_mut().zip(more).for_each(|(found, more)| *found |= more);
         }
         Ok(found)
+    }
+
+    /// Whether a request for each key of a long list costs less than half of what searching all its segments would.
+    fn is_worth(&self, wide: &Wide) -> bool {
+        let for_terms = (wide.phrases * self.columns()).min((self.stored() / FILTER_PER_BLOCK) as usize);
+        2 * wide.keys <= VISIT.0 * self.columns() + (self.stored() / VISIT.1) as usize + for_terms
     }
 
     /// How many keys are worth a request each.

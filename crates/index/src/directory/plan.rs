@@ -22,8 +22,8 @@ const FIRST_LOOK_AT_ID: usize = 2;
 /// What the phrases of a query share in a first look. Only a wide `OR` gets more, since it needs a key for each branch.
 const KEYS_PER_QUERY: usize = 16;
 
-/// With more traces than this, looking for them in each segment is cheaper.
-const TRACES: usize = 64;
+/// So many traces are looked up in any directory, and up to the second number in one for which that pays.
+const TRACES: (usize, usize) = (64, 4096);
 
 /// A longer phrase is a pasted passage, which has rare words and needs no long runs.
 const SHORT_PHRASE: usize = 16;
@@ -52,6 +52,16 @@ pub struct Lookup {
     pub(super) plan: Plan,
     /// The plan's distinct keys in order, each with its least ranks.
     pub(super) keys: Vec<(Key, Ranks)>,
+    /// With the lists of ids that the plan leaves out, since they are too long to ask of every directory.
+    pub(super) wide: Option<Box<Wide>>,
+}
+
+#[derive(Debug)]
+pub(super) struct Wide {
+    pub lookup: Lookup,
+    /// The keys of its first look, and the phrases that a segment would look up without it.
+    pub keys: usize,
+    pub phrases: usize,
 }
 
 impl Lookup {
@@ -75,10 +85,18 @@ impl Lookup {
 
     fn with_keys(query: &Query, trace: Option<TraceId>, further: usize) -> Option<Lookup> {
         let is_first = |(_, ranks): &&(Key, Ranks)| ranks[Purpose::Runs as usize] == 0;
-        let text = Some(Plan::of(query, false, KEYS_PER_QUERY, further))
-            .filter(|plan| plan.keys().iter().filter(is_first).count() < KEYS_PER_ROUND);
+        let first_keys = |plan: &Plan| plan.keys().iter().filter(is_first).count();
+        let text = Plan::of(query, false, KEYS_PER_QUERY, (further, TRACES.0));
+        let has_more =
+            query.leaves().any(|leaf| matches!(leaf, Query::InTraces(Traces::Among(it)) if it.len() > TRACES.0));
+        let whole = (trace.is_none() && (has_more || first_keys(&text) >= KEYS_PER_ROUND))
+            .then(|| Plan::of(query, false, KEYS_PER_QUERY, (0, TRACES.1)));
+        let text = Some(text).filter(|plan| first_keys(plan) < KEYS_PER_ROUND);
         let plan = Plan::all(text.into_iter().chain(trace.map(|trace| Plan::Has(Key::trace(trace)))));
-        (plan != Plan::ANYTHING).then(|| Lookup::of(plan))
+        let wide = whole
+            .map(|whole| Wide { keys: first_keys(&whole), phrases: query.phrases().len(), lookup: Lookup::of(whole) })
+            .filter(|wide| (1..=2 * TRACES.1).contains(&wide.keys));
+        (plan != Plan::ANYTHING || wide.is_some()).then(|| Lookup { wide: wide.map(Box::new), ..Lookup::of(plan) })
     }
 
     /// For the spans of any of some traces.
@@ -87,7 +105,7 @@ impl Lookup {
     }
 
     pub(super) fn of(plan: Plan) -> Lookup {
-        Lookup { keys: plan.keys(), plan }
+        Lookup { keys: plan.keys(), plan, wide: None }
     }
 }
 
@@ -106,32 +124,33 @@ pub enum Plan {
 impl Plan {
     const ANYTHING: Plan = Plan::All(Vec::new());
 
-    /// It has `budget` of a whole query's keys for a first look, and as great a share of the `further` ones.
-    fn of(query: &Query, negated: bool, budget: usize, further: usize) -> Plan {
+    /// It has `budget` of a whole query's keys for a first look, and as great a share of the further ones that `most` allows. That
+    /// also has the length of the longest list of traces that it takes.
+    fn of(query: &Query, negated: bool, budget: usize, most: (usize, usize)) -> Plan {
         match (query, negated) {
             // That a segment holds a phrase says nothing of its spans without it.
             (Query::Phrase(_) | Query::Equals(_) | Query::Compares(_) | Query::HasField(_), true) => Plan::ANYTHING,
-            (Query::InTraces(Traces::Among(traces)), false) if traces.len() <= TRACES => Plan::traces(traces),
-            (Query::Inspects(inspection), false) => Plan::of(&inspection.guard, false, budget, further),
+            (Query::InTraces(Traces::Among(traces)), false) if traces.len() <= most.1 => Plan::traces(traces),
+            (Query::Inspects(inspection), false) => Plan::of(&inspection.guard, false, budget, most),
             (Query::Inspects(_) | Query::Trace(_) | Query::InTraces(_), _) => Plan::ANYTHING,
             // Keys are hashes, which know nothing of a token's start or a number's size.
             (Query::Compares(comparison), false) => Plan::field(&comparison.fields),
             (Query::Phrase(phrase), false) => match phrase.whole_tokens() {
                 [] => phrase.fields.as_ref().map_or(Plan::ANYTHING, Plan::field),
                 [token] => Plan::Has(Key::word(token.as_bytes())),
-                tokens => Plan::phrase(tokens, budget, further),
+                tokens => Plan::phrase(tokens, budget, most.0),
             },
-            (Query::Equals(equality), false) => Plan::of(&equality.implied(), false, budget, further),
+            (Query::Equals(equality), false) => Plan::of(&equality.implied(), false, budget, most),
             (Query::HasField(name), false) => Plan::Has(Key::field(name)),
-            (Query::Not(inner), _) => Plan::of(inner, !negated, budget, further),
+            (Query::Not(inner), _) => Plan::of(inner, !negated, budget, most),
             (Query::And(parts), false) | (Query::Or(parts), true) => {
                 let share = (budget / parts.len().max(1)).max(1);
-                let plans = parts.iter().map(|part| Plan::of(part, negated, share, further));
+                let plans = parts.iter().map(|part| Plan::of(part, negated, share, most));
                 Plan::all(plans.filter(|plan| *plan != Plan::ANYTHING).take(budget))
             }
             (Query::Or(parts), false) | (Query::And(parts), true) => {
                 let share = (budget / parts.len().max(1)).max(1);
-                let plans: Vec<_> = parts.iter().map(|part| Plan::of(part, negated, share, further)).collect();
+                let plans: Vec<_> = parts.iter().map(|part| Plan::of(part, negated, share, most)).collect();
                 if plans.contains(&Plan::ANYTHING) { Plan::ANYTHING } else { Plan::Any(plans) }
             }
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use proptest::{collection::vec, prelude::*, sample::select};
 use tidewrack_spans::{
     TraceId,
-    query::{Phrase, Query},
+    query::{Phrase, Query, Traces},
     text::Token,
 };
 
@@ -544,6 +544,26 @@ fn a_long_or_wide_query_reads_a_bounded_number_of_keys() {
     assert!((1..=16).contains(&reads(Query::And(tokens.chunks(3).map(phrase).collect()))));
     assert_eq!(reads(Query::Or(tokens.chunks(3).map(phrase).collect())), 0);
     assert_eq!(reads(Query::Not(Box::new(phrase(&tokens[..1])))), 0);
+}
+
+#[test]
+fn a_long_list_of_ids_or_traces_is_asked_of_a_directory_with_many_segments() {
+    let mut shelf = Shelf::default();
+    let id = |number: u8, at: usize| format!("id{number}x{at}");
+    let content = |number| {
+        let values = vec![Vec::from_iter((0..20_000).map(|at| id(number, at)))];
+        Content { number, detail: Detail::Full, values }
+    };
+    let segments = Vec::from_iter((0..80).map(content));
+    let [few, many] = [&segments[..1], &segments].map(|segments| shelf.directory(segments));
+    let ids = Query::Or((0..260).map(|at| phrase(&[id(3, at)])).collect());
+    let traces = Query::InTraces(Traces::Among([3].into_iter().chain(100..165).map(trace).collect()));
+    for query in [ids, traces] {
+        let passes = shelf.candidates(&many, &query);
+        assert!(passes[3] && passes.iter().filter(|&&passes| passes).count() < 30, "{passes:?}");
+        shelf.reads.store(0, Relaxed);
+        assert_eq!((shelf.candidates(&few, &query), shelf.reads.load(Relaxed)), (vec![true], 0));
+    }
 }
 
 #[test]
