@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::{join_all, pending};
 use tidewrack_mesh::sim::Rng;
 use tidewrack_mesh::{Addr, Handler, Lane, NetConfig, NetError, Network, TcpNetwork};
@@ -373,6 +374,30 @@ async fn a_silent_peer_is_quiet_before_its_calls_fail_and_a_slow_handler_is_not(
     assert!(!waiting.is_finished() && !a.suspect(&proxy.addr));
     proxy.replies.send_replace(Flow::Free);
     until(|| !a.quiet(&proxy.addr)).await;
+}
+
+/// The bytes that pass show the pings.
+#[tokio::test]
+async fn a_call_that_is_expected_to_take_a_while_causes_fewer_pings_and_still_fails_in_silence() {
+    let (a, (proxy, b)) = (node().await, Proxy::with_node("the secret", false).await);
+    b.serve(OTHER, handler(|body| sleep(Duration::from_millis(130)).map(|()| body)));
+    let bytes_of_calls = async || {
+        let before = proxy.seen.lock().len();
+        for _ in 0..8 {
+            a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()).await.unwrap();
+            sleep(Duration::from_millis(120)).await;
+        }
+        proxy.seen.lock().len() - before
+    };
+    for lane in [Lane::Control, Lane::Call] {
+        a.call(&proxy.addr, ECHO, lane, Bytes::new()).await.unwrap();
+    }
+    let usual = bytes_of_calls().await;
+    a.expect_delay(OTHER);
+    let expected = bytes_of_calls().await;
+    assert!(4 * expected < 3 * usual, "{expected} against {usual}");
+    proxy.replies.send_replace(Flow::Stuck);
+    assert!(matches!(a.call(&proxy.addr, OTHER, Lane::Call, Bytes::new()).await, Err(NetError::Unreachable(_))));
 }
 
 /// The connections of the other lanes work, as when a firewall has forgotten one.

@@ -1,8 +1,9 @@
 //! The cluster's own figures for `/metrics`. The engine reports its budgets itself.
 
+mod calls;
 mod runway;
 
-use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -10,15 +11,27 @@ use prometheus_client::{
 };
 use tidewrack_spans::otlp::Rejection;
 
-pub use self::runway::Margins;
 use self::runway::Runway;
+pub use self::{calls::Calls, runway::Margins};
 use crate::ledger::root::{Roster, Standing};
+
+#[derive(Default)]
+pub struct ByCause(Family<[(&'static str, &'static str); 1], Counter>);
+
+impl ByCause {
+    pub fn add(&self, cause: &'static str, count: u64) {
+        self.0.get_or_create(&[("cause", cause)]).inc_by(count);
+    }
+}
 
 #[derive(Default)]
 pub struct Metrics {
     pub saved_spans: Counter,
-    rejected_spans: Family<[(&'static str, &'static str); 1], Counter>,
+    rejected_spans: ByCause,
     pub write_retries: Counter,
+    pub slow_writes: ByCause,
+    pub refused_writes: ByCause,
+    pub calls: Arc<Calls>,
     pub replans: Counter,
     pub hedges: Counter,
     pub counted_in_volumes: Counter,
@@ -53,7 +66,7 @@ impl Metrics {
     }
 
     pub fn count_rejected(&self, kind: Rejection, spans: u64) {
-        self.rejected_spans.get_or_create(&[("cause", kind.name())]).inc_by(spans);
+        self.rejected_spans.add(kind.name(), spans);
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -90,7 +103,15 @@ impl Metrics {
         // A series that first appears above zero shows no increase, so its first rejections would raise no alert.
         Rejection::ALL.into_iter().for_each(|kind| self.count_rejected(kind, 0));
         let about = "Spans and log records that this node left out of requests that it acknowledged";
-        registry.register("rejected_spans", about, self.rejected_spans.clone());
+        registry.register("rejected_spans", about, self.rejected_spans.0.clone());
+        let about = "Writes that took over 150 ms to acknowledge, by what took longest";
+        registry.register("slow_writes", about, self.slow_writes.0.clone());
+        registry.register(
+            "refused_writes",
+            "Writes that had passed the door, and failed",
+            self.refused_writes.0.clone(),
+        );
+        self.calls.register(registry);
         registry.register("nodes", "The cluster's members, as this node last heard", self.nodes.clone());
         registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());
         let about = "Segments and lists of deleted ids that are missing or corrupt, in the groups that this node leads";

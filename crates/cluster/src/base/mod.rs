@@ -54,8 +54,9 @@ impl Context {
         engine: Engine,
         wall_clock: Arc<dyn Fn() -> u64 + Send + Sync>,
         random: Random,
+        metrics: Metrics,
     ) -> Arc<Self> {
-        let (me, (metrics, space, tasks, stopping, delegated)) = (network.local().clone(), Default::default());
+        let (me, (space, tasks, stopping, delegated)) = (network.local().clone(), Default::default());
         let cx = Arc::new(Self {
             config,
             cluster,

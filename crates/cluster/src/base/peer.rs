@@ -72,6 +72,7 @@ pub enum Service {
     Uptime,
     HoldsSound,
     Lists,
+    Relay,
 }
 
 impl Service {

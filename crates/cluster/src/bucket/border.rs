@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use prometheus_client::metrics::counter::Counter;
 use tidewrack_engine::Store;
 use tidewrack_mesh::{Addr, Disk, Handler, Lane, Meter, NetError, Network, Offer, SHORT_REPLY};
 use tokio::{
@@ -20,7 +21,7 @@ use tokio::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Bucket, epochs::Mark};
-use crate::base::{peer::Service, small_files};
+use crate::base::{metrics::Calls, peer::Service, small_files};
 
 /// The file in the data folder.
 const HISTORY: &str = "history";
@@ -38,6 +39,7 @@ pub struct Border(Arc<Inner>);
 struct Inner {
     network: Arc<dyn Network>,
     bucket: Arc<Bucket>,
+    calls: Arc<Calls>,
     /// Of the checksums. It comes from the cluster's secret, so no client's bytes pass for a mark.
     seed: u64,
     met: watch::Sender<BTreeMap<Mark, Verdict>>,
@@ -51,8 +53,13 @@ struct Verdict {
 
 impl Border {
     /// Gives the bucket the data folder's mark.
-    pub async fn open(network: Arc<dyn Network>, bucket: Arc<Bucket>, disk: &dyn Disk) -> io::Result<Self> {
-        let inner = Inner { seed: xxh3_64(&bucket.charter.proof), network, bucket, met: Default::default() };
+    pub async fn open(
+        network: Arc<dyn Network>,
+        bucket: Arc<Bucket>,
+        disk: &dyn Disk,
+        calls: Arc<Calls>,
+    ) -> io::Result<Self> {
+        let inner = Inner { seed: xxh3_64(&bucket.charter.proof), network, bucket, calls, met: Default::default() };
         if let Some(mark) = small_files::read(disk, HISTORY).await?.and_then(|stamp| inner.mark_in(&stamp)) {
             inner.bucket.take_on(mark);
         }
@@ -129,7 +136,12 @@ impl Inner {
         met.borrow()[&mark].is_in_bucket == Some(true)
     }
 
-    async fn hear(&self, from: &Addr, service: u32, reply: Bytes) -> Result<Bytes, NetError> {
+    fn count(&self, to: &Addr, service: u32, lane: Lane, body: &Bytes) -> Option<Counter> {
+        (to != self.network.local()).then(|| self.calls.count(to, service, lane, body.len()))
+    }
+
+    async fn hear(&self, from: &Addr, service: u32, reply: Bytes, bytes: Option<Counter>) -> Result<Bytes, NetError> {
+        bytes.inspect(|bytes| _ = bytes.inc_by(reply.len() as u64));
         let apart = |one: &Addr, other: &Addr| {
             NetError::Refused(format!(
                 "{one} has gone through an `accept-loss` that {other} does not see in its bucket"
@@ -183,10 +195,10 @@ impl Network for Border {
     }
 
     fn call(&self, to: &Addr, service: u32, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {
-        let (border, to) = (self.0.clone(), to.clone());
+        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, lane, &body), to.clone());
         let send = |()| border.network.call(&to, service, lane, border.stamped(service, body));
         let reply = border.may_call(&to, service).map(send);
-        async move { border.hear(&to, service, reply?.await?).await }.boxed()
+        async move { border.hear(&to, service, reply?.await?, bytes).await }.boxed()
     }
 
     fn call_for_offer(
@@ -196,12 +208,12 @@ impl Network for Border {
         lane: Lane,
         body: Bytes,
     ) -> BoxFuture<'static, Result<Offer, NetError>> {
-        let (border, to) = (self.0.clone(), to.clone());
+        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, lane, &body), to.clone());
         let send = |()| border.network.call_for_offer(&to, service, lane, border.stamped(service, body));
         let offer = border.may_call(&to, service).map(send);
         let heard = async move {
             let Offer { len, reply } = offer?.await?;
-            Ok(Offer { len, reply: async move { border.hear(&to, service, reply.await?).await }.boxed() })
+            Ok(Offer { len, reply: async move { border.hear(&to, service, reply.await?, bytes).await }.boxed() })
         };
         heard.boxed()
     }
@@ -231,6 +243,10 @@ impl Network for Border {
 
     fn set_meter(&self, meter: Meter) {
         self.0.network.set_meter(meter);
+    }
+
+    fn expect_delay(&self, service: u32) {
+        self.0.network.expect_delay(service);
     }
 
     fn suspect(&self, peer: &Addr) -> bool {

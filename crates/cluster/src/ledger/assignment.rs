@@ -62,6 +62,10 @@ impl Assignment {
         self.home(team).is_some() || self.writers(team).is_some()
     }
 
+    pub fn has_same_homes(&self, other: &Self) -> bool {
+        self.homes == other.homes
+    }
+
     pub fn weight(&self, node: &Addr) -> u8 {
         self.weights.get(node).copied().unwrap_or(FULL_WEIGHT)
     }

@@ -15,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::{Demand, Members, Placement, heartbeat::HEARTBEAT, homes, voters, weights::Weights};
 use crate::ledger::{
     TeamId,
-    assignment::Reassignment,
+    assignment::{Assignment, Reassignment},
     root::{RootCommand, Roster},
 };
 
@@ -27,6 +27,8 @@ const CALM: Duration = Duration::from_secs(5);
 /// One round lists so many nodes that have just started, and fewer if their checks would come to more than the second. Each
 /// asks every group, and hundreds would swamp the voters.
 const NEWCOMERS: (u32, u32) = (8, 128);
+/// A plan is proposed so often at most, if new weights keep overtaking it.
+const TRIES: usize = 3;
 
 /// What the root leader remembers from round to round.
 struct Term {
@@ -111,10 +113,10 @@ impl Members {
     /// Proposes better homes, and waits until all have heard of them.
     fn plan_homes(self: Arc<Self>, roster: &Roster, term: &mut Term) -> impl Future<Output = ()> + use<> {
         term.demands.retain(|&team, _| roster.assignment.lists(team));
-        let mut led = BTreeSet::new();
-        for heard in self.heard.lock().values().filter(|heard| heard.at.elapsed() < SILENCE) {
+        let mut led = BTreeMap::new();
+        for (node, heard) in self.heard.lock().iter().filter(|(_, heard)| heard.at.elapsed() < SILENCE) {
             term.demands.extend(heard.heartbeat.demands.iter().cloned());
-            led.extend(heard.heartbeat.led.iter().map(|&(group, _)| group));
+            led.extend(heard.heartbeat.led.iter().map(|&(group, _)| (group, node.clone())));
         }
         // Homes are sized and balanced against each other, so a missing report would move them.
         term.all_led = term.all_led.or((led.len() >= self.ledger.group_count as usize).then(Instant::now));
@@ -124,21 +126,34 @@ impl Members {
         let (roster, demands, replicas) = (roster.clone(), term.demands.clone(), self.charter.replicas);
         async move {
             if !demands.is_empty() {
-                let seen_at = roster.assignment.version;
+                let (planned_on, ledger) = (roster.assignment.clone(), self.ledger.clone());
                 let plan = async move {
                     let placement = Placement::new(roster, replicas);
                     let homes =
                         has_all.then(|| homes::next_searchers(&placement, &demands, |node| gone.contains(node)));
-                    [homes.unwrap_or_default(), homes::next_writers(&placement, &demands)].concat()
+                    let writers = homes::next_writers(&placement, &demands, |team| led.get(&ledger.group_of(team)));
+                    [homes.unwrap_or_default(), writers].concat()
                 };
                 let homes = self.cx.engine.work(0, Class::Upkeep).run(plan).await;
                 if !homes.is_empty() {
                     tracing::debug!(?homes, "teams move");
-                    let change = Reassignment::Homes(homes);
-                    self.ledger.root.propose(0, RootCommand::Reassign { seen_at, change }).await.ok();
+                    self.propose_homes(&planned_on, Reassignment::Homes(homes)).await;
                 }
             }
             sleep(HEARTBEAT).await;
+        }
+    }
+
+    /// In a large cluster under load some weight changes in nearly every round, and so while any plan is made. That does not void it.
+    async fn propose_homes(&self, planned_on: &Assignment, change: Reassignment) {
+        for _ in 0..TRIES {
+            let now = self.ledger.root.leading(0).map(|roster| roster.assignment);
+            let Some(now) = now.filter(|now| now.has_same_homes(planned_on)) else { return };
+            tracing::debug!(planned_on = planned_on.version, now = now.version, "homes are proposed");
+            let command = RootCommand::Reassign { seen_at: now.version, change: change.clone() };
+            if self.ledger.root.propose(0, command).await != Ok(false) {
+                return;
+            }
         }
     }
 

@@ -270,6 +270,8 @@ impl Members {
         }
         self.note_listing(&roster);
         self.cx.metrics.count_nodes(&roster);
+        let far = roster.members.iter().filter(|(_, member)| member.profile.zone != self.cx.config.zone);
+        self.cx.metrics.calls.note_far(far.map(|(node, _)| node.clone()).collect());
         let next = Arc::new(Placement::new(roster, self.charter.replicas));
         if !self.is_listed_in(&next.roster) {
             *self.rule_found.lock() = Some(next.rule.clone());

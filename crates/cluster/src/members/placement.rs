@@ -178,6 +178,28 @@ impl Placement {
         placed.into_iter().map(|(.., at)| at).collect()
     }
 
+    /// All serving nodes in their order as holders for a writer. Each zone's nodes stand evenly on a circle, and the nearest after the
+    /// writer go first. So every node holds for as many writers as any other, where hashing would give some three times their share.
+    fn circle(&self, writer: &Addr) -> Vec<u32> {
+        let mut rings = BTreeMap::<_, Vec<usize>>::new();
+        for (at, node) in self.serving.iter().enumerate() {
+            rings.entry((node.zone, node.roles.ingest)).or_default().push(at);
+        }
+        let mut places = vec![0; self.serving.len()];
+        for ring in rings.values_mut() {
+            ring.sort_unstable_by_key(|&node| self.serving[node].hash);
+            ring.iter().zip(0_u64..).for_each(|(&node, rank)| places[node] = ((rank << 32) / ring.len() as u64) as u32);
+        }
+        let hash = Self::hash(writer);
+        let (place, zone) = self.index(writer).map_or((hash as u32, 0), |at| (places[at], self.serving[at].zone));
+        let mut order = Vec::from_iter(0..self.serving.len() as u32);
+        order.sort_by_cached_key(|&at| {
+            let (node, distance) = (&self.serving[at as usize], places[at as usize].wrapping_sub(place));
+            (!takes(node.weight, mix(node.hash, hash)), distance, node.zone.wrapping_sub(zone))
+        });
+        order
+    }
+
     /// Those of some nodes that should do a role's work: those with the role, followed by others if too few are up and
     /// have any weight to survive failures. Nodes that are down keep their rank, so that their return changes little.
     fn for_role(&self, nodes: Arc<[u32]>, role: fn(Roles) -> bool, basis: Basis) -> impl Iterator<Item = usize> {
@@ -292,7 +314,7 @@ impl Placement {
     /// count toward its majority. A [spare](Self::is_spare) gateway fills in only for a role with too few nodes up.
     pub fn holders(&self, writer: &Addr, healthy: impl Fn(&Addr) -> bool) -> Vec<Addr> {
         // A writer has one set of peers for all its teams, so their records share calls and fsyncs.
-        let order = Arc::<[u32]>::from(self.order(Self::hash(writer), Basis::Present));
+        let order = Arc::<[u32]>::from(self.circle(writer));
         let mut is_meant = vec![false; order.len()];
         self.for_role(order.clone(), |roles| roles.ingest, Basis::Present).for_each(|node| is_meant[node] = true);
         let others = order.iter().map(|&node| (is_meant[node as usize], &self.serving[node as usize].addr));
@@ -301,7 +323,8 @@ impl Placement {
             let cost = |&(is_meant, node): &(bool, &Addr)| {
                 let near = self.neighbours(node, &holders);
                 let unfit = (!is_meant && self.is_spare(node), self.rule.crowds(near));
-                (unfit, !self.is_up(node), !is_meant, !healthy(node), near, self.weight(node) < LEADING_WEIGHT)
+                let (is_slow, is_far) = (self.weight(node) < LEADING_WEIGHT, self.zone(node) != self.zone(writer));
+                (unfit, !self.is_up(node), !is_meant, !healthy(node), near, is_slow, is_far)
             };
             let best = others.clone().filter(|(_, node)| !holders.contains(node)).min_by_key(cost);
             let Some((_, best)) = best else { break };
@@ -390,6 +413,19 @@ pub(crate) mod tests {
             let holders = placement.holders(writer, |_| true);
             assert_eq!((holders.len(), &holders[0]), (5, writer));
             assert!(holders.iter().all(|holder| placement.neighbours(holder, &holders) < 2));
+        }
+    }
+
+    #[test]
+    fn every_node_holds_for_about_as_many_writers_and_each_has_a_holder_in_its_own_zone() {
+        for (nodes, zones, most) in [(99, 3, 1), (100, 3, 2), (100, 1, 1), (20, 20, 1)] {
+            let (placement, mut loads) = (placement(nodes, zones, 1), BTreeMap::new());
+            for writer in placement.roster.members.keys() {
+                let holders = placement.holders(writer, |_| true);
+                assert!(zones > 3 || placement.neighbours(writer, &holders) > 0);
+                holders.into_iter().enumerate().for_each(|holder| *loads.entry(holder).or_insert(0) += 1);
+            }
+            assert_eq!(loads.into_values().max(), Some(most), "{nodes} in {zones}");
         }
     }
 

@@ -25,7 +25,7 @@ use tidewrack_mesh::{Disk, Journal};
 
 use crate::{
     Config, Host, StartError,
-    base::{Context, random::Random},
+    base::{Context, metrics::Metrics, random::Random},
     bucket::{
         Border, Bucket,
         roll_call::lease::{Lease, Sees},
@@ -78,8 +78,9 @@ impl Node {
         charter.keep(&disk).await?;
         let bucket = Arc::new(Bucket::new(charter, engine.store().clone()));
         check_copy(&*disk, &bucket, engine.store()).await?;
-        let border = Border::open(network, bucket.clone(), &*disk).await?;
-        let cx = Context::new(config, bucket.charter.id, Arc::new(border.clone()), engine, wall_clock, random);
+        let metrics = Metrics::default();
+        let border = Border::open(network, bucket.clone(), &*disk, metrics.calls.clone()).await?;
+        let cx = Context::new(config, bucket.charter.id, Arc::new(border.clone()), engine, wall_clock, random, metrics);
         let (ledger, journal) =
             futures::try_join!(LedgerClient::open(cx.clone(), &disk, &bucket), Journal::open(disk.folder("journal")))?;
         let ledger = Arc::new(ledger);

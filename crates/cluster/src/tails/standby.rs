@@ -28,10 +28,13 @@ const KEPT: Duration = Duration::from_secs(60);
 /// A standby is begun once its extent has the first so many bytes of records, and then falls behind by the second at most.
 const LAG: (usize, usize) = (1 << 20, 256 << 10);
 
-/// The order in which an extent's other holders stand in for its writer, who is the first. Those of other zones go first. Records, the
-/// standby, searches and the seal all follow it, so the first has every batch, and is the only one to rebuild the tail.
-pub fn succession(placement: &Placement, (extent, holders): (u64, &[Addr]), holder: &Addr) -> (bool, u64) {
-    (placement.zone(holder) == placement.zone(&holders[0]), Placement::succession(holder, extent))
+/// The order in which an extent's other holders stand in for its writer, who is the first. Records, the standby, searches and the seal
+/// all follow it, so the first has every batch, and is the only one to rebuild the tail.
+///
+/// Those of other zones go first, and of them the two that were chosen first. So all of a writer's extents hurry the same holders.
+pub fn succession(placement: &Placement, (extent, holders): (u64, &[Addr]), holder: &Addr) -> (bool, bool, u64) {
+    let is_later = !holders.iter().take(3).any(|early| early == holder);
+    (placement.zone(holder) == placement.zone(&holders[0]), is_later, Placement::succession(holder, extent))
 }
 
 #[derive(Default)]

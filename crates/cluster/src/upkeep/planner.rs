@@ -163,8 +163,8 @@ impl Upkeep {
     /// Offers a job to each of the nodes in turn, healthy ones first. For a seal they are the holders, writer first.
     pub async fn assign(&self, call: Assign, mut nodes: Vec<Addr>) -> Outcome<()> {
         let placement = self.members.placement();
-        if let (Inputs::Extent(id), Some((writer, others))) = (&call.inputs, nodes.split_at_mut_checked(1)) {
-            others.sort_by_key(|holder| succession(&placement, (*id, writer), holder));
+        if let (Inputs::Extent(id), holders, Some(others)) = (&call.inputs, nodes.clone(), nodes.get_mut(1..)) {
+            others.sort_by_key(|holder| succession(&placement, (*id, &holders), holder));
         }
         let (fit, up) =
             (|node: &Addr| self.members.fit(&placement, node), |node| self.members.healthy(&placement, node));

@@ -22,14 +22,12 @@ use super::{
     Writing,
     extent::{Holder, OwnExtent},
     limits::{CALL_BYTES, HOLDER_TIMEOUT, LEISURE, MAX_OWED, SLOWEST_HOLDER, TICK},
+    relay::Relay,
     replica::Append,
     tick::Due,
 };
 use crate::{
-    base::{
-        fault::{Fault, Outcome},
-        peer::frame,
-    },
+    base::fault::{Fault, Outcome},
     tails::stream,
 };
 
@@ -55,6 +53,8 @@ struct State {
     queue: VecDeque<Entry>,
     /// When the queue should leave.
     due: Option<Due>,
+    /// Whether it was hurried since it was last empty. An acknowledgment may then wait for it.
+    is_hurried: bool,
     /// Whether a task is working through it.
     running: bool,
     /// Bytes of records that the holder has not confirmed.
@@ -82,7 +82,14 @@ impl Entry {
         self.holder().lost.load(Ordering::Relaxed)
     }
 
+    /// The holder that has the record, and could pass it on to this one.
+    fn relay(&self) -> Option<&Addr> {
+        let via = &self.own.holders[self.holder().via?];
+        (via.confirmed.load(Ordering::Relaxed) > self.batch && !via.lost.load(Ordering::Relaxed)).then_some(&via.node)
+    }
+
     fn settle(self, outcome: Outcome<()>) {
+        self.holder().confirmed.fetch_max(if outcome.is_ok() { self.batch + 1 } else { 0 }, Ordering::Relaxed);
         self.holder().lost.fetch_or(outcome.is_err(), Ordering::Relaxed);
         self.receipt.try_send(outcome).ok();
     }
@@ -101,9 +108,9 @@ impl Batcher {
 
     /// Sends what is waiting by then, or as soon as the call before it has returned.
     pub fn hurry(&self, by: Due) {
-        if let Some(due) = &mut self.state.lock().due
-            && by.send < std::mem::replace(due, due.min(by)).send
-        {
+        let mut state = self.state.lock();
+        let is_sooner = state.due.as_mut().is_some_and(|due| by.send < std::mem::replace(due, due.min(by)).send);
+        if (state.running && !std::mem::replace(&mut state.is_hurried, true)) || is_sooner {
             self.hurried.notify_one();
         }
     }
@@ -113,7 +120,7 @@ impl Batcher {
         let Some(entry) = self.accept(entry) else { return };
         let mut state = self.state.lock();
         state.queue.push_back(entry);
-        state.due.get_or_insert_with(|| writing.next_tick().later_by(LEISURE - TICK));
+        state.due.get_or_insert_with(|| at_leisure(writing));
         if !std::mem::replace(&mut state.running, true) {
             tokio::spawn(self.clone().run(writing.clone()));
         }
@@ -146,13 +153,20 @@ impl Batcher {
             if due > Instant::now() && timeout_at(due, self.hurried.notified()).await.is_ok() {
                 continue;
             }
-            let (entries, due) = self.load();
+            let (entries, due, relay) = self.load(&writing);
             if entries.is_empty() {
                 continue;
             }
-            let (began, message) = (Instant::now(), message(&entries, due, false));
+            let began = Instant::now();
             self.state.lock().calling_since = Some(began);
-            let answered = self.deliver(&writing, entries, Some(message)).await;
+            let answered = if let Some(relay) = relay
+                && let Some(outcomes) = self.send_through(&writing, &relay, append(&entries, due, false)).await
+            {
+                self.settle(entries, Ok(outcomes))
+            } else {
+                let message = message(&entries, due, false);
+                self.deliver(&writing, entries, Some(message)).await
+            };
             let mut state = self.state.lock();
             if !answered {
                 // Those that queued meanwhile would only wait as long again.
@@ -166,14 +180,17 @@ impl Batcher {
     fn next_departure(&self) -> Option<Instant> {
         let mut state = self.state.lock();
         state.running = state.due.is_some();
+        state.is_hurried &= state.running;
         state.due.map(|due| due.send)
     }
 
-    /// Takes the records for one call.
-    fn load(&self) -> (Vec<Entry>, Due) {
+    /// Takes the records for one call, and names the holder that should pass them on, if any.
+    fn load(&self, writing: &Writing) -> (Vec<Entry>, Due, Option<Addr>) {
         let mut state = self.state.lock();
+        let relay = state.queue.front().and_then(Entry::relay).filter(|_| !state.is_hurried).cloned();
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        while let Some(entry) = state.queue.pop_front_if(|_| bytes < CALL_BYTES) {
+        let joins = |entry: &Entry| relay.is_none() || entry.relay() == relay.as_ref();
+        while let Some(entry) = state.queue.pop_front_if(|entry| bytes < CALL_BYTES && joins(entry)) {
             if entry.is_lost() {
                 state.owed -= entry.record.len();
                 entry.settle(Err(self.left_behind()));
@@ -183,8 +200,27 @@ impl Batcher {
             }
         }
         let due = state.due.unwrap_or_else(Due::now);
-        state.due = (!state.queue.is_empty()).then_some(due);
-        (entries, due)
+        // The newest records are still on their way to the relay.
+        let is_early = |next: &Entry| relay.is_some() && next.holder().via.is_some() && next.relay().is_none();
+        state.due = state.queue.front().map(|next| if is_early(next) { at_leisure(writing) } else { due });
+        state.is_hurried &= state.due.is_some();
+        (entries, due, relay)
+    }
+
+    /// The holder's answer, unless the relay fails or an acknowledgment would wait for it.
+    async fn send_through(&self, writing: &Writing, relay: &Addr, append: Append) -> Option<Vec<Outcome<()>>> {
+        let call = Relay { to: self.node.clone(), append };
+        let hurried = async {
+            while !self.state.lock().is_hurried {
+                self.hurried.notified().await;
+            }
+        };
+        let (run, outcomes) = tokio::select! {
+            biased;
+            reply = timeout(HOLDER_TIMEOUT, writing.cx.call(relay, &call)) => reply.ok()?.ok()?,
+            () = hurried => return None,
+        };
+        writing.members.check_run(&self.node, run).ok().map(|()| outcomes)
     }
 
     /// Returns whether the holder answered.
@@ -198,6 +234,11 @@ impl Batcher {
             writing.members.check_run(&self.node, run).map(|()| outcomes)
         };
         let reply = timeout(patience, saving).await.unwrap_or_else(|_| Err(self.left_behind()));
+        self.settle(entries, reply)
+    }
+
+    /// Gives out the receipts, and returns whether the holder answered.
+    fn settle(&self, entries: Vec<Entry>, reply: Outcome<Vec<Outcome<()>>>) -> bool {
         self.state.lock().owed -= entries.iter().map(|entry| entry.record.len()).sum::<usize>();
         for (at, entry) in entries.into_iter().enumerate() {
             entry.settle(match &reply {
@@ -209,11 +250,21 @@ impl Batcher {
     }
 }
 
+fn at_leisure(writing: &Writing) -> Due {
+    writing.next_tick().later_by(LEISURE - TICK)
+}
+
+fn append(entries: &[Entry], due: Due, may_overtake: bool) -> Append {
+    let header = |entry: &Entry| (entry.stream(), entry.batch, entry.record.len(), entry.is_for_standby);
+    // A call that may overtake others is framed once for all holders.
+    let leads = |entry: &Entry| {
+        entry.own.holders.iter().filter_map(|holder| holder.via).any(|via| via == entry.holder || may_overtake)
+    };
+    let (records, is_relayable) = (entries.iter().map(header).collect(), entries.iter().any(leads));
+    Append { records, may_overtake, delay: due.sync_delay(), is_relayable }
+}
+
 /// The call that carries these records.
 pub fn message(entries: &[Entry], due: Due, may_overtake: bool) -> Bytes {
-    let header = |entry: &Entry| (entry.stream(), entry.batch, entry.record.len(), entry.is_for_standby);
-    // With room for the header, so that framing copies nothing.
-    let mut payload = Vec::with_capacity(entries.iter().map(|entry| entry.record.len() + 48).sum());
-    entries.iter().for_each(|entry| payload.extend_from_slice(&entry.record));
-    frame(&Append { records: entries.iter().map(header).collect(), may_overtake, delay: due.sync_delay() }, payload)
+    append(entries, due, may_overtake).with(entries.iter().map(|entry| &entry.record))
 }

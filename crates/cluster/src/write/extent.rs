@@ -4,7 +4,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -18,6 +18,7 @@ use super::{Writing, batcher::Batcher};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::{Refusal, TeamCommand, TeamId},
+    members::Placement,
     tails::{SEAL_PATIENCE, SharedTail, stream, succession},
     worker::Assign,
 };
@@ -53,7 +54,11 @@ pub struct OwnExtent {
 pub struct Holder {
     pub node: Addr,
     /// Its place in the extent's [succession].
-    pub rank: (bool, u64),
+    pub rank: (bool, bool, u64),
+    /// The holder of its zone that it gets its records [through](super::relay), unless it is hurried.
+    pub via: Option<usize>,
+    /// How many records it has confirmed.
+    pub confirmed: AtomicU32,
     pub batcher: Arc<Batcher>,
     /// Whether it has missed a record, and so can take no more.
     pub lost: AtomicBool,
@@ -126,10 +131,7 @@ impl Writing {
         let own = Arc::new(OwnExtent {
             team,
             id,
-            holders: replicas
-                .iter()
-                .map(|node| self.holder(node.clone(), succession(&placement, (id, &replicas), node)))
-                .collect(),
+            holders: (0..replicas.len()).map(|at| self.holder(&placement, (id, &replicas), at)).collect(),
             records: Default::default(),
             held: Arc::downgrade(&self.tails.entry(stream(team, id), true)),
             opened: Instant::now(),
@@ -140,10 +142,14 @@ impl Writing {
         Ok(own)
     }
 
-    fn holder(&self, node: Addr, rank: (bool, u64)) -> Holder {
+    fn holder(&self, placement: &Placement, extent @ (_, holders): (u64, &[Addr]), at: usize) -> Holder {
+        let (node, rank) = (holders[at].clone(), succession(placement, extent, &holders[at]));
+        let first_of_zone = holders[..at].iter().position(|other| placement.zone(other) == placement.zone(&node));
+        let via = first_of_zone.filter(|&first| first > 0 && tidewrack_format::current() >= 7);
         let new = || Arc::new(Batcher::new(node.clone()));
         let batcher = self.batchers.lock().entry(node.clone()).or_insert_with(new).clone();
-        Holder { node, rank, batcher, lost: AtomicBool::new(false), alone: AtomicUsize::new(0) }
+        let (confirmed, lost, alone) = Default::default();
+        Holder { node, rank, via, confirmed, batcher, lost, alone }
     }
 
     /// Whether an extent has lost holders, and too few of the rest seem to be up for a majority.

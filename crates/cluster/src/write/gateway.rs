@@ -4,6 +4,7 @@
 //! [commits](commit) all at once, and logs the [outcome] if a loss could hide it.
 
 mod commit;
+mod delays;
 mod outcome;
 mod route;
 mod stage;
@@ -28,6 +29,7 @@ use tokio::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::delays::Delays;
 use super::{
     Packed, Writing,
     limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, TICK},
@@ -124,6 +126,7 @@ struct Attempt {
     written_at: Mutex<Vec<(Addr, u64)>>,
     /// Parts share this, but one that was refused has it alone.
     company: RwLock<()>,
+    delays: Mutex<Delays>,
 }
 
 impl Writing {
@@ -179,11 +182,13 @@ impl Writing {
         settled: impl Future<Output = (Content, usize, Vec<u64>)>,
     ) -> Result<u64> {
         let (content, length, repeats) = settled.await;
-        let (saved, gate) = (work.within(self.save(caller, work, &content, length)).await, self.gate(caller.team));
-        if !matches!(saved, Ok(Ok(_))) {
-            gate.advised.store(false, Ordering::Relaxed);
+        let saved =
+            work.within(self.save(caller, work, &content, length)).await.unwrap_or_else(|late| Err(late.into()));
+        if let Err(fault) = &saved {
+            self.gate(caller.team).advised.store(false, Ordering::Relaxed);
+            delays::cause_of_failure(fault).inspect(|cause| self.cx.metrics.refused_writes.add(cause, 1));
         }
-        let Saved { retain_from, spans, expired, repeats: dropped } = saved??;
+        let Saved { retain_from, spans, expired, repeats: dropped } = saved?;
         self.cx.metrics.saved_spans.inc_by((spans - expired) as u64);
         Ok((expired + repeats.iter().chain(&dropped).filter(|&&start| start < retain_from).count()) as u64)
     }
@@ -254,6 +259,7 @@ impl Writing {
                 has_rival: AtomicBool::new(false),
                 written_at: Mutex::default(),
                 company: RwLock::default(),
+                delays: Mutex::new(Delays::start()),
             };
             match Box::pin(attempt.run(content, length)).await {
                 // The ledger has said that it did not commit, so writing again can't save anything twice.
@@ -270,7 +276,11 @@ impl Writing {
                     return Err(Refusal::Backlog.into());
                 }
                 Err(Fault::Ledger(Refusal::NoKey | Refusal::NoTeam)) => return Err(self.views.keys.revoked(caller)),
-                outcome => return outcome,
+                outcome => {
+                    let cause = attempt.delays.get_mut().cause(work.arrived(), length).filter(|_| outcome.is_ok());
+                    cause.inspect(|cause| self.cx.metrics.slow_writes.add(cause, 1));
+                    return outcome;
+                }
             }
             self.cx.metrics.write_retries.inc();
         }

@@ -20,20 +20,22 @@ pub const IN_FLIGHT: usize = 24 << 20;
 
 /// A larger record goes in a call of its own, since it would hold up the others in one.
 pub const LARGE_RECORD: usize = 256 << 10;
+/// The same for a holder that gets its records through another, and that few acknowledgments wait for.
+pub const LARGE_RELAYED: usize = PART_BYTES;
 /// A call takes no more records once it has this many bytes.
 pub const CALL_BYTES: usize = 512 << 10;
 /// A holder is left behind when it owes this much, so that a slow one can't fill the writer's memory.
 pub const MAX_OWED: usize = 48 << 20;
 
 /// Only a majority of the holders gets a record at once. The rest are hurried too when those have taken this many times
-/// as long as expected, and at least this long.
+/// as long as expected, and at least this long. For those that get their records through another, it is twice that.
 pub const HEDGE: (u32, Duration) = (3, Duration::from_millis(8));
 /// Records leave together this often, if their senders can wait.
 pub const TICK: Duration = Duration::from_millis(40);
 /// Holders sync so long after a tick. By then most writers' calls have arrived.
 pub const SYNC_DELAY: Duration = Duration::from_millis(4);
 /// The longest that a record waits if no acknowledgment depends on it.
-pub const LEISURE: Duration = TICK.saturating_mul(3);
+pub const LEISURE: Duration = TICK.saturating_mul(6);
 /// A connection that has been idle for so long is in no hurry, and a writer that has is not busy. It is one time for both, so a
 /// client that has a writer to itself never waits for a tick.
 pub const LULL: Duration = Duration::from_millis(100);

@@ -13,6 +13,7 @@ mod limits;
 mod packed;
 mod pressure;
 mod receipt;
+mod relay;
 mod replica;
 mod room;
 mod scrub;
@@ -32,7 +33,7 @@ use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
 use crate::{
-    base::Context,
+    base::{Context, peer::Service},
     duplicates::Checkers,
     ledger::TeamId,
     ledger_client::LedgerClient,
@@ -66,7 +67,7 @@ pub struct Writing {
     rooms: room::Rooms,
     standstills: standstill::Standstills,
     timelines: timeline::Timelines,
-    plain: wire::PlainBudget,
+    relayable: relay::Relayable,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
 }
@@ -100,16 +101,19 @@ impl Writing {
             rooms: Default::default(),
             standstills: standstill::Standstills::new(cx),
             timelines: Default::default(),
-            plain: wire::PlainBudget::new(cx.config.cores),
+            relayable: Default::default(),
             at_all_writers: Default::default(),
         }
     }
 
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<writer::Forward>(self);
+        // A part waits for a tick, and then for its holders.
+        self.cx.network.expect_delay(Service::Write.number(self.cx.cluster));
         self.cx.serve::<room::Room>(self);
         self.cx.serve::<receipt::Receipt>(self);
         self.cx.serve::<replica::Append>(self);
+        self.cx.serve::<relay::Relay>(self);
         self.cx.serve::<standstill::Uptime>(self);
         self.cx.serve::<timeline::Timeline>(self);
         self.cx.serve::<Holds>(&self.replica);

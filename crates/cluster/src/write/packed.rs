@@ -95,7 +95,7 @@ impl Packed {
     /// Inflates it in one step. `None` unless it is sound, and as long as it says.
     pub fn inflate(&self) -> Option<Vec<u8>> {
         let protobuf = match self.codec {
-            Codec::Zstd => ZSTD.with_borrow_mut(|zstd| zstd.decompress(&self.bytes, self.inflated)).ok(),
+            Codec::Zstd => inflate_zstd(&self.bytes, self.inflated).ok(),
             Codec::Gzip => {
                 // The byte to spare shows if there is more, and otherwise has the checksum read.
                 let mut protobuf = Vec::with_capacity(self.inflated + 1);
@@ -105,6 +105,10 @@ impl Packed {
         };
         protobuf.filter(|protobuf| protobuf.len() == self.inflated)
     }
+}
+
+pub(super) fn inflate_zstd(bytes: &[u8], most: usize) -> std::io::Result<Vec<u8>> {
+    ZSTD.with_borrow_mut(|zstd| zstd.decompress(bytes, most))
 }
 
 /// What follows the length of a protobuf message's first field of this number, if only fields with lengths come before.

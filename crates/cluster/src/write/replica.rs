@@ -10,22 +10,19 @@ use bytes::Bytes;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::JournalError;
-use tokio::{
-    sync::mpsc,
-    time::{Instant, timeout_at},
-};
+use tokio::{sync::mpsc, time::timeout_at};
 
 use super::{
     Writing,
     batcher::{self, Entry},
     extent::OwnExtent,
-    limits::{HEDGE, LARGE_RECORD, SYNC_DELAY},
+    limits::{HEDGE, LARGE_RECORD, LARGE_RELAYED, SYNC_DELAY},
     tick::Due,
 };
 use crate::{
     base::{
         fault::{Fault, Outcome},
-        peer::{Call, Service},
+        peer::{Call, Service, frame},
     },
     members::Run,
     tails::team_of,
@@ -40,6 +37,19 @@ pub struct Append {
     pub may_overtake: bool,
     /// For how long they may wait for others to share their sync.
     pub delay: Duration,
+    /// Whether the holder may be asked to [pass them on](super::relay).
+    #[serde(with = "tidewrack_format::stored::since_7")]
+    pub is_relayable: bool,
+}
+
+impl Append {
+    /// The call with its records.
+    pub fn with<'a>(&self, records: impl IntoIterator<Item = &'a Bytes>) -> Bytes {
+        // With room for the header, so that framing copies nothing.
+        let mut payload = Vec::with_capacity(self.records.iter().map(|(_, _, len, _)| len + 48).sum());
+        records.into_iter().for_each(|record| payload.extend_from_slice(record));
+        frame(self, payload)
+    }
 }
 
 impl Call for Append {
@@ -64,6 +74,9 @@ impl Call for Append {
                 _ => Err(JournalError::Gap.into()),
             };
             *next += u32::from(batch == *next && taken.is_ok());
+            if self.is_relayable && record.len() <= LARGE_RELAYED {
+                writing.relayable.keep((stream, batch), record.clone());
+            }
             let append = taken.map(|()| journal.append_within(self.delay, stream, batch, record));
             appends.push(async move { Ok(append?.await?) });
         }
@@ -92,19 +105,19 @@ pub struct Replicating {
     own: Arc<OwnExtent>,
     receipts: mpsc::Receiver<Outcome<()>>,
     due: Due,
-    /// When to hurry them all.
-    hedge: Instant,
+    /// How long it may take before more holders are hurried.
+    patience: Duration,
 }
 
 impl Replicating {
     /// Returns once a majority of the holders has the record, and all before it, on disk.
     pub async fn majority(self) -> Outcome<()> {
-        let (own, mut receipts, mut hedge) = (self.own, self.receipts, Some(self.hedge));
+        let (own, mut receipts, mut hedges) = (self.own, self.receipts, 0);
         let (mut needed, mut open, mut cause) = (own.holders.len() / 2 + 1, own.holders.len(), String::new());
         while needed > 0 && needed <= open {
-            let receipt = match hedge {
-                Some(hedge) => timeout_at(hedge, receipts.recv()).await,
-                None => Ok(receipts.recv().await),
+            let receipt = match hedges {
+                ..2 => timeout_at(self.due.send + (hedges + 1) * self.patience, receipts.recv()).await,
+                _ => Ok(receipts.recv().await),
             };
             open -= usize::from(receipt.is_ok());
             match receipt {
@@ -115,8 +128,9 @@ impl Replicating {
                 }
                 Ok(None) => {}
                 Err(_) => {
-                    hedge = None;
-                    own.holders.iter().for_each(|holder| holder.batcher.hurry(Due::now()));
+                    hedges += 1;
+                    let hurried = own.holders.iter().filter(|holder| holder.via.is_some() == (hedges == 2));
+                    hurried.for_each(|holder| holder.batcher.hurry(Due::now()));
                 }
             }
         }
@@ -143,7 +157,8 @@ impl Writing {
         let mut message = None;
         for (at, holder) in own.holders.iter().enumerate() {
             // A record that overtook one would wait for it in the holder's journal, and its company with it.
-            if record.len() <= LARGE_RECORD && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.cx.me {
+            let most = if holder.via.is_some() { LARGE_RELAYED } else { LARGE_RECORD };
+            if record.len() <= most && holder.alone.load(Ordering::Acquire) == 0 && holder.node != self.cx.me {
                 holder.batcher.add(self, entry(at));
                 continue;
             }
@@ -156,8 +171,8 @@ impl Writing {
                 own.holders[at].alone.fetch_sub(1, Ordering::Release);
             });
         }
-        let hedge = due.send + HEDGE.1.max(HEDGE.0 * hurry_the_quickest(&own, due));
-        Replicating { own, receipts, due, hedge }
+        let patience = HEDGE.1.max(HEDGE.0 * hurry_the_quickest(&own, due));
+        Replicating { own, receipts, due, patience }
     }
 
     /// Those that have records or a tail here.
@@ -177,6 +192,7 @@ impl Writing {
     /// Lets go of what is no longer in use.
     pub fn tidy(&self) {
         self.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
+        self.relayable.trim();
         self.tails.trim();
         self.views.forget_idle();
         self.cx.metrics.journal_bytes.set(self.replica.journal.bytes() as i64);

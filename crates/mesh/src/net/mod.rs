@@ -157,6 +157,9 @@ pub trait Network: Send + Sync {
     /// Has the memory of requests counted. Only the first meter counts, and a simulated network needs none.
     fn set_meter(&self, _: Meter) {}
 
+    /// Says that a service usually takes tens of milliseconds. A peer that owes only such a reply is pinged, and failed, 100 ms later.
+    fn expect_delay(&self, _service: u32) {}
+
     /// Calls a service. A call to this node itself runs the handler directly. Only a node whose own name is `to` gets the call:
     /// if the address leads to another, `to` is unreachable.
     ///

@@ -34,7 +34,9 @@ use super::{Addr, Lane, NetError};
 const TICK: Duration = Duration::from_millis(50);
 /// A peer is pinged only once it has been silent for so long. Pings to all who are slow would slow them further.
 const TICKS_PER_PING: u32 = 2;
-/// A connection with calls in progress is pinged this often, to tell the peer that their callers are still there.
+/// Silence counts only so much later while the one reply that is owed is [expected to take a while](super::Network::expect_delay).
+const RESPITE_TICKS: u32 = 2;
+/// A connection with calls in progress is pinged this often after the last was made, to tell the peer that their callers are still there.
 const TICKS_PER_REMINDER: u32 = 20;
 /// A peer is quiet once a ping has gone unanswered for two ticks, and for that much longer than its answers lately took.
 const QUIET_TICKS: u32 = 2;
@@ -79,6 +81,10 @@ struct State {
     dials: [Option<AbortHandle>; 3],
     /// Ticks for which each busy link has been silent.
     link_silence: [u32; 3],
+    /// Ticks since each link's last call.
+    link_waits: [u32; 3],
+    /// What is left of [`RESPITE_TICKS`].
+    respite: u32,
     suspect: bool,
     /// The node that the last dial reached in its place.
     found: Option<Addr>,
@@ -212,9 +218,14 @@ impl Peer {
         state.open_link(lane).is_some() && state.dials[lane as usize].is_none()
     }
 
-    pub fn call(self: &Arc<Self>, service: u32, lane: Lane, body: Bytes) -> Result<Ticket, NetError> {
+    pub fn call(self: &Arc<Self>, service: u32, lane: Lane, body: Bytes, is_delayed: bool) -> Result<Ticket, NetError> {
         let mut state = self.state.lock();
-        state.ticks_since_call = 0;
+        (state.ticks_since_call, state.link_waits[lane as usize]) = (0, 0);
+        state.respite = match (is_delayed, state.owed || state.suspect) {
+            (false, _) => 0,
+            (true, false) => RESPITE_TICKS,
+            (true, true) => state.respite,
+        };
         if !std::mem::replace(&mut state.owed, true) {
             self.called.notify_one();
         }
@@ -310,6 +321,11 @@ impl Peer {
     /// Returns whether there is still something to watch.
     fn tick(self: &Arc<Self>) -> bool {
         let state = &mut *self.state.lock();
+        if state.respite > 0 && !state.links.iter().flatten().any(|link| link.heard.load(Ordering::Relaxed)) {
+            state.respite -= 1;
+            return true;
+        }
+        state.respite = 0;
         let allowance = self.turns.allowance(!state.suspect && state.silence >= TRIAL_TICKS);
         state.allowance = allowance.div_duration_f64(TICK).round() as u32;
         let (pause, was_quiet, was_suspect) = (state.pause(), state.is_quiet(), state.suspect);
@@ -375,6 +391,8 @@ impl Peer {
         let (mut any_heard, mut any_busy) = (false, false);
         for ((link, silence), lane) in state.links.iter().zip(&mut state.link_silence).zip(Lane::ALL) {
             let Some(link) = link else { continue };
+            let waited = &mut state.link_waits[lane as usize];
+            *waited = waited.wrapping_add(1);
             let heard = link.heard.swap(false, Ordering::Relaxed);
             // A stuck connection stays quiet after its callers have been answered elsewhere.
             let owes_pong = *silence >= LINK_PING_TICKS[lane as usize] && !heard && !link.is_closed();
@@ -382,8 +400,7 @@ impl Peer {
             *silence = if heard || !busy { 0 } else { *silence + 1 };
             if *silence >= DEAD_LINK_TICKS + state.allowance {
                 link.close(NetError::unreachable(&self.addr, "the connection has gone silent"));
-            } else if (busy && state.ticks.is_multiple_of(TICKS_PER_REMINDER))
-                || *silence == LINK_PING_TICKS[lane as usize]
+            } else if (busy && waited.is_multiple_of(TICKS_PER_REMINDER)) || *silence == LINK_PING_TICKS[lane as usize]
             {
                 link.outbox.signal(Kind::Ping);
             }

@@ -50,6 +50,8 @@ struct Shared {
     turns: Arc<Turns>,
     /// Is told when a peer falls quiet.
     quieted: Arc<Notify>,
+    /// The services that [take a while](Network::expect_delay).
+    delayed: RwLock<Vec<u32>>,
     /// The peers called lately, each with its watchdog.
     peers: RwLock<HashMap<Addr, (Arc<Peer>, AbortHandle)>>,
 }
@@ -76,6 +78,7 @@ impl TcpNetwork {
                 credentials,
                 turns: Arc::default(),
                 quieted: Arc::default(),
+                delayed: RwLock::default(),
                 peers: RwLock::default(),
             }),
             acceptor,
@@ -113,8 +116,9 @@ impl Shared {
         if *withdrawn {
             return Err(NetError::withdrawn(to));
         }
+        let is_delayed = self.delayed.read().contains(&service);
         if let Some((peer, _)) = self.peers.read().get(to) {
-            return peer.call(service, lane, body);
+            return peer.call(service, lane, body, is_delayed);
         }
         let mut peers = self.peers.write();
         let (peer, _) = peers.entry(to.clone()).or_insert_with(|| {
@@ -122,7 +126,7 @@ impl Shared {
                 Arc::new(Peer::new(to.clone(), self.credentials.clone(), self.turns.clone(), self.quieted.clone()));
             (peer.clone(), tokio::spawn(watch_until_unused(Arc::downgrade(self), to.clone(), peer)).abort_handle())
         });
-        peer.call(service, lane, body)
+        peer.call(service, lane, body, is_delayed)
     }
 }
 
@@ -149,6 +153,10 @@ impl Network for TcpNetwork {
 
     fn set_meter(&self, meter: Meter) {
         _ = self.shared.services.meter.set(meter);
+    }
+
+    fn expect_delay(&self, service: u32) {
+        self.shared.delayed.write().push(service);
     }
 
     fn call(&self, to: &Addr, service: u32, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::Addr;
 
@@ -22,6 +22,8 @@ use crate::Addr;
 pub const REST: Duration = Duration::from_millis(100);
 /// A command or a read that has taken this long may be waiting for a follower that has failed.
 pub const OVERDUE: Duration = Duration::from_millis(8);
+/// Between machines most commands take that long. So they get this many times what they usually take, up to this.
+const PATIENCE: (u32, Duration) = (2, Duration::from_millis(40));
 
 /// What a leader's streams of entries know of each other.
 #[derive(Default)]
@@ -30,6 +32,8 @@ pub struct Quorum {
     confirmed: Mutex<BTreeMap<Addr, u64>>,
     /// As of the last heartbeat. Until the first, nobody rests.
     voters: Mutex<Vec<Addr>>,
+    /// About the median of what commands take.
+    usual: Mutex<Duration>,
     /// How many callers need every follower.
     urgent: watch::Sender<usize>,
     /// The number of the last roll call, and the followers that have answered since, in order.
@@ -97,11 +101,38 @@ impl Quorum {
 
     /// Waits for a command to commit, with the help of every follower once it is overdue.
     pub async fn commit<T>(&self, command: impl Future<Output = T>) -> T {
-        let mut command = pin!(command);
-        if let Ok(outcome) = timeout(OVERDUE, &mut command).await {
-            return outcome;
-        }
-        let _urgent = self.urge();
-        command.await
+        let (mut command, began) = (pin!(command), Instant::now());
+        let patience = (PATIENCE.0 * *self.usual.lock()).max(OVERDUE);
+        let outcome = match timeout(patience, &mut command).await {
+            Ok(outcome) => outcome,
+            Err(_) => {
+                let _urgent = self.urge();
+                command.await
+            }
+        };
+        let mut usual = self.usual.lock();
+        let next = if began.elapsed() > *usual { *usual + *usual / 16 } else { *usual - *usual / 16 };
+        *usual = next.clamp(OVERDUE / PATIENCE.0, PATIENCE.1 / PATIENCE.0);
+        outcome
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_commands_that_take_much_longer_than_usual_call_on_every_follower() {
+    let quorum = Quorum::default();
+    let urgent_among = async |commands, millis| {
+        let mut urgent = 0;
+        for _ in 0..commands {
+            let command = async {
+                tokio::time::sleep(Duration::from_millis(millis)).await;
+                *quorum.urgent.borrow()
+            };
+            urgent += quorum.commit(command).await;
+        }
+        urgent
+    };
+    assert!((1..10).contains(&urgent_among(200, 10).await));
+    assert_eq!(urgent_among(1, 25).await, 1);
+    assert_eq!((urgent_among(200, 1).await, urgent_among(1, 10).await), (0, 1));
+    assert_eq!(urgent_among(200, 50).await, 200);
 }

@@ -24,7 +24,7 @@ fn zipf(writers: f64) -> BTreeMap<TeamId, Demand> {
 /// Plans once, and returns how many homes changed.
 fn plan(placement: &mut Placement, demands: &BTreeMap<TeamId, Demand>) -> usize {
     let (homes, mut roster) = (
-        [next_searchers(placement, demands, |_| false), next_writers(placement, demands)].concat(),
+        [next_searchers(placement, demands, |_| false), next_writers(placement, demands, |_| None)].concat(),
         placement.roster.clone(),
     );
     let changed = homes.len();
@@ -121,6 +121,21 @@ fn a_node_with_less_weight_writes_less_in_proportion() {
         let written = writes(&placement, &demands).get(&slow).copied().unwrap_or(0.0);
         assert!(share.contains(&written), "{written} at {weight}");
     }
+}
+
+#[test]
+fn the_leader_of_the_largest_teams_group_is_spared_writing() {
+    let (mut placement, demands) = (placement(100, 3, 1), zipf(143.0));
+    settle(&mut placement, &demands);
+    let leader = placement.writers(1).next().cloned().unwrap();
+    let before = writes(&placement, &demands)[&leader];
+    for _ in 0..3 {
+        let changes = next_writers(&placement, &demands, |team| (team % 16 == 1).then_some(&leader));
+        placement.roster.assignment.apply(Reassignment::Homes(changes), 0);
+        placement = Placement::new(placement.roster, None);
+    }
+    let after = writes(&placement, &demands).get(&leader).copied().unwrap_or(0.0);
+    assert!(before > 0.8 && after < 0.2, "{before}, then {after}");
 }
 
 /// Each team's searchers, in the order that gives its coordinators.

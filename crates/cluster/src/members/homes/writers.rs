@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewrack_mesh::Addr;
+
 use super::{Demand, KEPT, Loads, outsiders};
 use crate::{
     ledger::{TeamId, assignment::Home},
@@ -12,6 +14,8 @@ use crate::{
 pub const LISTED: f64 = 1.0 / 6.0;
 /// A place moves only to a node that then has less than this part of the first one's load. So rates that waver move nothing.
 const MARGIN: f64 = 0.8;
+/// A team's commits cost its group's leader this part of what its writers do. Every write and search of the group waits for that node.
+const LEADING: f64 = 1.0 / 12.0;
 
 struct Team {
     id: TeamId,
@@ -27,8 +31,12 @@ impl Team {
     }
 }
 
-/// The lists of writers that should change.
-pub fn next(placement: &Placement, demands: &BTreeMap<TeamId, Demand>) -> Vec<(TeamId, Home)> {
+/// The lists of writers that should change, given who leads each team's group.
+pub fn next<'a>(
+    placement: &Placement,
+    demands: &BTreeMap<TeamId, Demand>,
+    leader_of: impl Fn(TeamId) -> Option<&'a Addr>,
+) -> Vec<(TeamId, Home)> {
     let (assignment, serving) = (&placement.roster.assignment, &placement.serving);
     let mut all = Loads::new(placement, |node| if node.up { node.weight.into() } else { 0.0 });
     let (mut large, mut teams, mut changes) = (all.clone(), Vec::new(), Vec::new());
@@ -37,6 +45,10 @@ pub fn next(placement: &Placement, demands: &BTreeMap<TeamId, Demand>) -> Vec<(T
         let writers = Vec::from_iter(fit.take(demand.writers.max(1)));
         let team = Team { id, share: demand.rate.min(serving.len() as f64) / writers.len() as f64, writers };
         all.add(&team.writers, team.share);
+        let leader = leader_of(id).and_then(|leader| placement.index(leader));
+        for loads in [&mut all, &mut large] {
+            loads.add(leader.as_slice(), LEADING * team.share * team.writers.len() as f64);
+        }
         let is_listed = assignment.writers(id).is_some();
         if assignment.home(id).is_some() || demand.peak >= if is_listed { KEPT * LISTED } else { LISTED } {
             large.add(&team.writers, team.large_share());

@@ -112,6 +112,7 @@ impl Attempt {
         self.work.charge_remote(Stats { queued: before + waited.min(2 * pressure.usual()), ..cost });
         let written = outcome?;
         self.has_rival.fetch_or(written.has_rival, Ordering::Relaxed);
+        self.delays.lock().note_part(began.elapsed(), written.stages);
         if began.elapsed() > SLOW {
             tracing::debug!(%node, team = self.caller.team, bytes, took = ?began.elapsed(), stages = ?written.stages, "a part was slow");
         }

@@ -11,7 +11,7 @@ use tidewrack_engine::{Class, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
-use super::*;
+use super::{placement::play_placed, *};
 
 /// Counts the calls that carry log records, by the node that they go to.
 fn count_appends(world: &World) -> Arc<Mutex<BTreeMap<Addr, usize>>> {
@@ -39,7 +39,7 @@ fn holders_that_no_acknowledgment_waits_for_get_every_record_in_fewer_calls() {
         for id in 1..=40 {
             world.save_via(&gateway, &[span(id)]).await;
         }
-        wait(200).await;
+        wait(400).await;
         let calls: Vec<_> = calls.lock().unwrap().values().copied().collect();
         assert!(calls.len() == 4 && calls.iter().sum::<usize>() < 4 * 40 * 7 / 8, "{calls:?}");
         let held: Vec<_> = world.machines().iter().map(|machine| journal_bytes(world, machine)).collect();
@@ -75,6 +75,88 @@ fn records_of_patient_senders_share_calls_and_syncs() {
         };
         let (hurried, patient) = (cost(1_000, false).await, cost(2_000, true).await);
         assert!(2 * patient.0 < hurried.0 && 3 * patient.1 < 2 * hurried.1, "{patient:?} against {hurried:?}");
+    });
+}
+
+/// Six nodes in three zones, of which five hold the team's extent.
+fn play_in_three_zones(scenario: impl AsyncFnOnce(&World)) {
+    play_placed(6, calm(), |at, machine| drop(machine.zone.replace((at % 3).to_string())), scenario);
+}
+
+impl World {
+    /// Sends a hundred spans in two seconds, and waits until every holder has them. Returns the longest that one took.
+    async fn write_steadily(&self, first: u64) -> Duration {
+        let writes = (0..100).map(|n| self.time_write(first + n, 20 * n, true));
+        let longest = futures::future::join_all(writes).await.into_iter().max().unwrap();
+        wait(3_000).await;
+        let mut held = Vec::from_iter(self.machines().iter().map(|machine| journal_bytes(self, machine)));
+        held.sort_unstable();
+        assert!(held[0] == 0 && held[1..].iter().all(|&bytes| bytes == held[5]), "{held:?}");
+        longest
+    }
+
+    fn record_bytes(&self, zone: &str) -> u64 {
+        let name = format!("peer_call_bytes_total{{kind=\"records\",zone=\"{zone}\"}}");
+        self.machines().iter().map(|machine| machine.metric(&name)).sum()
+    }
+}
+
+#[test]
+fn a_record_crosses_to_each_other_zone_once() {
+    play_in_three_zones(async |world| {
+        (0..6).for_each(|at| world.sim.disk(&world.machines()[at].addr).set_sync_ms(1..2));
+        world.write_steadily(1).await;
+        let (own, other) = (world.record_bytes("own"), world.record_bytes("other"));
+        assert!(other < own + own / 2, "two copies cross and two don't, but the bytes are {other} and {own}");
+    });
+}
+
+#[test]
+fn every_holder_gets_every_record_though_its_relay_fails_or_never_answers() {
+    for verdict in [Verdict::Lose, Verdict::Hold] {
+        play_in_three_zones(async |world| {
+            let asked = Arc::new(Mutex::new(0));
+            let count = asked.clone();
+            world.sim.intercept(move |message| {
+                *count.lock().unwrap() += usize::from(is(message, Service::Relay));
+                only_if(is(message, Service::Relay), verdict)
+            });
+            let longest = world.write_steadily(1).await;
+            assert!(*asked.lock().unwrap() > 0 && longest < Duration::from_millis(150), "{longest:?}");
+        });
+    }
+}
+
+/// The holder behind the relay is the only one left to make a majority, and has a relayed call under way.
+#[test]
+fn an_acknowledgment_never_waits_for_a_relay() {
+    play_in_three_zones(async |world| {
+        let relay = Arc::new(Mutex::new(None));
+        let seen = relay.clone();
+        world.sim.intercept(move |message| {
+            let is_relay = is(message, Service::Relay);
+            if is_relay {
+                *seen.lock().unwrap() = Some([message.from.clone(), message.to.clone()]);
+            }
+            only_if(is_relay, Verdict::Hold)
+        });
+        let mut id = 0;
+        while relay.lock().unwrap().is_none() {
+            id += 1;
+            world.time_write(id, 50, false).await;
+        }
+        let [writer, relay] = relay.lock().unwrap().clone().unwrap();
+        let zone = |node: &Addr| world.machines().iter().position(|machine| machine.addr == *node).unwrap() % 3;
+        let mut stuck = Vec::from_iter(world.machines().iter().map(|machine| machine.addr.clone()));
+        stuck.retain(|node| *node == relay || zone(node) == zone(&writer));
+        world.sim.intercept(move |message| {
+            only_if(
+                is(message, Service::Relay) || (is(message, Service::Append) && stuck.contains(&message.to)),
+                Verdict::Hold,
+            )
+        });
+        let took = world.time_write(id + 1, 0, false).await;
+        assert!(took < Duration::from_millis(250), "{took:?}");
     });
 }
 
