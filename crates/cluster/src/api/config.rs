@@ -40,6 +40,8 @@ pub struct Config {
     /// The bytes a second that one writer should take from one team. `None` follows its cores. Only tests set it, so
     /// that a trickle gets several writers.
     pub writer_rate: Option<u64>,
+    /// Has only as many nodes write and hold spans as the rate needs, each at twice the usual rate for one team.
+    pub ingests_on_few: bool,
     /// The size at which a ledger group's log is folded into a snapshot. Only tests change it, to get snapshots often.
     pub ledger_log_bytes: usize,
     /// Has the ids of deleted traces archived at once, so many to an object. Only tests set it: otherwise that takes millions.
@@ -72,6 +74,7 @@ impl Config {
             replace_after: Duration::from_secs(30),
             part_spans: 4_096,
             writer_rate: None,
+            ingests_on_few: false,
             ledger_log_bytes: raft::LOG_BYTES,
             leaf_ids: None,
             directory_part: 1 << 30,

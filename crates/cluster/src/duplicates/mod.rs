@@ -31,7 +31,7 @@ use crate::{
         fault::{Fault, Outcome},
         objects::{Reader, USUAL_MEMORY, metered},
     },
-    ledger::{Advice, Copy, Part, Sealed, TeamId, Version, View, archive::Leaf, epoch, object_maker},
+    ledger::{Advice, Copy, Part, Sealed, TeamId, Version, View, epoch, object_maker},
     views::{Outlines, Views},
 };
 
@@ -49,15 +49,12 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(1_500);
 /// A team that has not written here for this long loses its checker and its fingerprints.
 const IDLE: Duration = Duration::from_secs(5 * 60);
 
-/// Segments that hold every copy saved up to `through`. They need not be the newest.
+/// Segments that hold every copy saved up to a sequence number. They need not be the newest.
 pub struct Checker {
-    layout: u64,
-    through: u64,
-    segments: Segments,
-    /// The same in order of time, which spares a write a look at each.
+    /// A view's [sealed part](View::sealed_part).
+    sealed: Arc<View>,
+    /// Its segments in order of time, which spares a write a look at each.
     outlines: Outlines,
-    /// Of the same view.
-    leaves: Arc<Vec<Leaf>>,
     /// The segments that are not new to the node: those of its first checker of the team, or of its last load ahead.
     met: Arc<Mutex<Segments>>,
 }
@@ -88,20 +85,21 @@ impl Checkers {
 
     /// Returns the team's newest checker, which may be of a later view.
     pub fn publish(&self, view: &View) -> Arc<Checker> {
-        let known = self.get(view.team);
+        let progress = |view: &View| (view.layout.version, view.sealed_through());
+        let known = match self.get(view.team) {
+            Some(known) if progress(&known.sealed) >= progress(view) => return known,
+            known => known,
+        };
         let new = Arc::new(Checker {
-            layout: view.layout.version,
-            through: view.sealed_through(),
-            segments: view.layout.segments.clone(),
+            sealed: Arc::new(view.sealed_part()),
             outlines: known.as_ref().map_or(&Outlines::default(), |known| &known.outlines).updated(view),
-            leaves: view.leaves.clone(),
             met: known
                 .as_ref()
                 .map_or_else(|| Arc::new(Mutex::new(view.layout.segments.clone())), |known| known.met.clone()),
         });
         let mut published = self.published.lock();
         let (checker, _) = published.entry(view.team).or_insert_with(|| (new.clone(), Instant::now()));
-        if (new.layout, new.through) > (checker.layout, checker.through) {
+        if progress(view) > progress(&checker.sealed) {
             *checker = new;
         }
         checker.clone()
@@ -147,7 +145,9 @@ impl Checkers {
         self.fingerprints.retain(|segment| {
             let (team, _) = object_maker(segment);
             refreshing.contains(&team)
-                || published.get(&team).is_some_and(|(checker, _)| checker.segments.contains_key(&segment))
+                || published
+                    .get(&team)
+                    .is_some_and(|(checker, _)| checker.sealed.layout.segments.contains_key(&segment))
         });
     }
 
@@ -156,8 +156,8 @@ impl Checkers {
         let (team, past) = (part.team(), Past::aged(part.arrived().elapsed()));
         // The request's gateway holds ingest memory while it waits for this, so these reads must not need any.
         let work = &self.cx.engine.work(team, Cause::Lookup).inherit(past);
-        if let Some(checker) = self.for_write(team).filter(|checker| checker.through >= advice.floor) {
-            if checker.layout < advice.layout {
+        if let Some(checker) = self.for_write(team).filter(|checker| checker.sealed.sealed_through() >= advice.floor) {
+            if checker.sealed.layout.version < advice.layout {
                 self.refresh(team);
             }
             match self.check(&checker, (&keys, 0), part, work).await {
@@ -183,9 +183,9 @@ impl Checkers {
         work: &Work,
     ) -> Outcome<Part> {
         work.extend_to(Instant::now() + LEAST_PATIENCE);
-        let deleted = deleted::archived(&checker.leaves, keys, work).await?;
+        let deleted = deleted::archived(&checker.sealed.leaves, keys, work).await?;
         let sealed = self.copies(checker, (keys, from), part, work).await?;
-        let (checked_through, checked_in) = (checker.through, epoch::of(checker.layout));
+        let (checked_through, checked_in) = (checker.sealed.sealed_through(), epoch::of(checker.sealed.layout.version));
         Ok(Part { checked_through, checked_in, checked_from: from, sealed, deleted, ..Part::default() })
     }
 
@@ -291,9 +291,9 @@ impl Checkers {
         let Some(known) = self.get(team).filter(|_| self.refreshing.lock().insert(team)) else { return };
         let checkers = self.clone();
         tokio::spawn(async move {
-            if let Ok(current) = checkers.views.latest(team).await {
-                checkers.load_ahead(&current.view, known).await.ok();
-                checkers.publish(&current.view);
+            if let Ok(view) = checkers.views.sealed_part(known.sealed.clone()).await {
+                checkers.load_ahead(&view, known).await.ok();
+                checkers.publish(&view);
             }
             checkers.refreshing.lock().remove(&team);
         });

@@ -221,6 +221,11 @@ impl Account {
         self.history.update(&self.view, version)
     }
 
+    /// The same for its [sealed part](View::sealed_part).
+    pub fn sealed_from(&self, version: Option<u64>) -> Update {
+        self.history.rest(self.view.sealed_part(), version)
+    }
+
     pub fn check_key(&self, key: &[u8; 32]) -> Result<Scope, Refusal> {
         self.view.settings.keys.get(key).ok_or(Refusal::NoKey)
     }

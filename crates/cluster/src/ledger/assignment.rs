@@ -13,6 +13,9 @@ use super::{TeamId, epoch};
 /// The weight of a node that takes its whole share of work.
 pub const FULL_WEIGHT: u8 = 16;
 
+/// The nodes that ingest are listed like the writers of this team.
+pub const ALL_TEAMS: TeamId = 1 << 31;
+
 /// The nodes that search for a team.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
@@ -55,6 +58,11 @@ impl Assignment {
     /// See [`Home::of_writers`].
     pub fn writers(&self, team: TeamId) -> Option<&Vec<Addr>> {
         self.home(!team).map(|home| &home.nodes)
+    }
+
+    /// The only nodes that should write and hold, unless that is all with the role.
+    pub fn ingesters(&self) -> Option<&Vec<Addr>> {
+        self.writers(ALL_TEAMS)
     }
 
     /// Whether the team has a home or listed writers.

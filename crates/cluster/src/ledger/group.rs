@@ -486,6 +486,7 @@ impl Machine for Ledger {
         let account = |team: &TeamId| self.accounts.find(*team).ok_or(Refusal::NoTeam);
         Ok(match query {
             Query::View { team, since } => Answer::View(account(team)?.update_from(*since)),
+            Query::SealedPart { team, since } => Answer::View(account(team)?.sealed_from(*since)),
             Query::Key { team, key } if account(team)?.revoked.contains(key) => Answer::Key(None),
             Query::Key { team, key } => Answer::Key(Some(account(team)?.check_key(key)?)),
             // A gateway asks after each refusal. What it wrote now would only fill the journals.

@@ -197,23 +197,28 @@ impl History {
                     version: view.version,
                 }
             }
-            known => {
-                let (mut view, has_same_keys) = (view.clone(), known >= Some(since.keys));
-                if has_same_keys {
-                    view.settings = settings();
-                }
-                let swapped = known.filter(|&known| known >= since.swapped).map(|known| {
-                    let first = self.swapped.partition_point(|&(made_to, _)| made_to < known);
-                    BTreeSet::from_iter(self.swapped.range(first..).map(|&(_, id)| id))
-                });
-                if let Some(swapped) = &swapped {
-                    (view.layout.segments, view.layout.directories) =
-                        (only(&view.layout.segments, swapped), only(&view.layout.directories, swapped));
-                    view.layout.volumes = only(&view.layout.volumes, swapped);
-                }
-                Update::Rest { view, has_same_keys, swapped }
-            }
+            _ => self.rest(view.clone(), known),
         }
+    }
+
+    /// The same without any changes. Parts of the view may have been left out.
+    pub fn rest(&self, mut view: View, known: Option<u64>) -> Update {
+        let since = self.since.unwrap_or(Since::unknown_before(view.version));
+        let known = known.filter(|&known| known <= view.version);
+        let has_same_keys = known >= Some(since.keys);
+        if has_same_keys {
+            view.settings = with_keys(&view.settings, Keys::default());
+        }
+        let swapped = known.filter(|&known| known >= since.swapped).map(|known| {
+            let first = self.swapped.partition_point(|&(made_to, _)| made_to < known);
+            BTreeSet::from_iter(self.swapped.range(first..).map(|&(_, id)| id))
+        });
+        if let Some(swapped) = &swapped {
+            (view.layout.segments, view.layout.directories) =
+                (only(&view.layout.segments, swapped), only(&view.layout.directories, swapped));
+            view.layout.volumes = only(&view.layout.volumes, swapped);
+        }
+        Update::Rest { view, has_same_keys, swapped }
     }
 }
 
@@ -225,7 +230,7 @@ mod tests {
     use super::*;
     use crate::{
         Scope,
-        ledger::{Listing, Sealed, Swap, Tick, account::Account, scale::some_directory},
+        ledger::{Content, Done, Listing, Sealed, Swap, Tick, account::Account, scale::some_directory},
         members::mix,
     };
 
@@ -305,6 +310,30 @@ mod tests {
         (0..2).for_each(|_| tick(&mut account));
         let sent = Vec::from_iter(copies.iter_mut().map(|copy| catch_up(&account, copy)));
         assert!(sent.iter().rev().take(10).all(|&recent| recent < sent[0] / 50), "{sent:?}");
+    }
+
+    #[test]
+    fn a_writer_is_sent_the_swaps_and_none_of_the_commits() {
+        let mut account = Account::new(1, "acme".into());
+        let mut copy = Arc::new(account.view.sealed_part());
+        for round in 0..40 {
+            let Done::Id(extent) = account.open(vec!["a".into()], 1, 0, 0) else { panic!() };
+            (0..500).for_each(|at| account.change(Change::Commit(vec![(extent, at, Content::NONE)], Vec::new())));
+            let segment = Segment::placeholder(Object { id: round, len: 1 });
+            let sealed = Sealed { segment, marked_through: 0, purged_through: 0, damaged: false };
+            let (extent, new_segments) = ((round < 30).then_some(extent), vec![Arc::new(sealed)]);
+            account.change(Change::Swap(Arc::new(Swap {
+                extent,
+                objects: vec![round / 3],
+                new_segments,
+                ..Swap::default()
+            })));
+            let updates = [account.sealed_from(Some(copy.version)), account.update_from(Some(copy.version))];
+            let [sealed, all] = updates.map(|update| postcard::to_stdvec(&update).unwrap());
+            assert!(20 * sealed.len() < all.len(), "{} of {}", sealed.len(), all.len());
+            postcard::from_bytes::<Update>(&sealed).unwrap().apply_to(&mut copy);
+            assert_eq!((&copy.layout, copy.sealed_through()), (&account.view.layout, account.view.sealed_through()));
+        }
     }
 
     #[test]

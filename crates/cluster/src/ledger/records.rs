@@ -496,6 +496,11 @@ pub enum Query {
     },
     /// How far the group's dates have got. From format 6 on.
     Date,
+    /// Like `View`, for only its [sealed part](super::View::sealed_part). From format 7 on.
+    SealedPart {
+        team: TeamId,
+        since: Option<u64>,
+    },
 }
 
 /// The answer to the query of the same name.

@@ -390,6 +390,19 @@ impl View {
         self.fresh.extents.first_saved().map_or(self.sequence, |first| first - 1)
     }
 
+    /// Only what writers check spans against: the layout, how far that has every copy, and the archived deletions.
+    pub fn sealed_part(&self) -> Self {
+        let (layout, leaves) = (self.layout.clone(), self.leaves.clone());
+        Self {
+            team: self.team,
+            version: self.version,
+            sequence: self.sealed_through(),
+            layout,
+            leaves,
+            ..Self::default()
+        }
+    }
+
     /// The last sequence number and the latest start time of what formats before 4 have saved.
     pub fn inherited(&self) -> (u64, u64) {
         self.settings.inherited.unwrap_or_else(|| {

@@ -5,6 +5,7 @@
 //! as it can: a new writer stores its traces' text again, and a new searcher must fetch tables. The two lists are planned
 //! apart, so that nothing which changes by the second moves a table. See `journal/homes.md` and `journal/one-plan.md`.
 
+mod ingesters;
 mod searchers;
 #[cfg(test)]
 mod tests;
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 
-pub use self::{searchers::next as next_searchers, writers::next as next_writers};
+pub use self::{ingesters::next as next_ingesters, searchers::next as next_searchers, writers::next as next_writers};
 use super::placement::{Node, Placement};
 use crate::{Roles, ledger::TeamId};
 

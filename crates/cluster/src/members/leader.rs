@@ -125,14 +125,16 @@ impl Members {
         let gone = BTreeSet::from_iter(roster.members.keys().filter(is_gone).cloned());
         let (roster, demands, replicas) = (roster.clone(), term.demands.clone(), self.charter.replicas);
         async move {
-            if !demands.is_empty() {
+            if !demands.is_empty() || roster.assignment.ingesters().is_some() {
                 let (planned_on, ledger) = (roster.assignment.clone(), self.ledger.clone());
+                let on_few = self.cx.config.ingests_on_few;
                 let plan = async move {
                     let placement = Placement::new(roster, replicas);
                     let homes =
                         has_all.then(|| homes::next_searchers(&placement, &demands, |node| gone.contains(node)));
                     let writers = homes::next_writers(&placement, &demands, |team| led.get(&ledger.group_of(team)));
-                    [homes.unwrap_or_default(), writers].concat()
+                    let ingesters = homes::next_ingesters(&placement, &demands, on_few).filter(|_| has_all);
+                    [homes.unwrap_or_default(), writers, Vec::from_iter(ingesters)].concat()
                 };
                 let homes = self.cx.engine.work(0, Class::Upkeep).run(plan).await;
                 if !homes.is_empty() {

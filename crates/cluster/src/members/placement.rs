@@ -77,6 +77,13 @@ pub(super) struct Node {
 }
 
 impl Node {
+    /// Takes on what the assignment says of it.
+    fn follow(&mut self, Roster { members, assignment, .. }: &Roster) {
+        let is_listed = assignment.ingesters().is_none_or(|nodes| nodes.binary_search(&self.addr).is_ok());
+        self.roles.ingest = is_listed && members[&self.addr].profile.roles.ingest;
+        self.weight = assignment.weight(&self.addr);
+    }
+
     /// Whether the roster lets it have work that others could do as well.
     pub fn is_fit(&self) -> bool {
         self.up && !self.sick && self.weight > 0
@@ -101,14 +108,15 @@ impl Placement {
     pub fn new(roster: Roster, replicas: Option<usize>) -> Self {
         let serving = roster.members.iter().filter(|(_, member)| member.standing == Standing::Serving);
         let mut zones = BTreeMap::new();
-        let serving = Vec::from_iter(serving.map(|(addr, member)| {
-            let (next, profile, weight) = (zones.len(), &member.profile, roster.assignment.weight(addr));
+        let mut serving = Vec::from_iter(serving.map(|(addr, member)| {
+            let (next, profile, weight) = (zones.len(), &member.profile, FULL_WEIGHT);
             let (zone, hash) = (*zones.entry(&profile.zone).or_insert(next), Self::hash(addr));
             Node { addr: addr.clone(), roles: profile.roles, zone, weight, hash, up: member.up, sick: profile.sick }
         }));
         let rule = Arc::new(Rule::of(&roster, replicas));
         let workers = serving.iter().filter(|node| !node.roles.is_gateway());
         let spares_gateways = rule.fits_on(workers.map(|node| &node.addr));
+        serving.iter_mut().for_each(|node| node.follow(&roster));
         Self {
             roster,
             replicas: rule.copies,
@@ -124,8 +132,9 @@ impl Placement {
     pub(super) fn reassigned(&self, news: Assignment) -> Self {
         let (mut roster, mut serving) = (self.roster.clone(), self.serving.clone());
         roster.assignment.absorb(news);
-        if roster.assignment.weights != self.roster.assignment.weights {
-            Arc::make_mut(&mut serving).iter_mut().for_each(|node| node.weight = roster.assignment.weight(&node.addr));
+        let (now, before) = (&roster.assignment, &self.roster.assignment);
+        if (&now.weights, now.ingesters()) != (&before.weights, before.ingesters()) {
+            Arc::make_mut(&mut serving).iter_mut().for_each(|node| node.follow(&roster));
         }
         let (rule, contacts, rankings) = (self.rule.clone(), self.contacts.clone(), Cache::new(CACHED_RANKINGS).into());
         Self { roster, rule, serving, contacts, rankings, ..*self }
@@ -176,6 +185,11 @@ impl Placement {
         }));
         placed.sort_unstable();
         placed.into_iter().map(|(.., at)| at).collect()
+    }
+
+    /// All serving nodes, in one order for all teams.
+    pub(super) fn common_order(&self) -> impl Iterator<Item = &Node> {
+        self.order(0, Basis::Lasting).into_iter().map(|node| &self.serving[node as usize])
     }
 
     /// All serving nodes in their order as holders for a writer. Each zone's nodes stand evenly on a circle, and the nearest after the

@@ -75,6 +75,12 @@ impl Node {
         self.0.ledger.has_room_for(spans)
     }
 
+    /// Whether a write that arrives now on this connection may wait to share calls and syncs. The first may, if this node is saving
+    /// others: a client that connects anew for each request and is alone has none under way.
+    pub fn is_patient(&self, connection: &crate::Connection) -> bool {
+        self.0.writing.is_patient(connection)
+    }
+
     /// The memory that parsing and saving a request takes, beside the request itself.
     pub fn ingest_memory(bytes: usize, spans: usize) -> usize {
         Writing::ingest_memory(bytes, spans)

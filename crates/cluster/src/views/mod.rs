@@ -126,6 +126,18 @@ impl Views {
         }
     }
 
+    /// Brings a view's [sealed part](View::sealed_part) up to date, without fetching the commits since.
+    pub async fn sealed_part(&self, mut known: Arc<View>) -> Outcome<Arc<View>> {
+        let (team, since) = (known.team, Some(known.version));
+        if tidewrack_format::current() < 7 {
+            return Ok(self.latest(team).await?.view);
+        }
+        let answer = self.ledger.query(self.ledger.group_of(team), Query::SealedPart { team, since }).await?;
+        let Answer::View(update) = answer else { return Err(Fault::garbled()) };
+        update.apply_to(&mut known);
+        Ok(known)
+    }
+
     /// Has later views [keep](crate::ledger::holds) the spans that the team has now, even once they have expired.
     pub async fn hold(&self, team: TeamId) -> Outcome<()> {
         self.ledger.propose(team, TeamCommand::Hold).await.map(drop)

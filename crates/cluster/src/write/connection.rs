@@ -29,9 +29,9 @@ impl Connection {
     }
 
     /// Whether a write that arrives now can be acknowledged a little later without holding up the next. That is so for an
-    /// exporter which sends on a timer, and not for a client which sends as fast as it is answered, or one that is not yet known.
-    pub fn is_patient(&self) -> bool {
-        self.answered.lock().is_some_and(|at| at.elapsed() >= LULL)
+    /// exporter which sends on a timer, and not for a client which sends as fast as it is answered. It is not known of the first.
+    pub fn is_patient(&self) -> Option<bool> {
+        self.answered.lock().map(|at| at.elapsed() >= LULL)
     }
 
     /// The trace whose writer takes all of its requests, while they keep returning to the same traces. That shows an agent,
@@ -73,11 +73,11 @@ mod tests {
     async fn only_a_client_that_pauses_between_its_writes_is_patient() {
         let connection = Connection::default();
         tokio::time::sleep(9 * LULL).await;
-        assert!(!connection.is_patient());
+        assert_eq!(connection.is_patient(), None);
         for (pause, is_patient) in [(LULL / 9, false), (9 * LULL, true), (LULL / 9, false)] {
             connection.answered();
             tokio::time::sleep(pause).await;
-            assert_eq!(connection.is_patient(), is_patient);
+            assert_eq!(connection.is_patient(), Some(is_patient));
         }
     }
 }

@@ -31,7 +31,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::delays::Delays;
 use super::{
-    Packed, Writing,
+    Connection, Packed, Writing,
     limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, TICK},
     split::{self, PartPlan, Slot},
     wire::Content,
@@ -181,6 +181,8 @@ impl Writing {
         work: &Work,
         settled: impl Future<Output = (Content, usize, Vec<u64>)>,
     ) -> Result<u64> {
+        self.saving.fetch_add(1, Ordering::Relaxed);
+        scopeguard::defer!(_ = self.saving.fetch_sub(1, Ordering::Relaxed));
         let (content, length, repeats) = settled.await;
         let saved =
             work.within(self.save(caller, work, &content, length)).await.unwrap_or_else(|late| Err(late.into()));
@@ -207,6 +209,11 @@ impl Writing {
             doubts: AtomicU8::new(0),
         };
         self.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
+    }
+
+    /// See [`Node::is_patient`](crate::Node::is_patient).
+    pub fn is_patient(&self, connection: &Connection) -> bool {
+        connection.is_patient().unwrap_or_else(|| self.saving.load(Ordering::Relaxed) > 0)
     }
 
     /// See [`Node::last_sequence`](crate::Node::last_sequence).

@@ -53,7 +53,9 @@ impl Inflow {
 
 impl Writing {
     pub fn writer_rate(&self) -> u64 {
-        self.cx.config.writer_rate.unwrap_or((WRITER_RATE.0 * self.cx.config.cores as u64).min(WRITER_RATE.1))
+        let config = &self.cx.config;
+        let usual = config.writer_rate.unwrap_or((WRITER_RATE.0 * config.cores as u64).min(WRITER_RATE.1));
+        if config.ingests_on_few { 2 * usual } else { usual }
     }
 
     /// Lets a part of a team that has `width` writers into a lane, where it counts until the result is dropped.

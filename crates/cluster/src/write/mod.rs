@@ -24,7 +24,10 @@ mod timeline;
 mod wire;
 mod writer;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 pub use connection::Connection;
 pub use packed::{Codec, Packed};
@@ -63,6 +66,8 @@ pub struct Writing {
     batchers: Mutex<BTreeMap<Addr, Arc<batcher::Batcher>>>,
     /// When this node last made a record.
     last_record: Mutex<Option<Instant>>,
+    /// How many requests it is saving as their gateway.
+    saving: AtomicUsize,
     inflow: inflow::Inflow,
     rooms: room::Rooms,
     standstills: standstill::Standstills,
@@ -97,6 +102,7 @@ impl Writing {
             sealing: Default::default(),
             batchers: Default::default(),
             last_record: Default::default(),
+            saving: Default::default(),
             inflow: Default::default(),
             rooms: Default::default(),
             standstills: standstill::Standstills::new(cx),

@@ -97,6 +97,11 @@ pub struct Args {
     /// For tests: the bytes a second that one writer should take from a team [default: 5MiB a core, up to 12MiB]
     #[arg(long, env = "TIDEWRACK_WRITER_RATE", value_name = "SIZE", value_parser = settings::writer_rate)]
     writer_rate: Option<u64>,
+    // It saves messages between nodes, and halves the writers that a large team's search calls. It is off because those writers are
+    // then much busier. Turn it on, on every node, to compare the two. See `journal/traffic-of-writes.md`.
+    /// Have only as many nodes write as the rate needs
+    #[arg(long, env = "TIDEWRACK_INGEST_ON_FEW", hide = true)]
+    ingest_on_few: bool,
     #[command(flatten)]
     tuning: Tuning,
 }
@@ -260,6 +265,7 @@ impl Args {
             replace_after: self.tuning.replace_after.unwrap_or(usual.replace_after),
             writer_rate: self.writer_rate,
             shelving: self.tuning.shelving.unwrap_or(usual.shelving),
+            ingests_on_few: self.ingest_on_few,
             scratch: self.data_dir.clone(),
             ..usual
         }

@@ -138,6 +138,30 @@ fn the_leader_of_the_largest_teams_group_is_spared_writing() {
     assert!(before > 0.8 && after < 0.2, "{before}, then {after}");
 }
 
+#[test]
+fn few_nodes_ingest_as_the_rate_allows_and_more_at_once_when_it_rises() {
+    let mut placement = placement(100, 3, 1);
+    let mut ingesters_after = |rounds, writers, is_wanted| {
+        let demands = zipf(writers);
+        for _ in 0..rounds {
+            let change = next_ingesters(&placement, &demands, is_wanted);
+            let mut assignment = placement.roster.assignment.clone();
+            assignment.apply(Reassignment::Homes(Vec::from_iter(change)), 0);
+            placement = placement.reassigned(assignment);
+        }
+        settle(&mut placement, &demands);
+        let (written, listed) = (writes(&placement, &demands), placement.roster.assignment.ingesters());
+        let holders = Vec::from_iter(written.keys().flat_map(|writer| placement.holders(writer, |_| true)));
+        assert!(listed.is_none_or(|listed| holders.iter().all(|holder| listed.contains(holder))));
+        assert!(listed.is_none_or(|listed| most(written) < 135.0 / listed.len() as f64 || writers < 10.0));
+        listed.map(Vec::len)
+    };
+    let steps =
+        [(9, 71.0, false), (1, 71.0, true), (20, 71.0, true), (1, 110.0, true), (30, 2.0, true), (1, 0.0, true)];
+    let sizes = steps.map(|(rounds, writers, is_wanted)| ingesters_after(rounds, writers, is_wanted));
+    assert_eq!(sizes, [None, Some(93), Some(48), Some(69), Some(36), None]);
+}
+
 /// Each team's searchers, in the order that gives its coordinators.
 fn homes(placement: &Placement) -> Vec<Vec<Addr>> {
     (1..=900).map(|team| placement.searchers(team)).collect()

@@ -38,7 +38,7 @@ pub fn next<'a>(
     leader_of: impl Fn(TeamId) -> Option<&'a Addr>,
 ) -> Vec<(TeamId, Home)> {
     let (assignment, serving) = (&placement.roster.assignment, &placement.serving);
-    let mut all = Loads::new(placement, |node| if node.up { node.weight.into() } else { 0.0 });
+    let mut all = Loads::new(placement, |node| if node.up && node.roles.ingest { node.weight.into() } else { 0.0 });
     let (mut large, mut teams, mut changes) = (all.clone(), Vec::new(), Vec::new());
     for (&id, demand) in demands {
         let fit = placement.ranked(id, |roles| roles.ingest).filter(|&node| serving[node].is_fit());

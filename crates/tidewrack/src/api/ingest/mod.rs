@@ -93,7 +93,7 @@ fn memory_for(len: usize) -> usize {
 
 async fn authenticate(api: &Api, from: &Connection, headers: &HeaderMap) -> Result<Team> {
     let (is_patient, mut team) =
-        (from.is_patient(), Team::authenticate(api, headers, super::keep::scope(headers, Scope::Write)).await?);
+        (api.node.is_patient(from), Team::authenticate(api, headers, super::keep::scope(headers, Scope::Write)).await?);
     team.caller.is_patient = is_patient;
     api.node.check_limit(&team.caller, Limit::Ingest)?;
     Ok(team)
