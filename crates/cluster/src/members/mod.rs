@@ -35,6 +35,8 @@ pub use founding::find_cluster;
 pub use heartbeat::HEARTBEAT;
 pub use homes::Demand;
 use parking_lot::{Mutex, MutexGuard};
+#[cfg(test)]
+pub use placement::tests::placement as some_placement;
 pub use placement::{Placement, mix, takes};
 pub use readiness::{ADDRESS, Leaping};
 pub use second_look::Uploaded;

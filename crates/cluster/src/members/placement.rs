@@ -358,6 +358,11 @@ impl Placement {
         others.iter().filter(|other| *other != node && self.zone(other) == self.zone(node)).count()
     }
 
+    /// How many zones have serving nodes.
+    pub fn zones(&self) -> usize {
+        self.serving.iter().map(|node| node.zone + 1).max().unwrap_or(0)
+    }
+
     pub fn zone(&self, node: &Addr) -> Option<&str> {
         self.roster.members.get(node).map(|member| member.profile.zone.as_str())
     }

@@ -54,6 +54,8 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(300);
 
 /// A writer that had no room for a team is passed over for this long.
 const FULL_PAUSE: Duration = Duration::from_millis(250);
+/// A team whose agents crowd into one zone swamps its writers there. A gateway then spreads them over all zones for this long.
+const SWAMPED_PAUSE: Duration = Duration::from_secs(5 * 60);
 /// Steps that take longer are logged.
 const SLOW: Duration = TICK.saturating_mul(2);
 
@@ -70,6 +72,8 @@ pub struct Gate {
     in_flight: Semaphore,
     /// When writers last had no room for it.
     full: Mutex<BTreeMap<Addr, Instant>>,
+    /// When a writer in this zone last had far more than its share of the team.
+    swamped: Mutex<Option<Instant>>,
     /// See [`DOUBTS`].
     doubts: AtomicU8,
 }
@@ -79,6 +83,10 @@ impl Gate {
         let mut full = self.full.lock();
         full.retain(|_, at| at.elapsed() < FULL_PAUSE);
         full.contains_key(writer)
+    }
+
+    fn may_stay_near(&self) -> bool {
+        tidewrack_format::current() >= 7 && self.swamped.lock().is_none_or(|at| at.elapsed() > SWAMPED_PAUSE)
     }
 
     /// Notes how many of a request's spans belong with one writer.
@@ -206,6 +214,7 @@ impl Writing {
             closed_until: Mutex::default(),
             in_flight: Semaphore::new(IN_FLIGHT),
             full: Mutex::default(),
+            swamped: Mutex::default(),
             doubts: AtomicU8::new(0),
         };
         self.gates.lock().entry(team).or_insert_with(|| Arc::new(new())).clone()
@@ -308,14 +317,21 @@ impl Attempt {
     async fn save_whole(&mut self, packed: &Packed, slots: &[Slot], writers: &[Addr]) -> Outcome<Saved> {
         let (slot_of, shared) = (split::router(slots), packed.clone());
         let mut first = packed.connection.as_ref().and_then(|connection| connection.route());
+        // An agent's traces come by no other gateway, so they lose no shared text by a writer in this one's zone.
+        let near = first.filter(|_| self.gate.may_stay_near()).and_then(|trace| {
+            split::near_slot(&self.writing.members.placement(), &self.writing.cx.config.zone, slots, trace)
+        });
         if first.is_none() && slots.len() > 1 {
             first = self.work.step(async move { shared.first_trace() }).await;
         }
-        let slot = first.map_or(self.request.id as usize % slots.len(), &slot_of);
+        let slot = near.or(first.map(&slot_of)).unwrap_or(self.request.id as usize % slots.len());
         let plan =
             PartPlan { slot: slots[slot].clone(), spans: Vec::new(), bytes: packed.inflated, counted: packed.inflated };
-        let Written { part, repeats, .. } =
+        let Written { part, repeats, is_swamped, .. } =
             self.write(&plan, self.note(0, 1), &Content::Packed(packed.clone()), writers).await?;
+        if is_swamped && near.is_some() {
+            *self.gate.swamped.lock() = Some(Instant::now());
+        }
         let (spans, traces) = (part.spans.len(), || part.spans.iter().map(|(key, _)| key.trace));
         let trace = traces().next().ok_or_else(Fault::garbled)?;
         let its_slot = slot_of(first.filter(|first| traces().any(|other| other == *first)).unwrap_or(trace));

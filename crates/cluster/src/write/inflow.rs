@@ -18,6 +18,8 @@ use crate::{
 const WRITER_RATE: (u64, u64) = (5 << 20, 12 << 20);
 /// A team is offering far more than that when a window brings this many times as much, in this many parts at least.
 const SURGE: (u64, u32) = (3, 8);
+/// A writer is swamped while it gets so many times that for about a second.
+const SWAMPED: u64 = 2;
 const WINDOW: Duration = Duration::from_millis(400);
 /// A lane takes no more parts while this many bytes wait in it, which is about half a second of work.
 const MAX_WAITING: usize = 32 << 20;
@@ -34,20 +36,23 @@ struct Window {
     parts: u32,
     /// The fewest writers that any of their gateways shared the team among.
     width: u32,
+    /// The bytes a second of the last few windows before it.
+    usual: u64,
 }
 
 impl Inflow {
     /// Counts a part. At the end of a window with enough of them, returns the window's bytes a second, and its width.
     fn count(&self, team: TeamId, width: u32, bytes: usize) -> Option<(u64, u32)> {
-        let new = || Window { began: Instant::now(), bytes: 0, parts: 0, width };
+        let new = || Window { began: Instant::now(), bytes: 0, parts: 0, width, usual: 0 };
         let mut windows = self.windows.lock();
         let window = windows.entry(team).or_insert_with(new);
         // One large span is not a rate.
         (window.bytes, window.parts) = (window.bytes + bytes.min(1 << 20) as u64, window.parts + 1);
         window.width = window.width.min(width);
         let ended = (window.began.elapsed() >= WINDOW).then(|| std::mem::replace(window, new()))?;
-        (ended.parts >= SURGE.1)
-            .then(|| ((ended.bytes as f64 / ended.began.elapsed().as_secs_f64()) as u64, ended.width))
+        let rate = (ended.bytes as f64 / ended.began.elapsed().as_secs_f64()) as u64;
+        window.usual = (3 * ended.usual + rate) / 4;
+        (ended.parts >= SURGE.1).then_some((rate, ended.width))
     }
 }
 
@@ -56,6 +61,10 @@ impl Writing {
         let config = &self.cx.config;
         let usual = config.writer_rate.unwrap_or((WRITER_RATE.0 * config.cores as u64).min(WRITER_RATE.1));
         if config.ingests_on_few { 2 * usual } else { usual }
+    }
+
+    pub(super) fn is_swamped_by(&self, team: TeamId) -> bool {
+        self.inflow.windows.lock().get(&team).is_some_and(|window| window.usual > SWAMPED * self.writer_rate())
     }
 
     /// Lets a part of a team that has `width` writers into a lane, where it counts until the result is dropped.

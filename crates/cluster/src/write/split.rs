@@ -96,6 +96,15 @@ pub fn router(slots: &[Slot]) -> impl Fn(TraceId) -> usize + use<> {
     }
 }
 
+/// The place of a slot in this zone for an agent's trace, unless the zone has too few of the slots to take all of its agents.
+pub fn near_slot(placement: &Placement, zone: &str, slots: &[Slot], trace: TraceId) -> Option<usize> {
+    let places = Vec::from_iter((0..slots.len()).filter(|&at| placement.zone(&slots[at].node) == Some(zone)));
+    let near = Vec::from_iter(places.iter().map(|&at| slots[at].clone()));
+    let weight = |slots: &[Slot]| slots.iter().map(|slot| u64::from(slot.weight)).sum::<u64>();
+    let has_room = xxh3_64(&trace.0) % weight(slots).max(1) < weight(&near) * placement.zones() as u64;
+    has_room.then(|| places[router(&near)(trace)])
+}
+
 /// How many bytes of text a span counts for, without its origin.
 fn span_weight(span: &Span) -> usize {
     span.body.len() + span.names as usize / NAMES_PER_BYTE
@@ -193,6 +202,24 @@ pub mod tests {
         let (even, uneven) = (route(16), route(4));
         assert!((200..300).contains(&uneven.iter().filter(|&&slot| slot == 0).count()));
         assert!(even.into_iter().zip(uneven).all(|(before, after)| before == after || before == 0));
+    }
+
+    #[test]
+    fn agents_write_in_their_own_zones_as_far_as_that_leaves_the_writers_even() {
+        let placement = crate::members::some_placement(9, 3, 1);
+        for (width, least_near) in [(1, 0.3), (2, 0.6), (3, 0.99), (4, 0.85), (8, 0.9)] {
+            let slot = |node: &Addr| Slot { node: node.clone(), lane: 0, weight: 16 };
+            let slots = Vec::from_iter(placement.roster.members.keys().take(width).map(slot));
+            let (mut loads, mut near) = (vec![0; width], 0);
+            for agent in 0..6_000_u128 {
+                let (trace, zone) = (TraceId(agent.to_be_bytes()), (agent % 3).to_string());
+                let at = near_slot(&placement, &zone, &slots, trace).unwrap_or_else(|| router(&slots)(trace));
+                loads[at] += 1;
+                near += u32::from(placement.zone(&slots[at].node) == Some(&zone));
+            }
+            assert!(f64::from(near) > 6_000.0 * least_near, "{near} with {width}");
+            assert!(loads.iter().all(|load| load * width < 7_500), "{loads:?}");
+        }
     }
 
     #[test]

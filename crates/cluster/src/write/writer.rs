@@ -75,6 +75,9 @@ pub struct Written {
     pub repeats: Vec<u64>,
     /// Whether an earlier batch of the extent, committed or not, has another version of one of the spans with an equal end.
     pub has_rival: bool,
+    /// Whether the writer gets far more of the team than one should.
+    #[serde(with = "tidewrack_format::stored::since_7")]
+    pub is_swamped: bool,
 }
 
 /// Asks a writer to take the spans in the payload.
@@ -182,6 +185,7 @@ impl Writing {
             })?;
         let stages = Stages { checking, stats: work.stats(), ..stages };
         let part = Part { extent, batch, bytes: write.bytes as u64, spans, ..checked };
-        Ok(Written { part: Arc::new(part), stages, repeats: Vec::new(), has_rival })
+        let is_swamped = self.is_swamped_by(write.team);
+        Ok(Written { part: Arc::new(part), stages, repeats: Vec::new(), has_rival, is_swamped })
     }
 }

@@ -21,7 +21,7 @@ const TO_STORE: &str = "to_store";
 const FROM_STORE: &str = "from_store";
 const STORE_READS: &str = "store_reads";
 const STORE_WRITES: &str = "store_writes";
-const BETWEEN_ZONES: &str = "cross_zone_bytes_total";
+const BETWEEN_ZONES: &str = "between_zones";
 
 /// The main job's MB in 30 days, and those that it keeps.
 const MONTH_MB: f64 = 1_500.0 * 30.0 * 86_400.0;
@@ -88,7 +88,8 @@ impl Meter {
         ];
         let counters = ROWS.iter().filter_map(|&(_, name, _)| Some((name, self.growth(earlier, name, "")?)));
         let upkeep = self.growth(earlier, "pool_cpu_seconds_total", UPKEEP).map(|seconds| (UPKEEP, seconds));
-        let known = local.into_iter().filter(|(_, total)| *total > 0.0).chain(counters).chain(upkeep);
+        let far = self.growth(earlier, "peer_call_bytes_total", "zone=\"other\"").map(|bytes| (BETWEEN_ZONES, bytes));
+        let known = local.into_iter().filter(|(_, total)| *total > 0.0).chain(counters).chain(upkeep).chain(far);
         known.map(|(name, total)| (name.into(), total)).collect()
     }
 }

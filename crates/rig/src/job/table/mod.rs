@@ -84,6 +84,20 @@ fn phases(page: &mut Page, view: &View, record: &Record) {
     page.table(("The phases", legend), "phase | took | half | 90% | all | the last", rows);
 }
 
+/// The causes for which one of the nodes' counters grew most in a window.
+fn commonest_causes(view: &View, name: &str, window: &Range<u64>) -> String {
+    let mut growths = std::collections::BTreeMap::<&str, f64>::new();
+    for (_, node) in view.of(Role::Node) {
+        for series in node.program.names().filter(|series| series.starts_with(name)) {
+            *growths.entry(series.split('"').nth(1).unwrap_or(series)).or_default() +=
+                node.program.growth(series, window);
+        }
+    }
+    let mut growths = Vec::from_iter(growths.into_iter().filter(|(_, growth)| *growth >= 0.5));
+    growths.sort_by(|a, b| b.1.total_cmp(&a.1));
+    Vec::from_iter(growths.iter().take(4).map(|(cause, growth)| format!("{cause} {growth:.0}"))).join(", ")
+}
+
 /// Adds the table of ingest, and says whether it kept its rate.
 fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<String>) {
     let Some(time) = record.ingest.as_ref().map(|time| time.start..time.end.min(view.now)) else { return };
@@ -100,13 +114,15 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
             view.of(Role::Node).filter_map(|(_, node)| node.program.values("weight", &sending).reduce(f64::min));
         let status = backlog.get(second).map_or([f64::NAN; 3], |it| [mb(it[0]), it[1] as f64, it[2] as f64]);
         format!(
-            "{second} | {} | {p50} | {p99} | {} | {} | {} | {} | {}",
+            "{second} | {} | {p50} | {p99} | {} | {} | {} | {} | {} | {} | {}",
             if sending == window { cell(mb(period.bytes) / seconds(&window), 0) } else { String::new() },
             period.refusals,
             cell(view.bytes_read(&sending) / 1e9 / seconds(&sending), 2),
             cell(weights.reduce(|sum, weight| sum + weight).unwrap_or(f64::NAN), 0),
             cells(status, 0),
             Vec::from_iter(bursts).join(", "),
+            commonest_causes(view, "slow_writes_total", &sending),
+            commonest_causes(view, "refused_writes_total", &sending),
         )
     });
     let taken = view.of(Role::Load).map(|(_, member)| member.report.acknowledged.bytes).sum();
@@ -119,7 +135,7 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
         seconds(&time)
     );
     let head = "from second | MB/s | p50 ms | p99 ms | refusals | the stores gave, GB/s | sum of least weights | unsealed MB | \
-                merges due | segments | bursts";
+                merges due | segments | bursts | over 150 ms at a node, by cause | refused behind the door";
     page.table(("Ingest", &legend), head, rows);
     if seconds(&time) >= KEPT_RATE.1 && rate < KEPT_RATE.0 * asked {
         problems.push(format!("Ingest took only {rate:.0} MB/s of {asked:.0}."));
