@@ -78,7 +78,8 @@ impl Common {
     }
 
     /// Writes the section of common words, with one slot in each row.
-    pub async fn write(&self, offset: u64, out: &mut impl Output) -> Result<Section> {
+    pub async fn write(mut self, lists_spans: bool, offset: u64, out: &mut impl Output) -> Result<Section> {
+        self.0[0] |= u64::from(lists_spans) << Key::LISTS_SPANS;
         let mut writer = Writer::new(offset, MOST_WORDS as u64);
         let words = (0..=u16::MAX).step_by(64).filter(|&first| self.0[usize::from(first / 64)] != 0);
         let classes = words.flat_map(|first| first..=first + 63).filter(|&class| self.has(class));

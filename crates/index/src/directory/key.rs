@@ -1,7 +1,7 @@
 //! What a directory knows about a segment, and how each fact is hashed. All of this is part of the stored format.
 
 use tidewrack_spans::{
-    TraceId,
+    SpanId, TraceId,
     text::{Token, token_hash},
 };
 use wide::{bytemuck::cast, i8x16, u64x2};
@@ -20,6 +20,11 @@ pub struct Key {
 }
 
 impl Key {
+    /// That a column lists its spans' ids. No common word has an odd class.
+    pub const LISTS_SPANS: u16 = 1;
+    /// No column lists this class, so only one that is left out seems to hold it.
+    pub const NEVER: u16 = 3;
+
     /// One token, or its term.
     #[inline]
     pub fn word(token: &[u8]) -> Key {
@@ -47,6 +52,10 @@ impl Key {
 
     pub fn trace(trace: TraceId) -> Key {
         Key { section: 0, hash: chain(token_hash(&trace.0), 1) }
+    }
+
+    pub fn span(span: SpanId) -> Key {
+        Key { section: 0, hash: chain(token_hash(&span.0), 3) }
     }
 
     pub fn field(name: &str) -> Key {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tidewrack_spans::{TraceId, text::Token};
+use tidewrack_spans::{SpanId, TraceId, text::Token};
 
 use super::{
     Directory, HEADER, LONG, LONG_RUNS, SHORT_RUNS,
@@ -52,6 +52,7 @@ pub struct Keys {
     /// The digests of the tokens whose runs the sets still lack, after those of the [`Keys::CONTEXT`] before them.
     waiting: Vec<u32>,
     common: Common,
+    lists_spans: bool,
 }
 
 impl Keys {
@@ -75,6 +76,7 @@ impl Keys {
             long_runs: Some(set(LONG_RUNS)),
             waiting: vec![BREAK; Keys::CONTEXT],
             common: Common::new(std::iter::empty()),
+            lists_spans: false,
         }
     }
 
@@ -170,6 +172,12 @@ impl Keys {
         self.words.insert(&mut [Key::trace(trace).hash]);
     }
 
+    /// Notes that the segment holds a span with this id. It must be told of all its spans, or of none.
+    pub fn add_span(&mut self, span: SpanId) {
+        self.lists_spans = true;
+        self.words.insert_distinct(&[Key::span(span).hash]);
+    }
+
     /// Notes that the segment holds a value of this field.
     pub fn add_field(&mut self, name: &str) {
         self.words.insert(&mut [Key::field(name).hash]);
@@ -216,7 +224,7 @@ impl Keys {
                 None => Writer::new(offset, 0).finish(vec![LEFT_OUT], out).await?,
             });
         }
-        sections.push(self.common.write(section::end(&sections), out).await?);
+        sections.push(self.common.write(self.lists_spans, section::end(&sections), out).await?);
         Ok(Directory::new(out.finish().await?, sections))
     }
 }

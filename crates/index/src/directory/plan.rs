@@ -3,7 +3,7 @@
 //! The condition has more keys than a directory is worth. So each has a rank, and a look takes those up to some depth.
 
 use tidewrack_spans::{
-    TraceId,
+    SpanId, TraceId,
     query::{Fields, Query, Traces},
 };
 
@@ -12,6 +12,7 @@ use super::{
     key::{self, Key},
     telling::{Run, Words},
 };
+use crate::Filter;
 
 /// The most keys of one phrase in a first look. Further ones are for a second.
 pub const FIRST_LOOK: usize = 12;
@@ -64,15 +65,30 @@ pub(super) struct Wide {
     pub phrases: usize,
 }
 
+/// The trace and the id that spans must have.
+pub struct Ids(Option<TraceId>, Option<SpanId>);
+
+impl From<Option<TraceId>> for Ids {
+    fn from(trace: Option<TraceId>) -> Ids {
+        Ids(trace, None)
+    }
+}
+
+impl From<&Filter> for Ids {
+    fn from(filter: &Filter) -> Ids {
+        Ids(filter.trace, filter.span)
+    }
+}
+
 impl Lookup {
-    /// For the spans that match `query` and belong to `trace`. `None` if no directory could rule out any segment.
-    pub fn new(query: &Query, trace: Option<TraceId>) -> Option<Lookup> {
-        Self::with_keys(query, trace, KEYS_PER_ROUND)
+    /// For the spans that match `query` and have those `ids`. `None` if no directory could rule out any segment.
+    pub fn new(query: &Query, ids: impl Into<Ids>) -> Option<Lookup> {
+        Self::with_keys(query, ids.into(), KEYS_PER_ROUND)
     }
 
     /// The same, without the keys that only a second look takes. Those are most of a passage's.
-    pub fn for_one_look(query: &Query, trace: Option<TraceId>) -> Option<Lookup> {
-        Self::with_keys(query, trace, 0)
+    pub fn for_one_look(query: &Query, ids: impl Into<Ids>) -> Option<Lookup> {
+        Self::with_keys(query, ids.into(), 0)
     }
 
     /// Whether a query has an id or a passage, which few segments are likely to pass.
@@ -83,7 +99,7 @@ impl Lookup {
             .any(|phrase| phrase.tokens.len() > *LONG.end() || Words::new(&phrase.tokens).has_long_id())
     }
 
-    fn with_keys(query: &Query, trace: Option<TraceId>, further: usize) -> Option<Lookup> {
+    fn with_keys(query: &Query, Ids(trace, span): Ids, further: usize) -> Option<Lookup> {
         let is_first = |(_, ranks): &&(Key, Ranks)| ranks[Purpose::Runs as usize] == 0;
         let first_keys = |plan: &Plan| plan.keys().iter().filter(is_first).count();
         let text = Plan::of(query, false, KEYS_PER_QUERY, (further, TRACES.0));
@@ -92,7 +108,8 @@ impl Lookup {
         let whole = (trace.is_none() && (has_more || first_keys(&text) >= KEYS_PER_ROUND))
             .then(|| Plan::of(query, false, KEYS_PER_QUERY, (0, TRACES.1)));
         let text = Some(text).filter(|plan| first_keys(plan) < KEYS_PER_ROUND);
-        let plan = Plan::all(text.into_iter().chain(trace.map(|trace| Plan::Has(Key::trace(trace)))));
+        let of_ids = trace.map(|trace| Plan::Has(Key::trace(trace))).or(span.map(Plan::span));
+        let plan = Plan::all(text.into_iter().chain(of_ids));
         let wide = whole
             .map(|whole| Wide { keys: first_keys(&whole), phrases: query.phrases().len(), lookup: Lookup::of(whole) })
             .filter(|wide| (1..=2 * TRACES.1).contains(&wide.keys));
@@ -188,6 +205,12 @@ impl Plan {
             .chain(ranked(Purpose::Doubt, 0, having(parts)))
             .chain(ranked(Purpose::Runs, FIRST_LOOK, second));
         Plan::all(plans)
+    }
+
+    /// A segment that holds the span lists it, or lists no spans, or is left out of the section that says so.
+    fn span(span: SpanId) -> Plan {
+        let [lists_spans, never] = [Key::LISTS_SPANS, Key::NEVER].map(Key::common);
+        Plan::Any(vec![Plan::Has(Key::span(span)), Plan::Lacks(lists_spans), Plan::Has(never)])
     }
 
     fn traces(traces: &[TraceId]) -> Plan {

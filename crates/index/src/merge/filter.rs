@@ -8,6 +8,7 @@ use super::{READ_AHEAD, keys_at_most, positions_at_most};
 use crate::budget::{Claim, Pace};
 use crate::codec::{Cursor, utf8};
 use crate::directory::{Directory, Keys};
+use crate::row::Row;
 use crate::search::{Rows, Text};
 use crate::segment::grams::is_gram;
 use crate::segment::{Entries, SegmentReader, Table, TextBlock};
@@ -55,7 +56,13 @@ pub async fn filter(io: &impl Io, segment: &Segment, allowance: usize, out: &mut
     let reader = &opened.readers[0];
     for first in (0..segment.spans).step_by(BATCH) {
         let rows = Vec::from_iter((first..segment.spans).take(BATCH));
-        reader.visit_rows(&rows, |_, row| keys.add_trace(row.key.trace)).await?;
+        let add_ids = |_, row: &Row| {
+            keys.add_trace(row.key.trace);
+            if segment.format > crate::FORMAT {
+                keys.add_span(row.key.span);
+            }
+        };
+        reader.visit_rows(&rows, add_ids).await?;
     }
     let add_field = |_, name: &str| {
         keys.add_field(name);

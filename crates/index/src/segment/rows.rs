@@ -17,6 +17,7 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::columns::ColumnWriter;
 use super::computed::ComputedWriter;
+use super::footer::WITH_PARTS;
 use super::grid::{Grid, write_grid};
 use super::services::{Place, ServiceWriter};
 use super::{SegmentReader, SegmentWriter, SlotOrder, Table, Tables, replaced};
@@ -99,6 +100,9 @@ impl RowWriter {
             self.traces.extend_from_slice(&row.key.trace.0);
             self.trace_blocks.push(u64::from(trace_hash(&row.key.trace)) << 32 | u64::from(block));
             writer.keys.add_trace(row.key.trace);
+        }
+        if writer.tables.segment.format >= WITH_PARTS {
+            writer.keys.add_span(row.key.span);
         }
         let mut columns = [0; COLUMNS];
         columns[NAME] = self.label(row.name);

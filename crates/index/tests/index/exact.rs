@@ -237,7 +237,7 @@ impl Case {
                 let matches = check(&self.shelf, source, copies, &search, &visible);
                 self.matched += usize::from(matches > 0);
                 if let Some(filter) = filter.filter(|_| matches > 0)
-                    && let Some(lookup) = Lookup::new(&search.query, search.filter.trace)
+                    && let Some(lookup) = Lookup::new(&search.query, &search.filter)
                 {
                     let passes = self.shelf.run(filter.candidates(&self.shelf, &lookup)).unwrap();
                     let may_match = self.shelf.run(filter.look_again(&self.shelf, &lookup, &passes, 1e4));

@@ -2,10 +2,12 @@
 
 use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, KeyValue, any_value::Value};
+use tidewrack_index::directory::{Directory, Lookup};
 use tidewrack_index::{
     Breakdown, Dimension, Filter, Grouping, Keep, Order, Part, Search, Segment, Sighting, Sightings, Source, merge,
     seal, with_shrunk_thresholds,
 };
+use tidewrack_spans::SpanId;
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Query};
 
@@ -190,4 +192,26 @@ fn a_rewrite_leaves_no_value_or_bound_of_a_deleted_trace() {
     };
     assert_eq!([has(&before, b"q8Zk3vXw"), has(&before, &SECRET.to_le_bytes())], [1, 2]);
     assert_eq!([has(&after, b"q8Zk3vXw"), has(&after, &SECRET.to_le_bytes()), has(&after, b"bob")], [0, 0, 1]);
+}
+
+#[test]
+fn a_spans_id_rules_out_the_segments_that_list_others() {
+    let shelf = Shelf::default();
+    let batch = |first: u64| spans((first..first + 100).map(|at| draft(1, at, Vec::new())).collect());
+    let seal_of = |first: u64, has_parts: bool| {
+        let (tail, keep) = (tail_of(&shelf, &[batch(first)]).0, Keep { has_parts, ..Keep::default() });
+        shelf.run(seal(&tail, &[1], &keep, &mut shelf.output())).unwrap().segments.remove(0)
+    };
+    let (old, new, other) = (seal_of(100, false), seal_of(200, true), seal_of(300, true));
+    let inputs = [old.0, new.0];
+    let both = shelf.run(merge(&shelf, &inputs, &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0);
+    let columns = [old.1, new.1, other.1, both.1].map(|filter| (filter, vec![true]));
+    let directory = shelf.run(Directory::merge(&shelf, &columns, &mut shelf.output())).unwrap();
+    let passes = |span: SpanId| {
+        let lookup = Lookup::new(&Query::And(Vec::new()), &Filter { span: Some(span), ..Filter::default() }).unwrap();
+        shelf.run(directory.candidates(&shelf, &lookup)).unwrap()
+    };
+    assert_eq!(passes(batch(100)[0].key.span), [true, false, false, true]);
+    assert_eq!(passes(batch(300)[99].key.span), [true, false, true, false]);
+    assert_eq!(passes(batch(400)[0].key.span), [true, false, false, false]);
 }

@@ -61,7 +61,7 @@ pub struct Sifting {
 impl<'a> Directories<'a> {
     /// `None` if they can rule out no segment for this search.
     pub fn new(attempt: &'a Attempt, search: &Arc<Search>, started: &Arc<Started>) -> Option<Self> {
-        let lookup = started.lookup.get_or_init(|| Lookup::new(&search.query, search.filter.trace).map(Arc::new));
+        let lookup = started.lookup.get_or_init(|| Lookup::new(&search.query, &search.filter).map(Arc::new));
         let has_runs = search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1);
         Some(Self {
             lookup: lookup.clone()?,

@@ -49,7 +49,7 @@ impl FirstWave {
     async fn sift(&self, io: &Reader) -> Vec<Option<Vec<bool>>> {
         let mut answers = vec![None; self.directories.len()];
         if !answers.is_empty()
-            && let Some(lookup) = Lookup::for_one_look(&self.search.query, self.search.filter.trace)
+            && let Some(lookup) = Lookup::for_one_look(&self.search.query, &self.search.filter)
         {
             for (directory, answer) in self.directories.iter().zip(&mut answers) {
                 *answer = directory.candidates(&OnlyCached(io), &lookup).await.ok();
