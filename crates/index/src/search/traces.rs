@@ -16,6 +16,8 @@ use crate::{Breakdown, Counts, Facets, Order, Result, Sighting, Sightings};
 const STEP: Threshold = Threshold::new(1 << 14, 10);
 /// A row's key costs about as much to read as so many cells.
 const KEY_CELLS: Threshold = Threshold::new(256, 1);
+/// What an id takes in a list and a table that both grow.
+const ID_MEMORY: usize = 112;
 
 /// The traces of some rows.
 pub(crate) struct RowTraces {
@@ -46,7 +48,7 @@ impl RowTraces {
         let (mut numbers, mut ids) = (Vec::with_capacity(rows.len()), Vec::new());
         let (mut known, mut last, mut pace) = (HashMap::default(), None, Pace::default());
         for rows in rows.chunks(STEP.get()) {
-            let before = ids.len();
+            let (before, ahead) = (ids.len(), Claim::new(reader.io(), ID_MEMORY * rows.len())?);
             let add = |_, key: &SpanKey| {
                 // A trace's spans are often neighbours.
                 let near = last.filter(|&number| ids[number as usize] == key.trace);
@@ -55,7 +57,8 @@ impl RowTraces {
                 numbers.push(*last.insert(number));
             };
             reader.visit_keys(rows, add).await?;
-            claim.grow(112 * (ids.len() - before))?;
+            drop(ahead);
+            claim.grow(ID_MEMORY * (ids.len() - before))?;
             pace.spent(30 * rows.len() + 50 * (ids.len() - before)).await;
         }
         Ok(RowTraces { numbers, ids })
