@@ -15,7 +15,7 @@
 #[path = "../tests/index/shelf.rs"]
 mod shelf;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Mutex;
 
@@ -94,15 +94,24 @@ struct Store {
     index: Bytes,
     /// What has been made of the volume's parts, so that a second run times only the count.
     made: Mutex<HashMap<Range<u64>, Bytes>>,
+    /// The pages that this operation has read, by their objects.
+    read: Mutex<HashSet<(u128, u64)>>,
     /// Requests and bytes.
     spent: Mutex<[u64; 2]>,
 }
 
+fn pages_of(range: Range<u64>) -> Range<u64> {
+    range.start / PAGE..range.end.div_ceil(PAGE)
+}
+
 impl Store {
-    fn spend(&self, ranges: impl Iterator<Item = Range<u64>>) {
-        let mut pages = Vec::from_iter(ranges.map(|range| range.start / PAGE..range.end.div_ceil(PAGE)));
+    fn spend(&self, object: Object, ranges: impl Iterator<Item = Range<u64>>) {
+        let mut read = self.read.lock().unwrap();
+        let unread = ranges.flat_map(pages_of).filter(|&page| !read.contains(&(object.id, page)));
+        let mut pages = Vec::from_iter(unread.map(|page| page..page + 1));
         pages.sort_by_key(|pages| pages.start);
         pages.dedup_by(|next, run| (next.start <= run.end + GAP).then(|| run.end = run.end.max(next.end)).is_some());
+        read.extend(pages.iter().cloned().flatten().map(|page| (object.id, page)));
         let spent = &mut self.spent.lock().unwrap();
         spent[0] += pages.iter().map(|run| (run.end - run.start).div_ceil(LONGEST)).sum::<u64>();
         spent[1] += pages.iter().map(|run| (run.end - run.start) * PAGE).sum::<u64>();
@@ -122,7 +131,7 @@ impl Store {
 impl Io for Store {
     async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Bytes>> {
         if ranges.iter().any(|range| self.lacks(object, range)) {
-            self.spend(ranges.iter().filter(|range| self.lacks(object, range)).cloned());
+            self.spend(object, ranges.iter().filter(|range| self.in_memory(object, range, reuse).is_none()).cloned());
             self.shelf.read(Object { id: 0, len: 1 }, &[0..1; 1], Reuse::Never).await?;
         }
         let read = |range| self.in_memory(object, range, reuse).unwrap_or_else(|| self.fetch(object, range));
@@ -130,7 +139,8 @@ impl Io for Store {
     }
 
     fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
-        self.in_memory(object, range, Reuse::Maybe).is_none()
+        let is_unread = |page| !self.read.lock().unwrap().contains(&(object.id, page));
+        self.in_memory(object, range, Reuse::Maybe).is_none() && pages_of(range.clone()).any(is_unread)
     }
 
     fn in_memory(&self, object: Object, range: &Range<u64>, _: Reuse) -> Option<Bytes> {
@@ -203,11 +213,24 @@ fn open(width: usize, files: &[String]) -> (Store, Vec<Segment>) {
     let aliases = picked.iter().map(copy).collect();
     shelf.cache_only(None);
     let segments = picked.iter().zip(ALIAS..).map(|((segment, _), id)| segment.alias(id, 0)).collect();
-    (Store { shelf, aliased, volume, aliases, index, made: Mutex::default(), spent: Mutex::default() }, segments)
+    (
+        Store {
+            shelf,
+            aliased,
+            volume,
+            aliases,
+            index,
+            made: Mutex::default(),
+            read: Mutex::default(),
+            spent: Mutex::default(),
+        },
+        segments,
+    )
 }
 
 /// The output, and then rounds, requests, bytes, nanoseconds and bytes claimed.
 fn measure<T>(store: &Store, operation: impl Future<Output = Result<T>> + Send) -> (T, [f64; 5]) {
+    store.read.lock().unwrap().clear();
     let start = cpu_time();
     let (output, cost) = store.shelf.measure(operation);
     let (nanos, [requests, bytes]) =

@@ -1,7 +1,7 @@
 //! A volume's counts and bounds agree with the oracle, cost few reads, and need its segments' secrets.
 
 use fastrand::Rng;
-use tidewrack_index::volume::{Asked, Part, Volume};
+use tidewrack_index::volume::{Asked, MOST_COLUMNS, Part, Volume};
 use tidewrack_index::{Error, Filter, Keep, Mark, Search, Segment, Source, Visible, merge, with_shrunk_thresholds};
 use tidewrack_spans::Status;
 use tidewrack_spans::otlp::Span;
@@ -160,6 +160,21 @@ impl Case {
         (counts.unwrap(), cost)
     }
 
+    /// Asks for one column as often as a volume can have any, so that no stage is too dear.
+    fn count_as_if_in_all(&self, volume: &Volume, column: usize, query: &Query) -> (Option<u64>, Cost) {
+        let (visible, segment) = (everything(), &self.segments[column].0);
+        self.shelf.cache_essentials(segment);
+        self.shelf.cache_too(volume.index, 0..volume.index.len);
+        let asked = [Asked { column, segment, visible: &visible }; MOST_COLUMNS];
+        let (counts, cost) = self.shelf.measure(volume.count(&self.shelf, query, &Filter::default(), &asked));
+        (counts.unwrap()[0], cost)
+    }
+
+    /// The same volume, in which each key takes a request as in a large one.
+    fn with_short_blocks(&self) -> Volume {
+        shrunk(1, || transposed(&self.shelf, &[(self.volume.clone(), vec![true; self.columns.len()])], u64::MAX))
+    }
+
     /// Returns how many columns had a count, and how many of those a match.
     fn check(&self, query: &Query, filter: &Filter, visible: &Visible) -> [usize; 2] {
         let (counts, _) = self.count(query, filter, visible);
@@ -300,17 +315,68 @@ fn a_passage_across_a_seam_takes_a_second_round_and_no_text() {
         case.shelf.run(case.volume.bounds(&case.shelf, &passage, &Filter::default(), &case.asked(&everything())));
     let open = Vec::from_iter(bounds.unwrap().into_iter().enumerate().filter(|(_, bounds)| *bounds.end() > 0));
     assert_eq!(open, [(3, 0..=2)]);
-    let (counts, cost) = case.count(&passage, &Filter::default(), &everything());
-    assert!(counts.into_iter().eq((0..16).map(|column| Some(if column == 3 { 2 } else { 0 }))));
-    assert_eq!(cost.rounds, 2);
+    // One segment alone is cheaper than the second round.
+    let (counts, _) = case.count(&passage, &Filter::default(), &everything());
+    assert!(counts.into_iter().eq((0..16).map(|column| (column != 3).then_some(0))));
+    let (counts, cost) = case.count_as_if_in_all(&case.volume, 3, &passage);
+    assert_eq!((counts, cost.rounds), (Some(2), 2));
+}
+
+#[test]
+fn boilerplate_with_a_seam_in_a_few_traces_needs_only_shared_text_and_links() {
+    let messages = [1, 2, 3].map(|seed| words(&mut Rng::with_seed(seed), 40) + "and so it ends here");
+    let case = Case::new(0, 8, u32::MAX, |rng| {
+        let first = rng.u64(..1 << 40);
+        let span = |trace: u64| {
+            // The stream has the last two in this order, and these traces have the other.
+            let order = if trace < first + 3 { [1, 2, 0] } else { [0, 1, 2] };
+            let own = [&order.map(|at| messages[at].clone())[..], &[words(rng, 2000)]].concat();
+            draft(trace, trace, vec![text("input.value", json_array(&own))])
+        };
+        spans((first..first + 70).map(span).collect())
+    });
+    let passage = phrase([&messages[1][..], &messages[2]].join(" ").split_whitespace());
+    let value = &case.segments[0].1[9].values.iter().max_by_key(|value| value.spaced.len()).unwrap().spaced;
+    let unshared = phrase(value.split_whitespace().skip(500).take(90));
+    let volume = case.with_short_blocks();
+    let [shared, unshared] = [passage, unshared].map(|passage| case.count_as_if_in_all(&volume, 0, &passage));
+    assert_eq!([shared.0, unshared.0], [Some(140), Some(1)]);
+    assert!(shared.1.rounds == 2 && 4 * shared.1.bytes < unshared.1.bytes, "{shared:?} {unshared:?}");
+}
+
+#[test]
+fn a_phrase_that_is_frequent_needs_no_map() {
+    // Its words are light, since the first segment has none of them.
+    let mut batches = 0..;
+    let case = Case::new(0, 3, u32::MAX, |rng| {
+        let phrase = if batches.next() < Some(2) { "" } else { "one two three four five " };
+        let mut value =
+            |start| (0..30).map(|_| words(rng, 3) + if start % 3 == 0 { "" } else { phrase }).collect::<String>();
+        spans((1..100).map(|start| draft(start, start, vec![text("note", value(start))])).collect())
+    });
+    wipe(&case, &["rowmap"]);
+    for query in [r#""one two""#, r#""two three four five" NOT "five one""#] {
+        let (counts, _) = case.count(&Query::parse(query).unwrap(), &Filter::default(), &everything());
+        assert_eq!(counts, [0, 132, 132].map(Some));
+    }
+}
+
+#[test]
+fn columns_are_counted_one_at_a_time_unless_they_wait() {
+    let (case, visible, query) = (conversations(), everything(), Query::parse(r#""w1 w2 w1" OR "w30 w1""#).unwrap());
+    let (counts, warm) = case.count(&query, &Filter::default(), &visible);
+    assert!(counts.iter().all(|count| count.is_some_and(|count| count > 0)));
+    case.shelf.cache_only(None);
+    let (again, cold) =
+        case.shelf.measure(case.volume.count(&case.shelf, &query, &Filter::default(), &case.asked(&visible)));
+    assert!(again.unwrap() == counts && cold.rounds <= 6 && cold.memory > 2 * warm.memory, "{warm:?} {cold:?}");
 }
 
 #[test]
 fn a_few_columns_are_left_to_their_segments_unread() {
     let (case, visible, passage) = (conversations(), everything(), phrase(prompt().split_whitespace()));
     let (shelf, asked) = (&case.shelf, case.asked(&visible));
-    // With short blocks each key takes a request, as in a large volume.
-    let volume = shrunk(1, || transposed(shelf, &[(case.volume.clone(), vec![true; 16])], u64::MAX));
+    let volume = case.with_short_blocks();
     shelf.cache_only(Some((volume.index, 0..volume.index.len)));
     let [one, all] = [1, 16].map(|few| shelf.measure(volume.count(shelf, &passage, &Filter::default(), &asked[..few])));
     assert_eq!((one.0.unwrap(), one.1.requests), (vec![None], 0));

@@ -13,11 +13,15 @@ use crate::codec::Cursor;
 use crate::search::{Bits, Gate, Opened, Selections};
 use crate::segment::slots::read_set;
 use crate::segment::{SegmentReader, Slotted};
+use crate::threshold::Threshold;
 use crate::volume::cipher::Cipher;
 use crate::volume::corrupt;
 use crate::volume::key::{Key, Tier};
 use crate::volume::list::{keep_listed, read_list};
 use crate::{Io, Part, Result};
+
+/// A passage's window that is at more places than this rules little out, and finding their slots takes long.
+const MOST_PLACES: Threshold = Threshold::new(1 << 10, 8);
 
 /// The slots that match some part of a query.
 pub(super) struct Truth {
@@ -48,28 +52,28 @@ impl Truth {
     }
 }
 
-/// The least and the most matches, and at how many places the query's passages may be. `None` if the segment is not the column's, or has no map.
+/// The least and the most matches. `None` if the segment is not the column's, or has no map.
 pub(super) async fn count<I: Io>(
     fetched: &Fetched<'_, I>,
     (plan, stage): (&Plan<'_>, Stage),
     asked: &Asked<'_>,
     gate: &Gate<'_>,
-) -> Result<Option<(RangeInclusive<u64>, u64)>> {
+) -> Result<Option<RangeInclusive<u64>>> {
     let (io, number) = (fetched.guide.io, asked.column);
     let reader = SegmentReader::open(io, asked.segment).await?;
     let cipher =
         reader.footer.part(Part::Secret).and_then(|secret| Cipher::open(secret, &fetched.guide.seals()[number]));
     let (Some(cipher), Some(slotted)) = (&cipher, reader.slotted().filter(|it| it.has_map())) else { return Ok(None) };
     let (claim, pace) = (Claim::empty(io), Pace::default());
-    let mut column = Column { fetched, number, reader: &reader, slotted, cipher, places: 0, claim, pace };
+    let mut column = Column { fetched, number, reader: &reader, slotted, cipher, claim, pace };
 
     let is_unmasked = reader.admits_counted(gate).await?;
     if let Some(probe) = plan.only_key().filter(|probe| column.has(probe.key.at(Tier::Size))) {
         if is_unmasked {
             let size = Cursor(&column.open(probe.key.at(Tier::Size))?).u64()?;
-            return Ok(Some((size..=size, 0)));
+            return Ok(Some(size..=size));
         } else if stage == Stage::Sizes {
-            return Ok(Some((0..=reader.rows().into(), 0)));
+            return Ok(Some(0..=reader.rows().into()));
         }
     }
     let Truth { mut sure, mut possible } = column.evaluate(plan, stage).await?;
@@ -78,7 +82,7 @@ pub(super) async fn count<I: Io>(
         possible.iter().for_each(|possible| sure.keep(possible));
     }
     let least = if sure.is_empty() { 0 } else { sure.count() as u64 };
-    Ok(Some((least..=possible.map_or(least, |possible| possible.count() as u64), column.places)))
+    Ok(Some(least..=possible.map_or(least, |possible| possible.count() as u64)))
 }
 
 pub(super) struct Column<'a, I: Io> {
@@ -87,7 +91,6 @@ pub(super) struct Column<'a, I: Io> {
     pub reader: &'a SegmentReader<'a, I>,
     pub slotted: Slotted<'a, I>,
     cipher: &'a Cipher,
-    places: u64,
     /// For what the open leaf holds.
     pub claim: Claim<'a, I>,
     pub pace: Pace,
@@ -221,21 +224,21 @@ impl<I: Io> Column<'_, I> {
     }
 
     async fn passage(&mut self, passage: &Passage, stage: Stage) -> Result<Truth> {
-        if stage == Stage::Links && !self.lacks(&passage.shortest) {
-            return self.follow(&passage.shortest, Some(&passage.links), passage.links.len()).await;
+        if stage == Stage::Whole && !self.lacks(&passage.shortest) {
+            return self.follow(passage.spelling(stage)).await;
         }
-        let (Truth { mut sure, possible }, mut is_first) = (self.unknown(), true);
-        let mut possible = possible.unwrap_or_default();
+        let (mut sure, mut possible) = (self.none(), Bits::default().others(self.reader.rows()));
+        let mut is_followed = matches!(stage, Stage::Bounds | Stage::Whole);
         for window in passage.windows(stage) {
             if self.lacks(window) {
                 continue;
             }
             let (ends, mut slots) = (self.ends(window, false).await?, self.none());
-            if std::mem::take(&mut is_first) && !ends.is_empty() {
-                self.places += ends.len() as u64;
-                if stage == Stage::Shared {
-                    sure = self.follow(&passage.fewest, None, passage.links.len()).await?.sure;
-                }
+            if ends.len() > MOST_PLACES.get() {
+                continue;
+            }
+            if !ends.is_empty() && !std::mem::replace(&mut is_followed, true) {
+                sure = self.follow(passage.spelling(stage)).await?.sure;
             }
             self.slotted.mark(&ends, None, &mut slots).await?;
             possible.keep(&slots);

@@ -1,6 +1,6 @@
 //! Counts a query's matches in the columns of a volume.
 //!
-//! A [`plan`] turns the query into keys. Then come one or two *stages*. Each [`fetch`]es some records in one round, and works out
+//! A [`plan`] turns the query into keys. Then come up to three *stages*, and mostly one. Each [`fetch`]es some records in one round, and works out
 //! [every column](column) that is still open, with its segment's secret and map. A stage is left out if the open columns' segments are
 //! cheaper.
 
@@ -32,6 +32,13 @@ const REQUEST: Threshold<u64> = Threshold::new(32 << 10, 0);
 /// About what a segment's own count costs, with its requests and its CPU, and how many times more if the query has a passage.
 const SEGMENT: u64 = 256 << 10;
 const PASSAGE: u64 = 4;
+/// Once it is known how many slots may have the passage, it takes a request for so many of those, up to so many requests.
+const DOUBTS: u64 = 4;
+const MOST_REQUESTS: u64 = 256;
+/// A stage that may not be the last is tried if it reads so many times less than the last.
+const WORTH_A_ROUND: Threshold<u64> = Threshold::new(4, 1);
+/// The most that a stage reads, since it holds all that at once.
+const MOST_BYTES: u64 = 128 << 20;
 /// How many segments are worked on together if their footers must be read, which are megabytes each.
 const COLD: usize = 16;
 /// About how long a column takes.
@@ -157,22 +164,32 @@ impl<'a, I: Io> Counter<'a, I> {
     }
 
     async fn count(&mut self) -> Result<()> {
-        let stages: &[Stage] = match () {
-            _ if self.plan.has_passages() => &[Stage::Shared, Stage::Links],
-            _ if self.plan.is_one_key() && self.locate(Stage::Sets).await?.price() > self.price_of_masked() => {
-                &[Stage::Sizes, Stage::Sets]
+        if self.plan.has_passages() {
+            self.try_stage(Stage::Shared).await?;
+            // Boilerplate that is known to match in most slots has a seam in the others, as a rule.
+            let is_mostly_sure = |it: &Outcome| it.price == 0 || 2 * it.matches.start() >= *it.matches.end();
+            if self.price() > 0
+                && self.outcomes.iter().all(is_mostly_sure)
+                && self.locate(Stage::Whole).await?.bytes() / WORTH_A_ROUND.get()
+                    > self.locate(Stage::Links).await?.bytes()
+            {
+                self.try_stage(Stage::Links).await?;
             }
-            _ => &[Stage::Sets],
-        };
-        for &stage in stages {
-            if self.price() == 0 {
-                break;
-            }
+            return self.try_stage(Stage::Whole).await;
+        }
+        if self.plan.is_one_key() && self.locate(Stage::Sets).await?.price() > self.price_of_masked() {
+            self.try_stage(Stage::Sizes).await?;
+        }
+        self.try_stage(Stage::Sets).await
+    }
+
+    /// Runs a stage, unless the open columns' segments are cheaper.
+    async fn try_stage(&mut self, stage: Stage) -> Result<()> {
+        if self.price() > 0 {
             let located = self.locate(stage).await?;
-            if located.price() > self.price() {
-                break;
+            if located.price() <= self.price() && located.bytes() <= MOST_BYTES {
+                Box::pin(self.run(stage, located)).await?;
             }
-            self.run(stage, located).await?;
         }
         Ok(())
     }
@@ -202,8 +219,11 @@ impl<'a, I: Io> Counter<'a, I> {
         let (asked, known) = (&self.asked[at], &self.outcomes[at]);
         let gate = gate(self.filter, asked);
         match Box::pin(column::count(&self.fetched, (&self.plan, stage), asked, &gate)).await {
-            Ok(Some((matches, _))) if matches.start() == matches.end() => Ok(Outcome::closed(matches)),
-            Ok(Some((matches, places))) => Ok(Outcome { matches, price: known.price + places * REQUEST.usual }),
+            Ok(Some(matches)) if matches.start() == matches.end() => Ok(Outcome::closed(matches)),
+            Ok(Some(matches)) => {
+                let doubted = if self.plan.has_passages() { matches.end().saturating_sub(*matches.start()) } else { 0 };
+                Ok(Outcome { matches, price: SEGMENT + REQUEST.usual * (doubted / DOUBTS).min(MOST_REQUESTS) })
+            }
             Ok(None) | Err(Error::Gone(_) | Error::Corrupt(_)) => Ok(Outcome::closed(known.matches.clone())),
             Err(error) => Err(error),
         }

@@ -6,7 +6,7 @@
 use foldhash::HashSet;
 
 use super::column::Column;
-use super::cover::Probe;
+use super::plan::Spelling;
 use super::runs::Runs;
 use crate::codec::Cursor;
 use crate::volume::key::Key;
@@ -38,19 +38,18 @@ pub(super) struct Paths {
 }
 
 impl<I: Io> Column<'_, I> {
-    /// So many tokens follow the first window. Without the keys of their `links`, it finds only straight paths in shared text.
-    pub async fn paths(&mut self, probes: &[Probe], links: Option<&[Key]>, tokens: u32) -> Result<Paths> {
+    pub async fn paths(&mut self, Spelling { probes, is_shared, links, tokens }: Spelling<'_>) -> Result<Paths> {
         let (early, mut probes) = probes.split_at(probes.partition_point(|probe| probe.after >= tokens));
-        let (mut lines, mut turns) = (self.ends(early, links.is_none()).await?, Vec::new());
+        let (mut lines, mut turns) = (self.ends(early, is_shared).await?, Vec::new());
         for after in (0..tokens).rev() {
             if lines.is_empty() {
                 return Ok(Paths::default());
             }
-            if let Some(links) = links {
-                self.turn(links[(tokens - 1 - after) as usize], after, &mut lines, &mut turns).await?;
+            if let Some(&key) = links.get((tokens - 1 - after) as usize) {
+                self.turn(key, after, &mut lines, &mut turns).await?;
             }
             while let Some(probe) = probes.first().filter(|probe| probe.after == after) {
-                self.keep(self.list(probe.key, links.is_none()), after, &mut lines).await?;
+                self.keep(self.list(probe.key, is_shared), after, &mut lines).await?;
                 probes = &probes[1..];
             }
         }

@@ -26,8 +26,10 @@ pub(super) enum Stage {
     Bounds,
     /// That, but with the cheapest window in each third of a passage, and what all its keys have in shared text.
     Shared,
-    /// After that, the whole lists of those keys, and its links.
+    /// After that, its links.
     Links,
+    /// Its links, and the whole lists of all its tokens.
+    Whole,
 }
 
 /// Each leaves one more set on a stack, or changes those on top.
@@ -71,7 +73,25 @@ pub(super) struct Passage {
     pub has_fields: bool,
 }
 
+/// What a stage has of all of a passage.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Spelling<'a> {
+    pub probes: &'a [Probe],
+    /// Whether it has only their positions in shared text.
+    pub is_shared: bool,
+    /// All of the passage's, or none.
+    pub links: &'a [Key],
+    /// How many tokens follow the first window.
+    pub tokens: u32,
+}
+
 impl Passage {
+    pub fn spelling(&self, stage: Stage) -> Spelling<'_> {
+        let (is_shared, links) = (stage != Stage::Whole, if stage == Stage::Shared { &[] } else { &self.links[..] });
+        let probes = if is_shared { &self.fewest } else { &self.shortest };
+        Spelling { probes, is_shared, links, tokens: self.links.len() as u32 }
+    }
+
     pub fn windows(&self, stage: Stage) -> &[Vec<Probe>] {
         if stage == Stage::Bounds { &self.ends } else { &self.thirds }
     }
@@ -152,11 +172,12 @@ impl<'q> Plan<'q> {
                 Leaf::Passage(passage) => {
                     wanted.extend(passage.windows(stage).iter().flatten().map(lists));
                     let first_tier = |key| (key, Tier::Shared..=Tier::Shared);
-                    if stage == Stage::Shared {
-                        wanted.extend(passage.fewest.iter().map(|probe| first_tier(probe.key)));
-                    } else if stage == Stage::Links {
-                        wanted.extend(passage.shortest.iter().map(lists));
-                        wanted.extend(passage.links.iter().copied().map(first_tier));
+                    if stage != Stage::Bounds {
+                        let Spelling { probes, is_shared, links, .. } = passage.spelling(stage);
+                        wanted.extend(
+                            probes.iter().map(|probe| if is_shared { first_tier(probe.key) } else { lists(probe) }),
+                        );
+                        wanted.extend(links.iter().copied().map(first_tier));
                     }
                 }
             }

@@ -6,14 +6,13 @@ use std::ops::Range;
 use foldhash::HashMap;
 
 use super::column::{Column, Truth};
-use super::cover::Probe;
 use super::paths::{Paths, Turn};
+use super::plan::Spelling;
 use super::runs::{Runs, difference, intersection, unite};
 use crate::recipe::{Owner, Path, Run, values_of};
 use crate::search::{Bits, Opened, Rows};
 use crate::term::coalesce;
 use crate::threshold::Threshold;
-use crate::volume::key::Key;
 use crate::volume::link::{BREAKS, JOINS, PARTS};
 use crate::volume::list::read_list;
 use crate::{Io, Result};
@@ -66,17 +65,17 @@ impl Flow {
 }
 
 impl<I: Io> Column<'_, I> {
-    /// The slots that have a passage, of which so many tokens follow the first window. Without `links`, only the sure ones mean anything.
-    pub async fn follow(&mut self, probes: &[Probe], links: Option<&[Key]>, tokens: usize) -> Result<Truth> {
-        let paths = self.paths(probes, links, tokens as u32).await?;
+    /// The slots that have a passage. From shared text alone, only the sure ones mean anything.
+    pub async fn follow(&mut self, spelling: Spelling<'_>) -> Result<Truth> {
+        let (paths, tokens) = (self.paths(spelling).await?, spelling.tokens);
         if paths.ends.is_empty() {
             return Ok(Truth { sure: self.none(), possible: None });
         }
-        let (mut sure, mut doubted) = self.flow(&paths, tokens as u32).await?;
+        let (mut sure, mut doubted) = self.flow(&paths, tokens).await?;
         if (1..=MOST_DOUBTS.get()).contains(&doubted.iter().map(Range::len).sum()) {
-            let starts = Vec::from_iter(paths.starts.iter().map(|line| line.saturating_sub(tokens as u32)));
+            let starts = Vec::from_iter(paths.starts.iter().map(|line| line.saturating_sub(tokens)));
             let owners = std::mem::take(&mut doubted);
-            unite(&mut sure, Box::pin(self.settle(&owners, &starts, probes, tokens as u32)).await?);
+            unite(&mut sure, Box::pin(self.settle(&owners, &starts, spelling)).await?);
         }
         let possible = if doubted.is_empty() { None } else { Some(self.slots(&[&sure[..], &doubted].concat()).await?) };
         Ok(Truth { sure: self.slots(&sure).await?, possible })
@@ -147,10 +146,11 @@ impl<I: Io> Column<'_, I> {
     }
 
     /// Those of some owners whose recipes spell the passage from one of the positions where its first window ends.
-    async fn settle(&mut self, owners: &Runs, starts: &[u32], probes: &[Probe], tokens: u32) -> Result<Runs> {
+    async fn settle(&mut self, owners: &Runs, starts: &[u32], spelling: Spelling<'_>) -> Result<Runs> {
+        let Spelling { probes, is_shared, tokens, .. } = spelling;
         let (reader, mut lists, mut rows) = (self.reader, Vec::new(), Vec::new());
         for probe in probes.iter().filter(|probe| probe.after < tokens) {
-            let list = read_list(&self.open(self.list(probe.key, false))?, 0, &mut self.claim)?;
+            let list = read_list(&self.open(self.list(probe.key, is_shared))?, 0, &mut self.claim)?;
             self.pace.spent(2 * list.len()).await;
             lists.push((tokens - probe.after, list));
         }
