@@ -68,7 +68,8 @@ impl Case {
     }
 
     fn play(&mut self, Shape { spans, mut queries }: Shape, len: usize) {
-        let (mut tail, mut replica, growth) = (Tail::new(), Tail::new(), Tail::GROWTH * len + DICTIONARY.min(24 * len));
+        let (mut tail, mut replica, growth) =
+            (Tail::with_roles(), Tail::new(), Tail::GROWTH * len + DICTIONARY.min(24 * len));
         let record = self.run("append", growth, async |_| {
             let record = tail.append(&spans).await;
             tail.index().await;
@@ -100,7 +101,7 @@ impl Case {
         let rewrite = async |mut meter: &Meter| merge(meter, std::slice::from_ref(&sealed), &lean, &mut meter).await;
         assert_eq!(self.run("lean", 0, rewrite).unwrap().segments[0].0.spans as usize, spans.len() - 1);
         let rest = self.merge("deleting another", &[sealed], last);
-        let mut tail = Tail::new();
+        let mut tail = Tail::with_roles();
         self.meter.run(async {
             tail.append(std::slice::from_ref(last)).await;
             tail.index().await;

@@ -41,6 +41,8 @@ pub const SHAPES: &[(&str, Make)] = &[
     ("a crowded resource", crowded_resource),
     ("names, traces and wild times", names_traces_and_times),
     ("resources", resources),
+    ("values in several roles", values_in_roles),
+    ("calls in answers", calls_in_answers),
 ];
 
 fn nested(number: u32, bytes: &[u8]) -> Vec<u8> {
@@ -311,4 +313,21 @@ fn resources(_: &mut Rng, len: usize) -> Shape {
     let service = |at| nested(1, &entry("service.name", &string(&format!("service s{at}"))));
     let (request, count) = fill(len / 2, |at| resource(&service(at), &span(at, at, "step", &[])));
     shape(request, [("service".into(), count as usize), (format!("@service.name:s{}", count / 2), 1)])
+}
+
+/// Each is a tool's input, and has a field of its own.
+fn values_in_roles(_: &mut Rng, len: usize) -> Shape {
+    let values =
+        |at| (0..40).flat_map(move |key| nested(9, &entry(&format!("body.{}", word(40 * at + key)), &string("a"))));
+    let (spans, count) = fill(len, |at| span(at, at, "gen_ai.tool.message", &Vec::from_iter(values(at))));
+    shape(resource(&[], &spans), [("@body.0:a", 1), ("a", count as usize)])
+}
+
+fn calls_in_answers(_: &mut Rng, len: usize) -> Shape {
+    let answer = |at: u64| {
+        let calls = String::from_iter((0..4_000).map(|call| format!(r#"{{"name":"{}"}},"#, word(4_000 * at + call))));
+        nested(9, &entry("output.value", &string(&format!(r#"{{"tool_calls":[{calls}]}}"#))))
+    };
+    let (spans, count) = fill(len, |at| span(at, at, "step", &answer(at)));
+    shape(resource(&[], &spans), [("@output.value:name", count as usize)])
 }
