@@ -85,6 +85,13 @@ impl Candidates {
         Candidates { whole, partial, proof: self.proof }
     }
 
+    /// A copy of the whole ones that are anchored in some ranges.
+    pub fn whole_within(&self, ranges: &[Range<u32>]) -> Candidates {
+        let whole =
+            ranges.iter().flat_map(|range| slice_within(&self.whole, range, |&anchor| anchor)).copied().collect();
+        Candidates { whole, partial: Vec::new(), proof: self.proof }
+    }
+
     /// Takes out the partial ones.
     pub fn take_partial(&mut self) -> Candidates {
         Candidates { whole: Vec::new(), partial: std::mem::take(&mut self.partial), proof: self.proof }

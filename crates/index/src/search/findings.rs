@@ -61,6 +61,8 @@ pub(crate) struct Findings<'a, I: Io> {
     pub scope: Vec<Range<u32>>,
     /// The rows that it has room for.
     pub rows: Range<u32>,
+    /// Those of them whose findings are being noted. Others may be left out.
+    pub focus: Range<u32>,
     /// Whether all its matches are needed.
     pub is_exhaustive: bool,
     /// Set while every owner of a candidate may be left unsure, since only the first few will be settled.
@@ -291,6 +293,7 @@ impl<'a, I: Io> Findings<'a, I> {
             Claim::new(reader.io(), (rows.len() + origins as usize) / 2 + size_of::<Owners>() * plan.leaves.len())?;
         let mut findings = Findings {
             scope: scope.to_vec(),
+            focus: rows.clone(),
             rows,
             is_exhaustive: effort == Effort::Exhaustive,
             is_rough: false,

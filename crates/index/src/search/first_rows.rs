@@ -12,8 +12,9 @@ use std::ops::Range;
 use super::candidates::Candidates;
 use super::plan::{PhrasePlan, Plan};
 use super::subjects::RowSet;
-use super::{Findings, Gate, Reader, split};
+use super::{Findings, Gate, Reader, split, stretch_of};
 use crate::budget::Claim;
+use crate::threshold::Threshold;
 use crate::{Io, Order, Result};
 
 /// A page is taken to need so many matches for each hit, since the gate may shut some out.
@@ -24,6 +25,11 @@ const CANDIDATES_PER_HIT: u64 = 4;
 const GROWTH: (u64, u64) = (3, 12);
 /// So many rows for each hit are settled in place of reading holders, and up to so many if they are among the first of the last number.
 const DOUBTED: (usize, usize, u64) = (3, 10, 100);
+
+/// The map is asked how many hold up to so many candidates, of so many phrases. That pays only where there are so many rows.
+const GUESSED: u64 = 256;
+const MOST_GUESSES: usize = 4;
+const WIDE_WAVE: Threshold<u64> = Threshold::new(4096, 1);
 
 /// The hits that are wanted.
 #[derive(Debug, Clone, Copy)]
@@ -52,6 +58,18 @@ impl<I: Io> Findings<'_, I> {
         let judges = || found.iter().map(|((leaf, phrase), own)| own.judge(*leaf, phrase));
         let (are_plain, are_doubted) =
             (judges().all(|judge| judge.plain_matches().is_some()), judges().any(|judge| judge.runs_decide_whole()));
+        if let Some(slotted) =
+            reader.slotted().filter(|_| are_plain && candidates <= GUESSED && rows >= WIDE_WAVE.get())
+        {
+            // A few positions of boilerplate may have most of the rows.
+            let mut holders = 1;
+            for (judge, _) in judges().zip(0..MOST_GUESSES) {
+                holders = holders.max(slotted.guess_holders(judge.whole(), judge.fields()).await?);
+            }
+            let by_holders =
+                u64::from(reader.rows()).saturating_mul(CANDIDATES_PER_HIT).saturating_mul(hits as u64) / holders;
+            size = if holders >= WIDE_WAVE.get() { size.min(by_holders.max(enough as u64)) } else { size };
+        }
         let zones = if size < rows / 2 || are_doubted { reader.zones(&self.scope) } else { Vec::new() };
         self.is_rough = are_doubted && reader.lacks_holders(&zones, false) && !reader.lacks_holders(&zones, true);
         // Most owners of a partial match don't hold the phrase, so those wait until the scope is cut.
@@ -64,7 +82,15 @@ impl<I: Io> Findings<'_, I> {
         let mut is_filled = false;
         while is_cached && !is_filled && size < rows / 2 {
             let (first, _) = split(&self.scope, size, order);
-            self.add_within(reader, &mut found, &reader.zones(&first)).await?;
+            let zones = reader.zones(&first);
+            if are_plain && reader.slotted().is_some() {
+                // Boilerplate has most of a wave's rows, and finding those of slots costs more than looking it up again.
+                self.focus = stretch_of(&first);
+                self.add(reader, found.iter().map(|(leaf, all)| (*leaf, all.whole_within(&zones))).collect()).await?;
+                self.focus = self.rows.clone();
+            } else {
+                self.add_within(reader, &mut found, &zones).await?;
+            }
             let all = std::mem::replace(&mut self.scope, first);
             let possible = self.admissible(reader, (plan, gate)).await?;
             let matches =

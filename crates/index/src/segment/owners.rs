@@ -88,7 +88,7 @@ impl<I: Io> SegmentReader<'_, I> {
             }
         }
         let _claim = Claim::new(self.io, gathered.len() * (self.rows() + self.origins()) as usize / 8)?;
-        let within = &findings.rows.clone();
+        let within = &findings.focus.clone();
         let gather =
             async |judge: Judge| Ok((judge.leaf, self.mapped_owners((judge.whole(), judge.fields()), within).await?));
         let rest = async {
@@ -155,7 +155,7 @@ impl<I: Io> SegmentReader<'_, I> {
     async fn note_from_map(&self, judge: &Judge<'_>, findings: &mut Findings<'_, I>) -> Result<()> {
         let (rows, is_plain) = (self.rows(), judge.plain_matches().is_some());
         let partial = Vec::from_iter(judge.partial_anchors().filter(|_| !is_plain));
-        let (within, evidence) = (findings.rows.clone(), |anchor| {
+        let (within, evidence) = (findings.focus.clone(), |anchor| {
             if is_plain { Evidence::Sure { last: judge.last_of(anchor) } } else { Evidence::Maybe { anchor } }
         });
         let wanted = findings.wanted.clone();

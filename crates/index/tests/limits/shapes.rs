@@ -317,10 +317,13 @@ fn resources(_: &mut Rng, len: usize) -> Shape {
 
 /// Each is a tool's input, and has a field of its own.
 fn values_in_roles(_: &mut Rng, len: usize) -> Shape {
-    let values =
-        |at| (0..40).flat_map(move |key| nested(9, &entry(&format!("body.{}", word(40 * at + key)), &string("a"))));
+    let values = |at| {
+        (0..40).flat_map(move |key| {
+            nested(9, &entry(&format!("body.{}", word(40 * at + key)), &string(&format!("a{}", key % 8))))
+        })
+    };
     let (spans, count) = fill(len, |at| span(at, at, "gen_ai.tool.message", &Vec::from_iter(values(at))));
-    shape(resource(&[], &spans), [("@body.0:a", 1), ("a", count as usize)])
+    shape(resource(&[], &spans), [("@body.0:a0", 1), ("a7", count as usize)])
 }
 
 fn calls_in_answers(_: &mut Rng, len: usize) -> Shape {
@@ -329,5 +332,5 @@ fn calls_in_answers(_: &mut Rng, len: usize) -> Shape {
         nested(9, &entry("output.value", &string(&format!(r#"{{"tool_calls":[{calls}]}}"#))))
     };
     let (spans, count) = fill(len, |at| span(at, at, "step", &answer(at)));
-    shape(resource(&[], &spans), [("@output.value:name", count as usize)])
+    shape(resource(&[], &spans), [("@output.value:tool_calls", count as usize)])
 }

@@ -19,7 +19,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::Slotted;
-use crate::budget::{Claim, Pace};
+use crate::budget::{Claim, sort};
 use crate::codec::{Cursor, after_step, corrupt, put_bytes, put_varint, step};
 use crate::search::{Bits, Opened, Selection, Subject};
 use crate::segment::Table;
@@ -262,6 +262,15 @@ impl<I: Io> Slotted<'_, I> {
         self.reader.visit_groups(positions, look).await
     }
 
+    /// About how many slots hold one of some sorted positions in some fields, or 0 if it would take a read to tell.
+    pub async fn guess_holders(self, positions: &[u32], fields: Option<&Selection>) -> Result<u64> {
+        let mut slots = 0;
+        if self.has_map() && !self.reader.lacks(Table::RowMap, &self.reader.map_blocks(positions))? {
+            self.visit_runs(positions, fields, |run, _| slots += run.len() as u64).await?;
+        }
+        Ok(slots.min(self.reader.rows().into()))
+    }
+
     /// Brings what the map has of several lists of sorted positions into the cache, so that they share a round.
     pub async fn ready_map(self, lists: impl Iterator<Item = &[u32]>) -> Result<()> {
         let lists = Vec::from_iter(lists.filter(|list| !list.is_empty()));
@@ -343,13 +352,18 @@ impl<I: Io> Slotted<'_, I> {
         covered?;
         seen.subtract(&others);
         seen.cut(all);
-        let (pairs, mut pace) = (self.pairs(&seen, within, &mut claim).await?, Pace::default());
-        for (start, end, position) in firsts {
-            let from = &pairs[pairs.partition_point(|&(slot, _)| slot < start)..];
-            let rows = from.iter().take_while(|&&(slot, _)| slot < end).map(|&(_, row)| Subject::Row(row));
-            let origins = (start.max(all)..end).map(|owner| Subject::Origin(owner - all));
-            let count = rows.chain(origins).map(|subject| each(subject, position)).count();
-            pace.spent(30 + 10 * count).await;
+        sort(&mut firsts).await;
+        let mut at = 0;
+        let note = |slot, row| {
+            // A row's neighbours are mostly in its run.
+            if !firsts.get(at).is_some_and(|&(start, end, _)| (start..end).contains(&slot)) {
+                at = firsts.partition_point(|&(_, end, _)| end <= slot);
+            }
+            firsts.get(at).into_iter().for_each(|&(.., position)| each(Subject::Row(row), position));
+        };
+        self.visit_within(&seen, within, note).await?;
+        for &(start, end, position) in &firsts[firsts.partition_point(|&(_, end, _)| end <= all)..] {
+            (start.max(all)..end).for_each(|owner| each(Subject::Origin(owner - all), position));
         }
         Ok(())
     }

@@ -96,7 +96,7 @@ impl<'r, I: Io> Slotted<'r, I> {
                     left = left.wrapping_sub(1);
                 }
             });
-            Ok(3 * before.wrapping_sub(left))
+            Ok(10 * before.wrapping_sub(left))
         };
         self.reader.visit_paced(table, &self.blocks(table, members), open).await?;
         if left == 0 { Ok(()) } else { Err(corrupt("a row has no slot")) }
@@ -147,18 +147,28 @@ impl<'r, I: Io> Slotted<'r, I> {
         Ok(found)
     }
 
-    /// Those of some slots whose rows are `within`, rising, each with its row. They are added to `claim`.
-    async fn pairs(self, slots: &Bits, within: &Range<u32>, claim: &mut Claim<'_, I>) -> Result<Vec<(u32, u32)>> {
-        let mut pairs = Vec::new();
-        claim.reserve(&mut pairs, slots.count().min(within.len()))?;
+    /// Calls `each` with those of some slots whose rows are `within`, and with their rows, in no order.
+    async fn visit_within(
+        self,
+        slots: &Bits,
+        within: &Range<u32>,
+        mut each: impl FnMut(u32, u32) + Send,
+    ) -> Result<()> {
         if self.is_best_from(Table::SlotRows, slots, within)? {
-            self.visit_rows(slots, |slot, row| pairs.extend(within.contains(&row).then_some((slot, row)))).await?;
-        } else {
-            let rows = Bits::of_ranges(std::slice::from_ref(within), self.reader.rows());
-            self.visit_slots(&rows, |row, slot| pairs.extend(slots.has(slot).then_some((slot, row)))).await?;
-            crate::budget::sort(&mut pairs).await;
+            let each = |slot, row| {
+                if within.contains(&row) {
+                    each(slot, row);
+                }
+            };
+            return self.visit_rows(slots, each).await;
         }
-        Ok(pairs)
+        let rows = Bits::of_ranges(std::slice::from_ref(within), self.reader.rows());
+        let each = |row, slot| {
+            if slots.has(slot) {
+                each(slot, row);
+            }
+        };
+        self.visit_slots(&rows, each).await
     }
 
     /// Brings what it takes to find slots among some rows into the cache, so that a cold search has no round for that alone.

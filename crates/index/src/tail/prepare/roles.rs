@@ -14,8 +14,9 @@ use crate::tail::{Texts, Values};
 
 /// A span may have so many values in roles, and one more for so many of its bytes. That bounds what they add to a tail.
 const MOST_VALUES: (usize, usize) = (32, 24);
-/// A longer name of a field is not stored again.
+/// A longer name of a field is not stored again, and a tail has at most so many such names.
 const LONGEST_NAME: usize = 256;
+const MOST_FIELDS: usize = 4096;
 
 /// What a tail's writer knows of its fields.
 #[derive(Debug, Default)]
@@ -73,7 +74,8 @@ impl<'a> Giving<'a> {
 
     /// The field for one more value of a field in a role, if there is room for it.
     fn field(&mut self, known: &mut Known, own: u32, role: Role) -> Option<(u32, Tag)> {
-        if self.room == 0 || known.fields.list.get(own).len() > LONGEST_NAME {
+        let is_full = known.roles.fields.len() >= MOST_FIELDS && !known.roles.fields.contains_key(&(own, role));
+        if self.room == 0 || is_full || known.fields.list.get(own).len() > LONGEST_NAME {
             self.unkept = self.unkept.with([role]);
             return None;
         }
