@@ -33,6 +33,28 @@ The layout is in `index/src/sheet/`. `=`, comparisons, `:*`, patterns, `count_by
 
 The sheet and the trace numbers take 0.23% of the input. Seals cost 0.22 CPU-ms a MB more, and merges 0.08.
 
+The same traces in one node, asked through HTTP with the questions of a comparison with other stores. Each search had a clause added that changes no answer, so that no kept answer served it.
+The figures are the whole node's CPU time, with warm caches, in the `quick` profile on an overloaded machine. Those by model also gain from the new [check of repeats](repeats.md). Answers were equal.
+
+| CPU-ms | Before | After |
+|---|---|---|
+| Count by a field of three values | 444 | 3.1 |
+| Count by user | 1,369 | 13 |
+| Count of `@env:=staging` | 265 | 5.5 |
+| Tokens by model | 2,149 | 26 |
+| Cost by model | 2,374 | 31 |
+| p95 of cost by user | 1,735 | 49 |
+| Distinct request ids | 3,500 | 866 |
+| Traces by model | 2,058 | 264 |
+| The 20 dearest traces | 781 | 191 |
+| Traces with a word | 9.1 | 5.8 |
+| `TRACE(a) TRACE(b)` | 79 | 59 |
+| `TRACE(a THEN b)` | 45 | 40 |
+
+## Span ids
+
+A filter of format 7 lists its spans' ids, so a search by one alone reads few segments. A directory can mix such filters with older ones. Each new one says so with a class of common words that no word has, since those are stored exactly.
+
 ## Left
 
 - A group costs about 1 µs, for its key's text, its place in a tree and its encoding. So totals by a trace, a session or an id miss the goal of 2 CPU-s a TB.
