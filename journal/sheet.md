@@ -51,6 +51,8 @@ The figures are the whole node's CPU time, with warm caches, in the `quick` prof
 | `TRACE(a) TRACE(b)` | 79 | 59 |
 | `TRACE(a THEN b)` | 45 | 40 |
 
+On 2 GB of generated traces, a count by host fell from 53 to 3.7 CPU-ms, one by session from 94 to 4.6, and a top 20 with `@host.name:=x` from 22 to 8.8, where a plain one took 4 to 6.
+
 ## Span ids
 
 A filter of format 7 lists its spans' ids, so a search by one alone reads few segments. A directory can mix such filters with older ones. Each new one says so with a class of common words that no word has, since those are stored exactly.
