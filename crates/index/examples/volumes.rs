@@ -5,7 +5,7 @@
 //! volumes count WIDTH FILE... [each] < FOLDER/searches.jsonl
 //! ```
 //!
-//! `columns` gives each segment a secret, and writes its column beside it. `count` repeats those columns until there are `WIDTH`, counts
+//! `columns` gives each segment a secret, and writes its column beside it, with the vocabulary of the first. `count` repeats those columns until there are `WIDTH`, counts
 //! each search in their volume, and checks every total against its segment's own count. `each` also prints every search's costs.
 //! Requests and bytes are counted as a node reads: in pages, across short gaps, and with the segments' essentials and the index cached.
 
@@ -73,12 +73,12 @@ fn columns(files: &[String]) {
             );
             column
         };
-        let column = make(first.as_ref());
+        let like = first.get_or_insert_with(|| make(None));
+        let column = make(Some(like));
         for (at, object) in column.objects().enumerate() {
             std::fs::write(format!("{file}.column.{at}"), shelf.bytes(object)).unwrap();
         }
         save(&format!("{file}.column"), &column);
-        first.get_or_insert(column);
     }
 }
 

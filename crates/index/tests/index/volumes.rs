@@ -213,10 +213,11 @@ fn counts_and_bounds_are_exact_whatever_is_visible() {
     assert!(2 * counted > asked && 5 * matched > asked, "{asked} {counted} {matched}");
 }
 
-/// A message that is one piece whatever stands before it, since all end in the same words.
+/// A message that is one piece whatever stands before it, since all end in the same words. Some have equally many.
 fn message(number: usize) -> String {
-    let own =
-        Vec::from_iter((0..number % 4).map(|at| format!("m{}{}", "xyzuvw".split_at(number).0, ["a", "b", "c"][at])));
+    let own = Vec::from_iter(
+        (0..[0, 1, 1, 0, 2, 1][number]).map(|at| format!("m{}{}", "xyzuvw".split_at(number).0, ["a", "b", "c"][at])),
+    );
     format!("{} {} and so it ends here", "-".repeat(140 + number), own.join(" "))
 }
 

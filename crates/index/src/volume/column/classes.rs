@@ -66,40 +66,26 @@ impl<'a, I: Io> Classes<'a, I> {
         Some(ids.map(|id| self.class(id)))
     }
 
-    /// What `near` makes of each of some positions, by looking near it.
-    async fn gather<T>(&self, positions: &[u32], near: impl Fn(usize) -> T) -> Vec<T> {
-        let mut found = Vec::with_capacity(positions.len());
+    /// The words before and after the places where so many end.
+    pub async fn neighbours<'p>(&'p self, words: usize, positions: &'p [u32]) -> Result<Neighbours<'a, 'p, I>> {
+        let _claim = Claim::new(self.io, 2 * size_of_val(positions))?;
+        let mut ids = Vec::with_capacity(positions.len());
         for some in positions.chunks(STEP) {
-            found.extend(some.iter().enumerate().map(|(at, &position)| {
+            ids.extend(some.iter().enumerate().map(|(at, &position)| {
                 prefetch(&self.ids, some[(at + AHEAD).min(some.len() - 1)] as usize);
-                near(position as usize)
+                [self.id((position as usize).wrapping_sub(words)), self.id(position as usize + 1)]
             }));
             pause().await;
         }
-        found
-    }
-
-    /// The id after each of some positions.
-    pub async fn next_ids(&self, positions: &[u32]) -> Vec<Id> {
-        self.gather(positions, |position| self.id(position + 1)).await
-    }
-
-    /// The classes before and after the places where so many words end.
-    pub async fn neighbours<'p>(&self, words: usize, positions: &'p [u32]) -> Result<Neighbours<'a, 'p, I>> {
-        let _claim = Claim::new(self.io, 2 * size_of_val(positions))?;
-        let near = |position: usize| [position.wrapping_sub(words), position + 1].map(|at| self.class(self.id(at)));
-        Ok(Neighbours {
-            positions,
-            classes: self.gather(positions, near).await,
-            sorted: vec![0; positions.len()],
-            _claim,
-        })
+        Ok(Neighbours { positions, ids, classes: &self.classes, sorted: vec![0; positions.len()], _claim })
     }
 }
 
 pub(super) struct Neighbours<'a, 'p, I: Io> {
     positions: &'p [u32],
-    classes: Vec<[Class; 2]>,
+    /// Before and after each.
+    pub ids: Vec<[Id; 2]>,
+    classes: &'p [Class],
     /// Where the longer grams end, by the class that each adds.
     pub sorted: Vec<u32>,
     _claim: Claim<'a, I>,
@@ -109,14 +95,15 @@ impl<I: Io> Neighbours<'_, '_, I> {
     /// Sorts them by the word before or after, of which there are so many classes. Returns each class with its part of `sorted`.
     pub async fn sort(&mut self, is_at_end: bool, classes: usize) -> Vec<(Class, Range<usize>)> {
         let (side, mut places, mut pace) = (usize::from(is_at_end), vec![0u32; classes], Pace::default());
-        for some in self.classes.chunks(STEP) {
-            some.iter().for_each(|near| places[usize::from(near[side])] += 1);
+        let class = |near: &[Id; 2]| usize::from(self.classes[usize::from(near[side])]);
+        for some in self.ids.chunks(STEP) {
+            some.iter().for_each(|near| places[class(near)] += 1);
             pace.spent(some.len()).await;
         }
         places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
-        for (some, positions) in self.classes.chunks(STEP).zip(self.positions.chunks(STEP)) {
+        for (some, positions) in self.ids.chunks(STEP).zip(self.positions.chunks(STEP)) {
             for (near, &position) in some.iter().zip(positions) {
-                let place = &mut places[usize::from(near[side])];
+                let place = &mut places[class(near)];
                 self.sorted[*place as usize] = position + side as u32;
                 *place += 1;
             }

@@ -2,7 +2,8 @@
 
 use futures::future::BoxFuture;
 
-use super::classes::Classes;
+use super::classes::{Classes, Id};
+use super::phrases::Phrases;
 use super::records::{Kept, Recorder};
 use crate::budget::Claim;
 use crate::threshold::Threshold;
@@ -18,6 +19,7 @@ pub(super) struct Splitter<'s, 'a, I: Io, O: Output> {
     vocabulary: Vocabulary<'s>,
     classes: &'s Classes<'a, I>,
     recorder: &'s mut Recorder<'a, I>,
+    pub phrases: Phrases<'s, 'a, I>,
     writer: &'s mut PartWriter,
     out: &'s mut O,
     claim: Claim<'a, I>,
@@ -26,15 +28,24 @@ pub(super) struct Splitter<'s, 'a, I: Io, O: Output> {
 impl<'s, 'a, I: Io, O: Output> Splitter<'s, 'a, I, O> {
     pub fn new(
         vocabulary: Vocabulary<'s>,
-        classes: &'s Classes<'a, I>,
+        (classes, keys): (&'s Classes<'a, I>, &'s [Key]),
         recorder: &'s mut Recorder<'a, I>,
         (writer, out): (&'s mut PartWriter, &'s mut O),
     ) -> Self {
-        Splitter { vocabulary, classes, recorder, writer, out, claim: Claim::empty(classes.io) }
+        let (phrases, claim) = (Phrases::new(vocabulary, classes, keys), Claim::empty(classes.io));
+        Splitter { vocabulary, classes, recorder, phrases, writer, out, claim }
+    }
+
+    /// Makes the grams and the phrases that come from a word with an id of its own. Words come in order.
+    pub async fn add(&mut self, word: Id, positions: &[u32]) -> Result<()> {
+        match self.vocabulary.is_heavy(&[self.classes.class(word)]) {
+            true => self.split_boxed(&[word], positions).await,
+            false => self.phrases.extend(&[word], positions, self.recorder).await,
+        }
     }
 
     /// Writes the grams that extend a heavy one, which ends at these positions, and then splits those that are heavy too.
-    pub async fn split(&mut self, gram: &[Class], positions: &[u32]) -> Result<()> {
+    async fn split(&mut self, gram: &[Class], positions: &[u32]) -> Result<()> {
         let (mut neighbours, mut heavy) = (self.classes.neighbours(gram.len(), positions).await?, Vec::new());
         for is_at_end in [false, true] {
             for (class, part) in neighbours.sort(is_at_end, self.vocabulary.classes()).await {
@@ -57,6 +68,7 @@ impl<'s, 'a, I: Io, O: Output> Splitter<'s, 'a, I, O> {
                 heavy.extend((is_heavy && is_at_end).then(|| (longer.to_vec(), part)));
             }
         }
+        self.phrases.extend_by(gram, (positions, &neighbours.ids), self.recorder).await?;
         for (longer, part) in heavy {
             self.split_boxed(&longer, &neighbours.sorted[part]).await?;
         }

@@ -32,8 +32,8 @@ struct Finder<'a, I: Io> {
     owner: u32,
     /// Its runs so far: the start, the end, and the end of the run before and the start of the next in the same value.
     runs: Vec<[u32; 4]>,
-    /// Each link's `to`, `from`, marks and owner.
-    steps: Vec<[u32; 4]>,
+    /// Each link's `to`, `from`, marks and owner, from the high bits down.
+    steps: Vec<u128>,
     knots: Vec<u32>,
     /// For the open owner: where its runs start or end, each with where their walks come from or go.
     entries: Vec<(u32, u32)>,
@@ -99,7 +99,11 @@ impl<I: Io> Finder<'_, I> {
             all[all.partition_point(|way| way.0 < at)..].iter().take(2).filter(|way| way.0 == at).count()
         };
         let marks = |parts: bool, joins: bool| u8::from(parts) * PARTS + u8::from(joins) * JOINS;
-        let mut add = |to, from, marks: u8| steps.push([to, from, marks.into(), *owner]);
+        let mut add = |to, from, marks: u8| {
+            steps.push(
+                [to, from, marks.into(), *owner].into_iter().fold(0, |all, part: u32| all << 32 | u128::from(part)),
+            )
+        };
         for &(to, from) in entries.iter().filter(|&&(_, from)| from != NOWHERE) {
             let parts = goes_through(from) || ways(exits, from) > 1;
             add(to, from, marks(parts, goes_through(to) || ways(entries, to) > 1));
@@ -133,10 +137,10 @@ impl<'a, I: Io> Links<'a, I> {
 
         let mut claim = Claim::new(reader.io, size_of_val(&finder.knots[..]))?;
         let (mut bytes, mut owners, mut pace) = (Vec::new(), Vec::new(), Pace::default());
-        for same in finder.steps.chunk_by(|a, b| a[..3] == b[..3]) {
-            let [to, from, marks, _] = same[0];
+        for same in finder.steps.chunk_by(|a, b| a >> 32 == b >> 32) {
+            let [to, from, marks] = [96, 64, 32].map(|shift| (same[0] >> shift) as u32);
             owners.clear();
-            let runs = same.chunk_by(|a, b| a[3] + 1 == b[3]).map(|run| run[0][3]..run[run.len() - 1][3] + 1);
+            let runs = same.chunk_by(|a, b| a + 1 == *b).map(|run| run[0] as u32..run[run.len() - 1] as u32 + 1);
             Link::put_owners(runs, &mut owners);
             claim.reserve(&mut bytes, 16 + owners.len())?;
             Link { from, to, marks: marks as u8, owners: &owners }.write(0, &mut bytes);

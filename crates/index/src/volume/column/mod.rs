@@ -28,7 +28,6 @@ use self::grams::Splitter;
 use self::held::Held;
 use self::links::Links;
 use self::owners::Owners;
-use self::phrases::Phrases;
 use self::records::{Kept, Recorder};
 use self::shared::Shared;
 use self::words::Words;
@@ -105,22 +104,16 @@ impl Volume {
         let (held, Frequent { words: frequent, keys }) =
             Box::pin(all_words(&reader, vocabulary, &mut classes, &mut recorder)).await?;
         held.write((&mut writer, out)).await?;
-        let (mut words, mut phrases) =
-            (Words::only(&reader, frequent.iter().map(|(term, _)| term)), Phrases::new(vocabulary, &classes, &keys));
-        for &(term, id) in &frequent {
-            let (positions, class) = (words.find(&term).await?, [classes.class(id)]);
-            if vocabulary.is_heavy(&class) {
-                Box::pin(
-                    Splitter::new(vocabulary, &classes, &mut recorder, (&mut writer, out)).split(&class, positions),
-                )
-                .await?;
-            }
-            phrases.extend(&[id], positions, &mut recorder).await?;
+        let mut words = Words::only(&reader, frequent.iter().map(|(term, _)| term));
+        let mut splitter = Splitter::new(vocabulary, (&classes, &keys), &mut recorder, (&mut writer, out));
+        for (term, id) in &frequent {
+            splitter.add(*id, words.find(term).await?).await?;
         }
+        let phrases = splitter.phrases.held;
         let is_misfit = like.is_some() && recorder.is_misfit(reader.positions());
         drop((words, recorder));
         Box::pin(links.write(&classes, &cipher, (&mut writer, out))).await?;
-        phrases.held.write((&mut writer, out)).await?;
+        phrases.write((&mut writer, out)).await?;
 
         if let Some((records, list)) = writer.finish(out).await? {
             index.add(records, &list)?;

@@ -42,26 +42,44 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
             if phrase.len() > CONTEXT || positions.len() < FREQUENT.get() {
                 return Ok(());
             }
-            let _claim = Claim::new(self.classes.io, 6 * positions.len())?;
-            for (id, own) in self.frequent_after(positions).await {
-                let longer = [phrase, &[id]].concat();
-                let classes = Vec::from_iter(longer.iter().map(|&id| self.classes.class(id)));
-                if self.vocabulary.exact_gram(&classes).is_none() {
-                    let key = Key::phrase(longer.iter().map(|&id| self.keys[usize::from(id)]));
-                    let kept = Kept { has_list: false, has_set: true, may_be_heavy: false };
-                    recorder.records(key, &own, kept).await?.try_for_each(|record| self.held.add(record))?;
-                }
-                self.extend(&longer, &own, recorder).await?;
-            }
-            Ok(())
+            let neighbours = self.classes.neighbours(phrase.len(), positions).await?;
+            self.extend_by(phrase, (positions, &neighbours.ids), recorder).await
         })
     }
 
-    /// The words that often come after some positions, each with where it does.
-    async fn frequent_after(&mut self, positions: &[u32]) -> Vec<(Id, Vec<u32>)> {
-        let (ids, least, mut seen) = (self.classes.next_ids(positions).await, FREQUENT.get() as u32, Vec::new());
+    /// The same, given its neighbours. It leaves out the heavy grams, and what starts with those.
+    pub async fn extend_by(
+        &mut self,
+        phrase: &[Id],
+        (positions, neighbours): (&[u32], &[[Id; 2]]),
+        recorder: &mut Recorder<'a, I>,
+    ) -> Result<()> {
+        let classes = self.classes;
+        let classes_with = |last: Id| Vec::from_iter(phrase.iter().chain([&last]).map(|&id| classes.class(id)));
+        let (vocabulary, mut claim) = (self.vocabulary, Claim::empty(classes.io));
+        let is_wanted = |id| id >= FIRST_HEAVY && !vocabulary.is_heavy(&classes_with(id));
+        for (id, own) in self.frequent_after((positions, neighbours), is_wanted, &mut claim).await? {
+            let longer = [phrase, &[id]].concat();
+            if vocabulary.exact_gram(&classes_with(id)).is_none() {
+                let key = Key::phrase(longer.iter().map(|&id| self.keys[usize::from(id)]));
+                let kept = Kept { has_list: false, has_set: true, may_be_heavy: false };
+                recorder.records(key, &own, kept).await?.try_for_each(|record| self.held.add(record))?;
+            }
+            self.extend(&longer, &own, recorder).await?;
+        }
+        Ok(())
+    }
+
+    /// The wanted words that often come after some positions, each with where it does. They are added to `claim`.
+    async fn frequent_after(
+        &mut self,
+        (positions, ids): (&[u32], &[[Id; 2]]),
+        is_wanted: impl Fn(Id) -> bool,
+        claim: &mut Claim<'_, I>,
+    ) -> Result<Vec<(Id, Vec<u32>)>> {
+        let (least, mut seen) = (FREQUENT.get() as u32, Vec::new());
         for ids in ids.chunks(STEP) {
-            for &id in ids {
+            for &[_, id] in ids {
                 seen.extend((self.counts[usize::from(id)] == 0).then_some(id));
                 self.counts[usize::from(id)] += 1;
             }
@@ -71,7 +89,8 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
         let mut frequent = Vec::new();
         for id in seen {
             let count = std::mem::take(&mut self.counts[usize::from(id)]);
-            if count >= least && id >= FIRST_HEAVY {
+            if count >= least && is_wanted(id) {
+                claim.grow(count as usize * size_of::<u32>())?;
                 frequent.push((id, Vec::with_capacity(count as usize)));
                 self.counts[usize::from(id)] = frequent.len() as u32;
             }
@@ -80,7 +99,7 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
             if frequent.is_empty() {
                 break;
             }
-            for (&id, &position) in ids.iter().zip(positions) {
+            for (&[_, id], &position) in ids.iter().zip(positions) {
                 if let Some(place) = self.counts[usize::from(id)].checked_sub(1) {
                     frequent[place as usize].1.push(position + 1);
                 }
@@ -88,6 +107,6 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
             self.pace.spent(4 * ids.len()).await;
         }
         frequent.iter().for_each(|&(id, _)| self.counts[usize::from(id)] = 0);
-        frequent
+        Ok(frequent)
     }
 }

@@ -12,10 +12,12 @@ use crate::volume::vocabulary::{CLASS_BITS, Class, LONGEST, MOST_HEAVY_WORDS, Vo
 use crate::{Io, Result};
 
 /// The least positions of what is heavy in a long stream, and in a short one.
-const HEAVY: (Threshold, Threshold) = (Threshold::new(16 << 10, 3), Threshold::new(1 << 10, 3));
+const HEAVY: (Threshold, Threshold) = (Threshold::new(8 << 10, 3), Threshold::new(1 << 10, 3));
+/// Between those, it takes one position in so many.
+const ONE_IN: usize = 16 << 10;
 
 pub(super) fn least_heavy(positions: u32) -> usize {
-    (positions as usize / HEAVY.0.usual).max(HEAVY.1.get()).min(HEAVY.0.get())
+    (positions as usize / ONE_IN).max(HEAVY.1.get()).min(HEAVY.0.get())
 }
 
 /// Its vocabulary, as that is stored.

@@ -64,8 +64,8 @@ pub(super) async fn count<I: Io>(
     let cipher =
         reader.footer.part(Part::Secret).and_then(|secret| Cipher::open(secret, &fetched.guide.seals()[number]));
     let (Some(cipher), Some(slotted)) = (&cipher, reader.slotted().filter(|it| it.has_map())) else { return Ok(None) };
-    let (claim, pace) = (Claim::empty(io), Pace::default());
-    let mut column = Column { fetched, number, reader: &reader, slotted, cipher, claim, pace };
+    let (for_cell, claim, pace) = (Claim::empty(io), Claim::empty(io), Pace::default());
+    let mut column = Column { fetched, number, reader: &reader, slotted, cipher, for_cell, claim, pace };
 
     let is_unmasked = reader.admits_counted(gate).await?;
     if let Some(probe) = plan.only_key().filter(|probe| column.has(probe.key.at(Tier::Size))) {
@@ -91,7 +91,8 @@ pub(super) struct Column<'a, I: Io> {
     pub reader: &'a SegmentReader<'a, I>,
     pub slotted: Slotted<'a, I>,
     cipher: &'a Cipher,
-    /// For what the open leaf holds.
+    /// For the longest cell, since one is open at a time, and for what else the open leaf holds.
+    for_cell: Claim<'a, I>,
     pub claim: Claim<'a, I>,
     pub pace: Pace,
 }
@@ -108,7 +109,7 @@ impl<I: Io> Column<'_, I> {
     /// Its cell, decrypted. It is empty if there is none.
     pub fn open(&mut self, key: Key) -> Result<Vec<u8>> {
         let stored = self.fetched.cell(key, self.number);
-        self.claim.grow(stored.len())?;
+        self.for_cell.cover(stored.len())?;
         let mut cell = stored.to_vec();
         self.cipher.apply(key, &mut cell);
         Ok(cell)
