@@ -24,7 +24,9 @@ use std::time::Duration;
 use drain::Drain;
 use shelf::{Shelf, cpu_time};
 use tidewrack_index::directory::{Directory, Lookup};
-use tidewrack_index::{Keep, Search, Segment, Source, Tail, Visible, merge, merge_memory_within, seal};
+use tidewrack_index::{
+    Keep, Search, Segment, Source, Tail, Visible, merge, merge_memory_within, seal, stack_memory, try_stack,
+};
 use tidewrack_spans::otlp;
 use tidewrack_spans::query::Query;
 
@@ -133,11 +135,16 @@ fn inputs_of(level: &[(Segment, Directory)]) -> (Vec<Segment>, Keep) {
 }
 
 fn merge_all(file: &str, fan_in: usize, out: &str, format: usize) {
-    let (shelf, mut time, mut level) = (Shelf::default(), Duration::ZERO, Level::new());
+    let (shelf, mut time, mut level, mut lexicon) = (Shelf::default(), Duration::ZERO, Level::new(), None);
     for (inputs, keep) in load(&shelf, file).chunks(if fan_in == 0 { usize::MAX } else { fan_in }).map(inputs_of) {
-        let lexicon = level.first().map(|(segment, _)| segment.clone());
-        let (keep, start) = (Keep { lexicon, is_interim: fan_in > 0, has_parts: format >= 7, ..keep }, cpu_time());
-        level.extend(shelf.run(merge(&shelf, &inputs, &keep, &mut shelf.output())).unwrap().segments);
+        let keep = Keep { is_interim: fan_in > 0, has_parts: format >= 7, ..keep };
+        let merged = |keep: &Keep| shelf.run(merge(&shelf, &inputs, keep, &mut shelf.output())).unwrap().segments;
+        // This stands for the team's earlier segments.
+        if lexicon.is_none() && keep.is_interim && keep.has_parts {
+            lexicon = Some(merged(&keep).remove(0).0);
+        }
+        let start = cpu_time();
+        level.extend(merged(&Keep { lexicon: lexicon.clone(), ..keep }));
         time += cpu_time() - start;
     }
     save(&shelf, &level, out, time);
@@ -151,10 +158,13 @@ fn peak(file: &str) {
     let shelf = Shelf::default();
     let (inputs, keep) = inputs_of(&load(&shelf, file));
     HEAP.reset_peak_usage();
-    let before = HEAP.current_usage();
-    shelf.run(merge(&shelf, &inputs, &keep, &mut Drain)).unwrap();
-    let [peak, reserved] = [HEAP.peak_usage() - before, merge_memory_within(&inputs, keep.memory)].map(|it| it >> 20);
-    println!("{file}: peaks at {peak} MiB, and reserves {reserved}");
+    let (before, mut reserved) = (HEAP.current_usage(), stack_memory(&inputs, keep.memory));
+    if reserved.and_then(|_| shelf.run(try_stack(&shelf, &inputs, &keep, &mut Drain)).unwrap()).is_none() {
+        shelf.run(merge(&shelf, &inputs, &keep, &mut Drain)).unwrap();
+        reserved = None;
+    }
+    let (peak, for_merge) = (HEAP.peak_usage() - before, merge_memory_within(&inputs, keep.memory));
+    println!("{file}: peaks at {peak} bytes; a stack reserves {reserved:?}, and any other merge {for_merge}");
 }
 
 fn passes(file: &str) {

@@ -42,7 +42,9 @@ pub use earlier::{
 };
 pub use groups::{Dimension, Group, GroupKey, Grouping, Groups};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
-pub use merge::{filter, filter_memory, lean_merge_memory, merge, merge_memory, merge_memory_within};
+pub use merge::{
+    filter, filter_memory, lean_merge_memory, merge, merge_memory, merge_memory_within, stack_memory, try_stack,
+};
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use notes::{ListedNote, NoteListing, NoteTable};
 pub use numbers::{Measured, NumberList, Numbers, Sortable};

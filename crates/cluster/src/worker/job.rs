@@ -46,6 +46,8 @@ const ARCHIVE_MEMORY: usize = 10 << 20;
 /// How segments are written again.
 #[derive(Clone, Copy, PartialEq)]
 enum Way {
+    /// A merge that indexes nothing, and so leaves most of a merge's memory to the caches. Not all segments allow it.
+    Stack,
     Merge,
     /// A merge without what only makes searches faster.
     LeanMerge,
@@ -381,7 +383,7 @@ impl RunningJob {
             return Err(Refusal::Gone.into());
         }
         let is_listed = |id| view.layout.directories.values().any(|listing| listing.segments.contains(id));
-        let (mut outcome, further) = match inputs[..] {
+        let (mut outcome, further): (_, &[Way]) = match inputs[..] {
             [old] if old.segment.is_outdated() || old.segment.hides_spans() => {
                 return self.write_again(job, view, &inputs, Way::Anew).await;
             }
@@ -390,11 +392,13 @@ impl RunningJob {
                 (self.remake_filter(job, &only.segment).await, &[Way::LeanMerge, Way::Anew])
             }
             [_] => (self.write_again(job, view, &inputs, Way::Merge).await, &[Way::LeanMerge, Way::Anew]),
-            _ => return self.write_again(job, view, &inputs, Way::Merge).await,
+            _ => (self.write_again(job, view, &inputs, Way::Stack).await, &[Way::Merge]),
         };
         for &way in further {
             if let Err(Fault::Final(Error::Invalid(_))) = outcome {
-                tracing::info!(team = self.team, job, "a segment is rewritten in a way that takes less memory");
+                if way != Way::Merge {
+                    tracing::info!(team = self.team, job, "a segment is rewritten in a way that takes less memory");
+                }
                 outcome = self.write_again(job, view, &inputs, way).await;
             }
         }
@@ -413,7 +417,9 @@ impl RunningJob {
             Way::LeanMerge => self.worker.cx.engine.shares().largest / 3 * 2,
             _ => self.worker.caps.memory,
         };
+        let unfit = || Error::Invalid("these segments can't be stacked".into());
         let memory = match way {
+            Way::Stack => index::stack_memory(&segments, allowance).ok_or_else(unfit)?,
             Way::Merge => index::merge_memory_within(&segments, allowance),
             Way::LeanMerge => index::lean_merge_memory(&segments, allowance),
             Way::Anew => index::rewrite_memory(segments[0].spans as usize, segments[0].text_bytes as usize, allowance),
@@ -427,14 +433,15 @@ impl RunningJob {
             let mut out = self.uploader(job);
             async move {
                 let written = match way {
-                    Way::Anew => Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?,
-                    _ => index::merge(&*io, &segments, &keep, &mut out).await?,
+                    Way::Stack => index::try_stack(&*io, &segments, &keep, &mut out).await?,
+                    Way::Anew => Some(Source::Segment(&segments[0]).rewrite(&*io, &keep, memory, &mut out).await?),
+                    _ => Some(index::merge(&*io, &segments, &keep, &mut out).await?),
                 };
                 out.stored().await.map(|()| (written, marked_through))
             }
         };
         let (written, marked_through) = self.merge(memory + 3 * marks * size_of::<Mark>(), stored, merge).await?;
-        Ok(outputs(written, marked_through, view))
+        Ok(outputs(written.ok_or_else(unfit)?, marked_through, view))
     }
 
     /// Lists a segment whose directory was lost. If it is also due to be rewritten, that is another job.

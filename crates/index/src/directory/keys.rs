@@ -95,6 +95,12 @@ impl Keys {
         SCALES.map(|scale| memory_at(scale, tokens_at_most)).max().unwrap_or(0)
     }
 
+    /// The same if all of its runs are inherited.
+    pub fn memory_without_runs(tokens_at_most: u64) -> usize {
+        let words = KeySet::memory(budget(0, *SCALES.end(), tokens_at_most), tokens_at_most);
+        (words + Keys::bare_memory(tokens_at_most)).min(Keys::memory(tokens_at_most))
+    }
+
     /// The least memory in which typical text still gets a filter that is worth having.
     pub fn least_memory(tokens_at_most: u64) -> usize {
         let for_quality = usize::try_from(tokens_at_most).unwrap_or(usize::MAX);

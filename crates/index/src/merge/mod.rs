@@ -61,6 +61,8 @@ const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20,
 const CROWDED_TEXT: Threshold<u64> = Threshold::new(16 << 20, 10_000);
 /// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
 const AMPLE_KEYS: usize = 320 << 20;
+/// The sets that a stack must build, since not all of its inputs have them, get one part in so many of the budget for grams and sets.
+const BUILT_SETS: usize = 3;
 /// The least and the most that a pass reads ahead. Less than the most makes a merge wait for the store.
 const READ_AHEAD: (usize, usize) = (3 << 20, 12 << 20);
 
@@ -76,12 +78,18 @@ pub fn merge_memory_within(inputs: &[Segment], allowance: usize) -> usize {
     if positions_at_most(inputs) >= MAX_POSITIONS.into() {
         return usize::MAX;
     }
-    Shares::of(inputs, allowance, false).all()
+    Shares::of(inputs, allowance, Way::Any).all()
 }
 
 /// The same with [`Keep::is_lean`]. Its least does not grow with the number of tokens.
 pub fn lean_merge_memory(inputs: &[Segment], allowance: usize) -> usize {
-    Shares::of(inputs, allowance, true).all()
+    Shares::of(inputs, allowance, Way::Lean).all()
+}
+
+/// The same for [`try_stack`]. It is `None` if their records show that they can't be stacked.
+pub fn stack_memory(inputs: &[Segment], allowance: usize) -> Option<usize> {
+    let may_stack = inputs.len() > 1 && inputs.iter().all(|input| input.parts.has(Part::Slots));
+    (may_stack && merge_memory(inputs) < usize::MAX).then(|| Shares::of(inputs, allowance, Way::Stack).all())
 }
 
 /// The filter that a segment made of these needs.
@@ -99,6 +107,17 @@ pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
     INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most).map_or(Detail::Full, |(_, detail)| detail)
 }
 
+/// What a merge has the memory for.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    /// For indexing all of its text.
+    Any,
+    /// See [`Keep::is_lean`].
+    Lean,
+    /// For none: it takes over its inputs' grams, their filters' runs and most of their sets.
+    Stack,
+}
+
 /// How a merge divides its memory.
 struct Shares {
     /// What the readers claim for themselves.
@@ -112,19 +131,25 @@ struct Shares {
 }
 
 impl Shares {
-    fn of(inputs: &[Segment], allowance: usize, is_lean: bool) -> Shares {
+    fn of(inputs: &[Segment], allowance: usize, way: Way) -> Shares {
         let sum = |of: fn(&Segment) -> u64| inputs.iter().map(of).sum::<u64>() as usize;
         let largest_block = inputs.iter().map(|input| input.layout.largest_block as usize).max().unwrap_or(0);
         let pieces = sum(|input| input.layout.pieces.into());
         let (positions, rows) = (positions_at_most(inputs), sum(|input| input.spans.into()));
-        let (gram_bytes, remembered) =
-            if is_lean { (0, 0) } else { (grams::budget(inputs), sum(|input| input.text_bytes) as u64) };
+        let (gram_bytes, remembered) = match (way, sum(|input| input.text_bytes) as u64) {
+            (Way::Any, text_bytes) => (grams::budget(inputs), text_bytes),
+            (Way::Lean, _) => (0, 0),
+            (Way::Stack, text_bytes) => (grams::budget(inputs).div_ceil(BUILT_SETS), text_bytes),
+        };
         // The table of written pieces is gone before the holders are built.
         let text_pass = text::memory(pieces, remembered) + 8 * sum(|input| input.layout.footer_len.into());
         let mut tables_pass = (HolderWriter::MEMORY + 3 * holders_len(inputs) / 2).max(sheet::memory(inputs));
-        let mut grams = gram_bytes;
-        if grams > 0 {
-            grams += grams::memory(grams, largest_block);
+        let mut grams = 0;
+        if gram_bytes > 0 {
+            match way {
+                Way::Stack => tables_pass += gram_bytes,
+                _ => grams = gram_bytes + grams::memory(gram_bytes, largest_block),
+            }
             tables_pass += held_len(inputs) + sets::Room::new(positions, holders_len(inputs)).memory(rows);
         }
         let fixed = Tables::memory(sum(|input| input.object.len) as u64)
@@ -140,14 +165,18 @@ impl Shares {
 
         let (tokens, streamed) = (keys_at_most(inputs), sum(|input| input.object.len - read_at_once(input)));
         // With less than two bytes a token the filter is both slow and coarse, and a smaller merge is the better choice.
-        let keys = (2 * tokens as usize).min(AMPLE_KEYS).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
-        let keys = if is_lean { Keys::bare_memory(tokens) } else { keys };
+        let least = (2 * tokens as usize).min(AMPLE_KEYS).clamp(Keys::least_memory(tokens), Keys::memory(tokens));
+        let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 8 * tokens as usize);
+        let (keys, enough) = match way {
+            Way::Any => (least, enough),
+            Way::Lean => (Keys::bare_memory(tokens), enough),
+            Way::Stack => (Keys::memory_without_runs(tokens), 0),
+        };
         let read_ahead = READ_AHEAD.0.min(streamed);
         let mut shares = Shares { opened, fixed, keys, read_ahead, gram_bytes, remembered };
         let spare = allowance.saturating_sub(shares.all());
         shares.read_ahead = (read_ahead + spare / 8).min(READ_AHEAD.1).min(streamed);
         let spare = allowance.saturating_sub(shares.all());
-        let enough = Keys::memory(tokens).min(Keys::least_memory(tokens) + 8 * tokens as usize);
         shares.keys = keys.saturating_add(spare).min(enough).max(keys);
         shares
     }
@@ -189,13 +218,34 @@ fn read_at_once(input: &Segment) -> u64 {
 
 /// Writes what `keep` keeps of some segments as one. That may have more than `keep.max_spans`.
 pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl Output) -> Result<Written> {
+    let way = if keep.is_lean { Way::Lean } else { Way::Any };
+    Ok(merge_in(way, io, inputs, keep, out).await?.unwrap_or_default())
+}
+
+/// The same in [far less memory](stack_memory), if none of their text need be indexed. Otherwise it writes nothing, and returns `None`.
+pub async fn try_stack(
+    io: &impl Io,
+    inputs: &[Segment],
+    keep: &Keep,
+    out: &mut impl Output,
+) -> Result<Option<Written>> {
+    merge_in(Way::Stack, io, inputs, keep, out).await
+}
+
+async fn merge_in(
+    way: Way,
+    io: &impl Io,
+    inputs: &[Segment],
+    keep: &Keep,
+    out: &mut impl Output,
+) -> Result<Option<Written>> {
     if inputs.iter().any(Segment::is_outdated) {
         return Err(Error::UnknownFormat("a segment of an earlier format must be rewritten before a merge".into()));
     }
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
     }
-    let shares = Shares::of(inputs, keep.memory, keep.is_lean);
+    let shares = Shares::of(inputs, keep.memory, way);
     let has_grams = keep.has_parts && keep.gram_bytes.unwrap_or(shares.gram_bytes) > 0;
     let lexicon = Lexicon::of(io, keep.lexicon.as_ref().filter(|_| has_grams)).await;
     let _claim = Claim::new(io, shares.claimed())?;
@@ -212,9 +262,10 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let mut census = Census::take(&readers, &keeper).await?;
     let mut written = Written { segments: Vec::new(), applied: std::mem::take(&mut census.applied) };
     if census.fingerprints.is_empty() {
-        return Ok(written);
+        return Ok(Some(written));
     }
-    let mut writer = SegmentWriter::new(out, Keys::within(keys_at_most(inputs), shares.keys), keep);
+    let keys = Keys::within(keys_at_most(inputs), if way == Way::Stack { usize::MAX } else { shares.keys });
+    let mut writer = SegmentWriter::new(out, keys, keep);
     writer.tables.parts.extend(keep.secret.filter(|_| keep.has_parts).map(|secret| (Part::Secret, secret.to_vec())));
     let budget = keep.gram_bytes.unwrap_or(shares.gram_bytes);
     let shared = SharedGrams::new(&readers).filter(|shared| {
@@ -223,6 +274,9 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     });
     let commonest = lexicon.choose(&readers).await;
     let heritage = Heritage::settle(&readers, &census.inputs, &commonest, keep, &mut writer.keys).await?;
+    if way == Way::Stack && (shared.is_none() || heritage.inputs.contains(&false)) {
+        return Ok(None);
+    }
     let mut collector = shared.is_none().then(|| Collector::new(&commonest, budget, keep)).flatten();
     let (remaps, positions) =
         text::copy(&readers, &census.inputs, &heritage, collector.as_mut(), shares.remembered, &mut writer).await?;
@@ -253,5 +307,5 @@ pub async fn merge(io: &impl Io, inputs: &[Segment], keep: &Keep, out: &mut impl
     let mut finished = writer.finish(fields, rest.origin_rows.len() as u32).await?;
     finished.segment.is_ahead = inputs.iter().all(|input| input.is_ahead);
     written.segments.push(finished.write_filter_with(io, &heritage.filters).await?);
-    Ok(written)
+    Ok(Some(written))
 }

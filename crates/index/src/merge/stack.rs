@@ -20,7 +20,7 @@ use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
 
 /// Of every 256 words that an input ranks, a stack keeps so many at least. Otherwise the grams are collected again.
-const LEAST_SHARED: Threshold = Threshold::new(224, 0);
+const LEAST_SHARED: Threshold = Threshold::new(240, 0);
 
 /// The memory for each row: its [lineage](super::sheet::Lineage), its old slot and its new one.
 pub(super) const ROW_MEMORY: usize = 16;

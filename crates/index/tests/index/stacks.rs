@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use fastrand::Rng;
-use tidewrack_index::{Keep, Mark, Search, Segment, Source, merge, merge_memory_within, with_shrunk_thresholds};
+use tidewrack_index::directory::Directory;
+use tidewrack_index::{Keep, Mark, Search, Segment, Source, with_shrunk_thresholds};
+use tidewrack_index::{merge, merge_memory_within, stack_memory, try_stack};
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::Query;
 
@@ -161,4 +163,34 @@ fn a_stack_names_no_word_that_only_deleted_traces_had() {
         assert_eq!(ranked(&shelf, &stack).contains("secret"), is_named);
         assert_eq!(shelf.bytes(stack.object).windows(6).any(|bytes| bytes == b"secret"), is_named);
     }
+}
+
+#[test]
+fn a_stack_in_little_memory_is_what_a_merge_writes_and_is_not_tried_if_text_must_be_indexed() {
+    let (shelf, batches) = (Shelf::default(), batches(&mut Rng::with_seed(1)));
+    // With so few spans allowed, every segment gets a full filter.
+    let keep = Keep { max_spans: 1, ..indexing() };
+    let write =
+        |input, keep: &Keep| shelf.run(merge(&shelf, &[input], keep, &mut shelf.output())).unwrap().segments.remove(0);
+    let interim = Keep { is_interim: true, ..keep.clone() };
+    let first = write(sealed(&shelf, batches[1].clone(), 1), &interim);
+    let second = write(sealed(&shelf, batches[1].clone(), 2), &interim);
+    let plain = write(sealed(&shelf, batches[1].clone(), 2), &Keep { gram_bytes: Some(0), ..interim });
+    let stacked = |[a, b]: [&(Segment, Directory); 2], keep: &Keep, filters: usize| {
+        let filters =
+            [a, b].into_iter().take(filters).map(|(segment, filter)| (segment.object.id, Directory::clone(filter)));
+        let (inputs, keep) = ([a.0.clone(), b.0.clone()], Keep { filters: filters.collect(), ..keep.clone() });
+        let (written, cost) = shelf.measure(try_stack(&shelf, &inputs, &keep, &mut shelf.output()));
+        let Some(mut written) = written.unwrap() else { return false };
+        assert!(cost.memory <= stack_memory(&inputs, keep.memory).unwrap());
+        let merged = shelf.run(merge(&shelf, &inputs, &keep, &mut shelf.output())).unwrap().segments.remove(0);
+        let [stack, merged] =
+            [written.segments.remove(0), merged].map(|it| [it.0.object, it.1.object].map(|it| shelf.bytes(it)));
+        assert!(stack == merged);
+        true
+    };
+    assert!(stacked([&first, &second], &keep, 2));
+    assert!(!stacked([&first, &second], &keep, 1), "the runs of one must be read");
+    assert!(!stacked([&first, &plain], &keep, 2), "the grams must be collected");
+    assert_eq!(stack_memory(&[first.0, plain.0], 0), None);
 }
