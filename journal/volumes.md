@@ -95,7 +95,7 @@ It then came to share the splitting's look at each word's neighbours. The machin
 
 ## What is left
 
-- A heavy word or gram in a field, a passage in a field, aliases such as `@input`, prefixes and equalities are counted in segments. Volumes only bound them.
+- A heavy word or gram in a field, a passage in a field, an alias in spans without roles, prefixes and equalities are counted in segments. Volumes only bound them.
 - Dead rows void a set's size, so a live team's common phrase reads its sets. That was tested, and not measured.
 - A team whose segments differ in turn gets a new vocabulary each time, and its columns stay single.
 - A real passage can hold 128 MB of lists and links, and more in the columns that wait for recipes.

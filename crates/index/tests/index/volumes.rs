@@ -1,8 +1,11 @@
 //! A volume's counts and bounds agree with the oracle, cost few reads, and need its segments' secrets.
 
 use fastrand::Rng;
+use opentelemetry_proto::tonic::trace::v1::{self as proto, span::Event};
 use tidewrack_index::volume::{Asked, MOST_COLUMNS, Part, Volume};
-use tidewrack_index::{Error, Filter, Keep, Mark, Search, Segment, Source, Visible, merge, with_shrunk_thresholds};
+use tidewrack_index::{
+    Error, Filter, Keep, Mark, Search, Segment, Source, Tail, Visible, merge, seal, with_shrunk_thresholds,
+};
 use tidewrack_spans::Status;
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Phrase, Query};
@@ -411,6 +414,34 @@ fn a_column_tells_nothing_without_its_segments_secret() {
         assert!(5 * differences.iter().filter(|&&byte| byte == 0).count() < ours.len());
         let streams = Vec::from_iter(differences.windows(12).filter(|bytes| !bytes.contains(&0)));
         assert_eq!(streams.len(), std::collections::HashSet::<_>::from_iter(&streams).len());
+    }
+}
+
+#[test]
+fn a_phrase_in_an_alias_is_counted_if_the_spans_have_roles() {
+    let span = |start: u64| {
+        let event =
+            |name: &str| Event { name: name.into(), attributes: vec![text("content", "red fox")], ..Event::default() };
+        match start {
+            1..4 => draft(start, start, vec![text("input.value", "a red fox")]),
+            4..6 => proto::Span { events: vec![event("gen_ai.user.message")], ..draft(start, start, Vec::new()) },
+            6 => proto::Span { events: vec![event("gen_ai.choice")], ..draft(start, start, Vec::new()) },
+            _ => draft(start, start, vec![text("output.value", "red fox")]),
+        }
+    };
+    let (shelf, visible) = (Shelf::default(), everything());
+    for (mut tail, expected) in [(Tail::with_roles(), [Some(5), Some(4)]), (Tail::new(), [None; 2])] {
+        shelf.run(tail.append(&spans((1..10).map(span).collect())));
+        shelf.run(tail.index());
+        let sealed = shelf.run(seal(&tail, &[1], &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+        let segment = &merged(&shelf, &[sealed], Keep::default(), 1);
+        let column = shelf.run(Volume::column(&shelf, segment, None, 1, &mut shelf.output())).unwrap();
+        let count = |query| {
+            let (query, asked) =
+                (Query::parse(query).unwrap().with_mixed_fields(), [Asked { column: 0, segment, visible: &visible }]);
+            shelf.run(column.count(&shelf, &query, &Filter::default(), &asked)).unwrap()[0]
+        };
+        assert_eq!([r#"@input:"red fox""#, "@output:fox"].map(count), expected);
     }
 }
 

@@ -162,6 +162,9 @@ impl<I: Io> Column<'_, I> {
     async fn evaluate(&mut self, plan: &Plan<'_>, stage: Stage) -> Result<Truth> {
         let (slots, mut stack, mut claim) = (self.reader.rows(), Vec::<Truth>::new(), Claim::empty(self.reader.io));
         let (mut for_fields, mut selections) = (Claim::empty(self.reader.io), None);
+        if plan.leaves.iter().any(|leaf| matches!(leaf, Leaf::Mixed(_) | Leaf::Short { fields: Some(_), .. })) {
+            selections = Some(Box::pin(Selections::new(self.reader, plan.query, &mut for_fields)).await?);
+        }
         for &step in &plan.steps {
             claim.cover((stack.len() + 3) * slots as usize / 4)?;
             let mut top = || stack.pop().ok_or_else(|| corrupt("a plan has too few leaves"));
@@ -177,13 +180,13 @@ impl<I: Io> Column<'_, I> {
                     Leaf::Short { own: Some(key), .. } if self.has(key.at(Tier::Set)) => {
                         Truth::exact(self.set(*key).await?)
                     }
-                    Leaf::Short { cover, fields, .. } => {
-                        if fields.is_some() && selections.is_none() {
-                            selections =
-                                Some(Box::pin(Selections::new(self.reader, plan.query, &mut for_fields)).await?);
+                    Leaf::Short { cover, fields, .. } => self.short(cover, fields.zip(selections.as_ref())).await?,
+                    Leaf::Mixed(alias) => match &selections {
+                        Some(all) if all.role_of(alias).is_some() && all.mixed(alias).is_empty() => {
+                            Truth::exact(self.none())
                         }
-                        self.short(cover, fields.zip(selections.as_ref())).await?
-                    }
+                        _ => self.unknown(),
+                    },
                     Leaf::Passage(passage) => Box::pin(self.passage(passage, stage)).await?,
                 },
             };

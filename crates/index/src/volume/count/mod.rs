@@ -77,7 +77,7 @@ impl Volume {
     /// Whether [`Volume::count`] may answer such a search.
     pub fn can_count(query: &Query, filter: &Filter) -> bool {
         matches!(filter, Filter { trace: None, span: None, min_duration_ns: 0, notes: None, .. })
-            && query.leaves().all(|leaf| matches!(leaf, Query::Phrase(phrase) if !phrase.is_prefix))
+            && Plan::may_be_exact(query)
     }
 
     /// How many visible spans match in each column that is asked. It is `None` if the segment must be searched to tell, or if that is cheaper.

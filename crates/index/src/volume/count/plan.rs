@@ -2,7 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use tidewrack_spans::query::{Fields, Phrase, Query};
+use tidewrack_spans::query::{Fields, Phrase, Query, Role, Test};
+use tidewrack_spans::text::Number;
 
 use super::cover::{Probe, Tokens};
 use crate::budget::Pace;
@@ -46,6 +47,8 @@ pub(super) enum Step {
 pub(super) enum Leaf<'q> {
     /// A volume knows nothing of it.
     Other,
+    /// What an alias takes from its mixed fields. That is nothing beyond the phrase beside it, if all spans have roles.
+    Mixed(&'q Fields),
     /// One key is the whole phrase. That is only a bound if the phrase has fields, since a heavy key has no list.
     Key {
         probe: Probe,
@@ -112,23 +115,28 @@ impl<'q> Plan<'q> {
     }
 
     pub async fn new(guide: &Guide<'_, impl Io>, query: &'q Query) -> Result<Plan<'q>> {
-        let (mut steps, mut phrases, mut pace) = (Vec::new(), Vec::new(), Pace::default());
-        flatten(query, &mut steps, &mut phrases);
+        let (mut steps, mut asked, mut pace) = (Vec::new(), Vec::new(), Pace::default());
+        flatten(query, &mut steps, &mut asked);
         let (vocabulary, mut tokens) = (Vocabulary::read(&guide.vocabulary)?, Vec::new());
-        for phrase in phrases.iter().flatten() {
+        for phrase in asked.iter().copied().filter_map(listed) {
             tokens.push(Tokens::new(vocabulary, &phrase.tokens));
             pace.spent(1000 * phrase.tokens.len()).await;
         }
         Tokens::price(guide, &mut tokens).await?;
         let (mut tokens, mut leaves) = (tokens.iter(), Vec::new());
-        for phrase in phrases {
-            let own = phrase.and_then(|phrase| Some((phrase, tokens.next()?)));
-            leaves.push(
-                own.and_then(|(phrase, tokens)| leaf(phrase, tokens, guide.volume.columns())).unwrap_or(Leaf::Other),
-            );
-            pace.spent(phrase.map_or(0, |phrase| 1000 * phrase.tokens.len())).await;
+        for query in asked {
+            let of_phrase = listed(query).and_then(|phrase| leaf(phrase, tokens.next()?, guide.volume.columns()));
+            leaves.push(of_phrase.or(mixed(query).map(Leaf::Mixed)).unwrap_or(Leaf::Other));
+            pace.spent(listed(query).map_or(0, |phrase| 1000 * phrase.tokens.len())).await;
         }
         Ok(Plan { query, steps, leaves })
+    }
+
+    /// Whether some volume may know all of a query's leaves.
+    pub fn may_be_exact(query: &Query) -> bool {
+        let (mut steps, mut leaves) = (Vec::new(), Vec::new());
+        flatten(query, &mut steps, &mut leaves);
+        leaves.into_iter().all(|leaf| listed(leaf).is_some() || mixed(leaf).is_some())
     }
 
     /// Whether its stages can leave no doubt.
@@ -136,7 +144,7 @@ impl<'q> Plan<'q> {
         self.leaves.iter().all(|leaf| match leaf {
             Leaf::Other => false,
             Leaf::Key { has_fields, .. } => !has_fields,
-            Leaf::Short { .. } => true,
+            Leaf::Mixed(_) | Leaf::Short { .. } => true,
             Leaf::Passage(passage) => !passage.has_fields,
         })
     }
@@ -163,7 +171,7 @@ impl<'q> Plan<'q> {
         let lists = |probe: &Probe| (probe.key, Tier::List..=Tier::Spare);
         for leaf in &self.leaves {
             match leaf {
-                Leaf::Other => {}
+                Leaf::Other | Leaf::Mixed(_) => {}
                 Leaf::Key { probe, .. } if stage == Stage::Sizes => wanted.push((probe.key, Tier::Size..=Tier::List)),
                 Leaf::Key { probe, .. } => wanted.push((probe.key, Tier::Set..=Tier::List)),
                 Leaf::Short { cover, own, .. } => {
@@ -186,8 +194,24 @@ impl<'q> Plan<'q> {
     }
 }
 
-/// Adds a query's steps, and its leaves, of which only whole phrases are kept.
-fn flatten<'q>(query: &'q Query, steps: &mut Vec<Step>, leaves: &mut Vec<Option<&'q Phrase>>) {
+/// A leaf's phrase, if columns list its tokens.
+fn listed(leaf: &Query) -> Option<&Phrase> {
+    let is_word = |token: &String| !Number::MARKS.contains(&token.as_bytes());
+    match leaf {
+        Query::Phrase(phrase) if !phrase.is_prefix && phrase.tokens.iter().all(is_word) => Some(phrase),
+        _ => None,
+    }
+}
+
+/// A leaf's alias, if it seeks phrases in that one's mixed fields.
+fn mixed(leaf: &Query) -> Option<&Fields> {
+    let Query::Inspects(inspection) = leaf else { return None };
+    let is_phrase = matches!(inspection.test, Test::Phrase(_) | Test::AnyPhrase(_));
+    (is_phrase && Role::of(&inspection.fields).is_some()).then_some(&inspection.fields)
+}
+
+/// Adds a query's steps, and its leaves.
+fn flatten<'q>(query: &'q Query, steps: &mut Vec<Step>, leaves: &mut Vec<&'q Query>) {
     match query {
         Query::Not(inner) => {
             flatten(inner, steps, leaves);
@@ -203,7 +227,7 @@ fn flatten<'q>(query: &'q Query, steps: &mut Vec<Step>, leaves: &mut Vec<Option<
         }
         leaf => {
             steps.push(Step::Leaf(leaves.len()));
-            leaves.push(if let Query::Phrase(phrase) = leaf { Some(phrase).filter(|it| !it.is_prefix) } else { None });
+            leaves.push(leaf);
         }
     }
 }
