@@ -3,7 +3,7 @@
 ## The problem
 
 At [full size](full-size.md) the store's door refused 70-140 pages in each burst, though the store limited nothing. Beside one slow endpoint of twelve the top 20s' p99 was 6-8 s.
-On 0.4.0 such an endpoint also had nodes declare themselves sick 611 times, and 3,400 jobs fail. **These causes are from reading the code, and the cures are measured only in simulation.**
+On 0.4.0 such an endpoint also had nodes declare themselves sick 611 times, and 3,400 jobs fail. **These causes are from reading the code, and the cures are measured in simulation.**
 
 | Cause | Cure |
 |---|---|
@@ -18,12 +18,21 @@ On 0.4.0 such an endpoint also had nodes declare themselves sick 611 times, and 
 An endpoint lags if the median of its last five requests is over twice the median endpoint's, plus 100 ms (`engine/src/store/lag.rs`). The five are sent 100 ms apart or more.
 Comparing endpoints with each other leaves the node's own delay out without measuring it.
 
+## The node's own delay
+
+With one endpoint there is nothing to compare. Two local nodes on cores that compilers also used refused 160 searches at this door, and limited their reads for much of a burst.
+So what the event loop's timer has lost in the last half second is now allowed twice in a read's time, and once in its packets'. `store_limits_total` says which proof opened a window.
+
+In simulation a store was 240 ms slower for 0.7 s, and the node then lost its cores for 150 ms in each 400. Of 1,000 searches 362 were refused before, and **134 still are.** Real nodes have not shown the gain.
+
+- **A wrong guess:** that stalls open the window. A probe takes those for a pause. It is a slow spell of the store that passes for a queue, if it ends during the probe, and the stalls then keep the window small.
+- **Doubling such a window in each round until reads are late again** gained nothing: 147 were refused. The backlog of the probe itself is the likely cause, and was not traced.
+
 ## Options that were not built
 
 | | Why not |
 |---|---|
 | A whole throttle for each endpoint, and a vote among their doors | Each door would space searches by one endpoint's rate, and learn who floods twelve times as slowly |
-| Take the node's timer delay off the socket's figure | The event loop has a higher priority than a tunnel, so it does not see the tunnel's wait |
 | A window of bytes for each endpoint | Its least is one read of up to 1 MB, so twelve would queue for 150 ms on a node's own full link |
 | No door for pages at all | A burst on a store that does limit reads then never ends ([throttling](throttling.md)) |
 
@@ -57,4 +66,4 @@ Connections without TLS are now opened ahead too, if a handshake takes over 0.5 
 - If half of the endpoints or fewer are the limit, no search is refused, and those that need them may run out of time.
 - An endpoint that is always far away gets no new objects, and gives each node's scans 512 KiB a round trip.
 - A node that one endpoint alone leaves unanswered stands aside after 13 s, and not 2.
-- A node whose machine delays its packets for half a second on end, with 16 reads in flight to one endpoint, still takes that for a full link.
+- A tunnel that delays packets for half a second on end is still taken for a full link, if 16 reads are in flight to one endpoint. The event loop's timer does not see a tunnel's wait.

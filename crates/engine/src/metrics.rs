@@ -10,7 +10,7 @@ use std::{
 
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
 
-use crate::{Cause, Class, Share, budget::Usage, costs::Vain, engine::Parts, read::Uncopied};
+use crate::{Cause, Class, Share, budget::Usage, costs::Vain, engine::Parts, read::Uncopied, store::Proof};
 
 const CLASSES: [&str; 3] = ["search", "ingest", "upkeep"];
 
@@ -130,6 +130,9 @@ impl Writer<'_> {
             "event",
             &reads,
         )?;
+        let opened = Proof::NAMES.into_iter().zip(parts.store.throttle.opened().map(|times| times as f64));
+        let about = ("store_limits", "Times that the node began to limit its reads of an endpoint.");
+        self.family(MetricType::Counter, about, "proof", opened)?;
         let about = ("uncopied_reads", "Reads of short pages that were sent without a second copy.");
         self.counters(about, "reason", &Vec::from_iter(Uncopied::NAMES.into_iter().zip(&store.uncopied)))?;
         let bytes = parts.store.costs.traffic().map(|(_, traffic)| traffic.bytes.load(Relaxed) as f64).sum();

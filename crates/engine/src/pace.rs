@@ -164,6 +164,7 @@ impl Engine {
                 let was_well = self.0.pacer.end_period(2 * PERIOD).speed > Pace::SLOW * Pace::SLOW;
                 let nap = self.nap(if dozes() { wait + PERIOD } else { wait }).await;
                 self.0.pacer.note_timer(nap);
+                self.0.store.throttle.note_own_delay(nap.late);
                 if was_well && !dozes() && nap.lost(nap.late) > STALL.0 {
                     stalled.send_replace(nap.lost(nap.late));
                 }

@@ -54,7 +54,7 @@ use parking_lot::Mutex;
 use retry::{Backoff, Timeout};
 pub use s3::StoreConfig;
 use serde::{Deserialize, Serialize};
-pub(crate) use throttle::{Throttle, Turn};
+pub(crate) use throttle::{Proof, Throttle, Turn};
 use tokio::time::Instant;
 pub use unfinished::{Unfinished, UploadListing};
 pub use upload::{Upload, Uploaded};

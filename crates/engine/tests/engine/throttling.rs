@@ -55,6 +55,8 @@ enum Keeping {
     Recovering(&'static Keeping, f64, u64),
     /// It has no limit, but after a second each read takes up to so many milliseconds longer, and at least so many.
     Delaying(u64, u64),
+    /// It has no limit, but after a second reads take 240 ms longer for 0.7 s.
+    Spell,
 }
 
 #[derive(Debug)]
@@ -84,6 +86,9 @@ impl Judge for Limit {
                 return Fate::Take(latency + Duration::from_secs_f64(-self.left / self.rate * luck));
             }
             Keeping::Recovering(_, _, millis) => return Fate::Take(latency + Duration::from_millis(millis)),
+            Keeping::Spell => {
+                return Fate::Take(latency + Duration::from_millis(240) * u32::from((1.0..1.7).contains(&now)));
+            }
             Keeping::Pausing(millis) => {
                 let left = if now < 1.0 { 0.0 } else { (1.0 + millis as f64 / 1e3 - now).max(0.0) };
                 return Fate::Take(latency + Duration::from_secs_f64(left));
@@ -260,6 +265,34 @@ async fn a_store_that_stood_still_for_a_moment_is_not_limited_afterwards() {
         };
         join_all((0..400).map(search)).await;
     }
+}
+
+/// How many searches are refused. A slow spell of the store ends during a probe, and so passes for a queue. From then on the
+/// node's host takes its cores for 150 ms in each 400.
+async fn refused_beside_a_busy_host(knows_its_pace: bool) -> usize {
+    let cluster = Cluster::new(1, 16, 1e9, Keeping::Spell).await;
+    let began = Instant::now();
+    let _pace = knows_its_pace.then(|| tokio::spawn(cluster.nodes[0].clone().measure_pace(|| false, || ())));
+    let stalls = async {
+        sleep_until(began + Duration::from_millis(2_300)).await;
+        for _ in 0..32 {
+            tokio::time::advance(Duration::from_millis(150)).await;
+            sleep(Duration::from_millis(250)).await;
+        }
+    };
+    let search = async |number: u64| {
+        sleep(Duration::from_millis(15 * number)).await;
+        cluster.search(10 * number + 1, number as u32 % 20, 0).await
+    };
+    let (outcomes, ()) = tokio::join!(join_all((0..1_000).map(search)), stalls);
+    assert!(crate::metric(&cluster.nodes[0], "store_limits_total{proof=\"probe\"}") > 0.0);
+    outcomes.iter().filter(|outcome| outcome.is_err()).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_nodes_own_stalls_do_not_keep_its_reads_limited() {
+    let (knowing, unawares) = (refused_beside_a_busy_host(true).await, refused_beside_a_busy_host(false).await);
+    assert!(2 * knowing < unawares, "{knowing}, and {unawares} without its timers");
 }
 
 /// A read that is given up hides how long it would have taken, so such a hang can't be told from a queue while it lasts.

@@ -148,14 +148,17 @@ fn pages_of_a_team_with_many_writers_are_exact() {
     );
 }
 
-/// No merge is assigned, so each seal keeps its filter.
+/// No merge reaches a worker, so each seal keeps its filter.
 #[test]
 fn a_page_calls_eight_keepers_however_many_nodes_have_sealed_for_its_team() {
     let config = Config { writer_rate: Some(1), seal_after: seconds(4), ..calm() };
     play_placed(
         24,
         config,
-        |_, machine| machine.caches.set(Some(true)),
+        |at, machine| {
+            machine.caches.set(Some(true));
+            machine.roles.set(tidewrack_cluster::Roles { ledger: at < 3, compact: at >= 3, ..machine.roles.get() });
+        },
         async |world| {
             let asked = Arc::new(Mutex::new(BTreeSet::new()));
             let note = asked.clone();

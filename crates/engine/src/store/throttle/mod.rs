@@ -23,6 +23,7 @@ use parking_lot::Mutex;
 use probe::STEP;
 use reads::Sent;
 use tokio::time::{Instant, sleep};
+pub(crate) use window::Proof;
 use window::Window;
 
 use crate::{
@@ -38,6 +39,9 @@ const READING: (u32, u32) = (256, 512);
 /// After so many searches without a read, a team's next is taken to need none either, unless it has so many under way.
 /// Those have yet to show what they read, and may do so on other nodes.
 const READS_NOTHING: (u8, usize) = (3, 8);
+
+/// The node's own delay is what its timers have lost in about this long. Any timer may be late by the second figure.
+const OWN_DELAY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(2));
 
 pub(crate) struct Throttle {
     state: Mutex<State>,
@@ -104,6 +108,8 @@ struct State {
     entrances: [Entrance; 2],
     /// How many searches each team has had let in since its last read.
     unread: Map<u32, u8>,
+    /// The node's own delay, and when that was last noted.
+    own_delay: (Duration, Instant),
 }
 
 impl State {
@@ -147,9 +153,26 @@ impl Throttle {
                 request: Vote::new(READING),
             }),
             unread: Map::default(),
+            own_delay: (Duration::ZERO, Instant::now()),
         });
         let turns = (0..endpoints).map(|_| Budget::new(Size::plain(usize::MAX))).collect();
         Arc::new(Self { state, turns, refused: 0.into(), shed: 0.into() })
+    }
+
+    /// Notes how late a timer on the event loop was. That is done many times a second.
+    pub fn note_own_delay(&self, late: Duration) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        let (before, at) = state.own_delay;
+        let delay = late.saturating_sub(OWN_DELAY.1)
+            + before.mul_f64((-(now - at).saturating_sub(late).div_duration_f64(OWN_DELAY.0)).exp());
+        state.own_delay = (delay, now);
+        state.limits.iter_mut().for_each(|limit| limit.window.own_delay = delay);
+    }
+
+    /// How often each [`Proof`] has limited an endpoint.
+    pub fn opened(&self) -> [u64; Proof::NAMES.len()] {
+        let state = self.state.lock();
+        std::array::from_fn(|proof| state.limits.iter().map(|limit| limit.window.opened[proof]).sum())
     }
 
     /// Whether an endpoint is asking for less, or searches compete for a full link.
@@ -241,7 +264,7 @@ impl Throttle {
     /// Refuses a new search whose reads would wait too long. Its team has so many `under_way` here.
     pub fn admit(&self, account: &Account, under_way: usize) -> Result<(), Overloaded> {
         let (tier, team) = (account.tier(), account.team);
-        let admitted = self.change_all(0..self.turns.len(), |State { limits, entrances, unread }, now| {
+        let admitted = self.change_all(0..self.turns.len(), |State { limits, entrances, unread, .. }, now| {
             let (searches, rate) =
                 (unread.get(&team).copied().unwrap_or(0), limits.iter_mut().filter_map(|it| it.rate(now)).sum::<f64>());
             if rate > 0.0

@@ -41,8 +41,21 @@ const CALM: Duration = Duration::from_secs(3);
 const STRAIN: (f64, f64) = (3.0, GAIN / 3.0);
 /// It also ends this long after the last proof, since the store may have turned slower meanwhile. A queue that is still there is found again.
 const PROOF_LASTS: Duration = Duration::from_secs(60);
+/// A read waits for its own node twice: to be sent, and to be taken in.
+const OWN_WAITS: u32 = 2;
 /// The usual time before any is known.
 const FIRST_USUAL: Duration = Duration::from_millis(100);
+
+/// What shows that reads are too many.
+pub(crate) enum Proof {
+    Refusals,
+    Packets,
+    Probe,
+}
+
+impl Proof {
+    pub const NAMES: [&str; 3] = ["refusals", "packets", "probe"];
+}
 
 pub(super) struct Window {
     /// `None` while the store takes all that it is sent.
@@ -66,6 +79,10 @@ pub(super) struct Window {
     /// How long an answer takes: lately, and without a queue.
     pub latency: Duration,
     usual: Duration,
+    /// How long the node itself has lately been held up. Fewer reads cure none of that.
+    pub own_delay: Duration,
+    /// How often each [`Proof`] has opened it.
+    pub opened: [u64; Proof::NAMES.len()],
     last_reply: Instant,
     /// When the store last answered, or began to refuse.
     last_answer: Instant,
@@ -90,6 +107,8 @@ impl Window {
             useful: 0.0,
             latency: FIRST_USUAL / 2,
             usual: FIRST_USUAL,
+            own_delay: Duration::ZERO,
+            opened: Default::default(),
             last_reply: now,
             last_answer: now,
             last_full: now,
@@ -110,7 +129,7 @@ impl Window {
 
     /// How many times longer than usual answers take.
     pub fn stretch(&self) -> f64 {
-        self.latency.div_duration_f64(self.usual + NOISE).max(1.0)
+        self.latency.div_duration_f64(self.usual + self.noise()).max(1.0)
     }
 
     /// Whether reads are known to be too many, and not only suspected to be.
@@ -139,7 +158,11 @@ impl Window {
 
     /// The longest that a read takes without a queue.
     fn in_time(&self) -> Duration {
-        self.usual * 3 / 2 + NOISE
+        self.usual * 3 / 2 + self.noise()
+    }
+
+    fn noise(&self) -> Duration {
+        NOISE + OWN_WAITS * self.own_delay
     }
 
     /// A window deals with a short queue by itself.
@@ -183,6 +206,7 @@ impl Window {
             Some(Verdict::Queue(rate, time)) => {
                 // The queue may first have been taken for a slow store.
                 self.usual = self.usual.min(time);
+                self.opened[Proof::Probe as usize] += 1;
                 (self.size, self.last_proof) = (Some(LEAST.max(rate * self.usual.as_secs_f64())), now);
             }
             Some(Verdict::Slow(time)) => {
@@ -198,7 +222,7 @@ impl Window {
     /// them, so they settle where all nodes' reads wait alike.
     pub fn answered(&mut self, read: Sent, took: Duration, queued: Duration, waiting: usize, now: Instant) {
         self.reads.answered(read, now);
-        let (kept, overdue, is_queued) = (self.age(now), self.overdue(), queued > NOISE);
+        let (kept, overdue, is_queued) = (self.age(now), self.overdue(), queued > NOISE + self.own_delay);
         self.useful += took.min(MEMORY).div_duration_f64(MEMORY);
         self.latency = (self.latency * 15 + took) / 16;
         (self.last_answer, self.is_down) = (now, false);
@@ -212,6 +236,7 @@ impl Window {
         {
             (self.size, self.probe) = (Some(self.reads.flying().len() as f64), None);
             (self.last_full, self.probed, self.last_strained) = (now, now, now);
+            self.opened[Proof::Packets as usize] += 1;
         }
         if let Some(probe) = &mut self.probe {
             return probe.answered(read, took, overdue, now);
@@ -251,6 +276,7 @@ impl Window {
             Some(size) => size,
             None => {
                 (self.last_answer, self.last_full) = (now, now);
+                self.opened[Proof::Refusals as usize] += 1;
                 self.reads.flying().len() as f64
             }
         };
