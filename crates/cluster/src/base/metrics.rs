@@ -43,6 +43,7 @@ pub struct Metrics {
     pub deleted_objects: Counter,
     pub damage_found: Counter,
     pub tail_replays: Counter,
+    pub standby_rounds: Counter,
     pub nodes: Gauge,
     pub nodes_up: Gauge,
     pub damaged_objects: Gauge,
@@ -96,7 +97,12 @@ impl Metrics {
                 "Segments, directories and volumes that this node found missing or corrupt",
                 &self.damage_found,
             ),
-            ("tail_replays", "Times that a tail was caught up from the log on disk", &self.tail_replays),
+            (
+                "tail_replays",
+                "Times that a search or a seal had a tail caught up from the log on disk",
+                &self.tail_replays,
+            ),
+            ("standby_rounds", "Rounds of records that were added to standby tails", &self.standby_rounds),
         ] {
             registry.register(name, help, counter.clone());
         }

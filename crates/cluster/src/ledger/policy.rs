@@ -178,7 +178,7 @@ pub fn lexicon<'a>(view: &'a View, segments: &[Segment], caps: &Caps) -> Option<
     indexed.iter().rfind(|segment| caps.is_final(segment)).or(indexed.first()).copied()
 }
 
-/// The nodes that had best do a merge, best first. Its output's filter will be small enough to stay with its maker, and
+/// The nodes that had best do a merge, best first. Its output's filter will be small enough to keep. In format 6 it stays with its maker, and
 /// a search asks the team's writers anyway. Those go first that keep the least.
 pub fn keepers<'a>(view: &'a View, inputs: &Inputs) -> Vec<&'a Addr> {
     let Inputs::Segments(ids) = inputs else { return Vec::new() };

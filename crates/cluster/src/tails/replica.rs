@@ -10,6 +10,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
 use scopeguard::ScopeGuard;
 use tidewrack_engine::{Class, Share, Work};
 use tidewrack_index::Tail;
@@ -26,8 +27,6 @@ use crate::base::{
 
 /// How much of the journal a replay reads at a time.
 const REPLAY_BYTES: usize = 2 << 20;
-/// A tail that lacks no more bytes of records catches up in about the time of a store read.
-const NEARLY_THERE: usize = 1 << 20;
 
 pub struct Replica {
     pub cx: Arc<Context>,
@@ -64,21 +63,11 @@ impl Replica {
                 return Err(Fault::elsewhere(format!("{} lacks part of extent {extent}", self.cx.me)));
             }
             // A task of its own, which needs no turn on the pool to take the lock and the turns that it is given.
-            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches);
+            let counter = self.cx.metrics.tail_replays.clone();
+            let replay = self.clone().replay(work.without_place(), stream, held.clone(), batches, counter);
             AbortOnDropHandle::new(tokio::spawn(replay)).await.map_err(Fault::elsewhere)??;
         }
         Ok(Pinned::new(held, batches, self.tails.released.clone()))
-    }
-
-    /// The same, unless much of it would have to be rebuilt.
-    pub async fn pin_standby(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
-        let stream = stream(work.team(), extent);
-        let next = self.tails.batches_of(stream);
-        let behind = self.journal.record_lengths(stream, next).into_iter().zip(next..batches).map(|(len, _)| len);
-        if behind.sum::<usize>() > NEARLY_THERE {
-            return Err(Fault::elsewhere(format!("{} has no standby for extent {extent}", self.cx.me)));
-        }
-        self.pin_tail(work, extent, batches).await
     }
 
     /// It may be dropped at any time. The next one goes on from there.
@@ -88,12 +77,13 @@ impl Replica {
         stream: u128,
         held: Arc<SharedTail>,
         batches: u32,
+        counter: Counter,
     ) -> Outcome<()> {
         let mut tail = held.tail.clone().write_owned().await;
         if tail.indexed_batches() >= batches {
             return Ok(());
         }
-        self.cx.metrics.tail_replays.inc();
+        counter.inc();
         scopeguard::defer!(held.waiting.store(false, Ordering::Relaxed));
         // Records are compressed, so their text may turn out to call for another turn.
         let stored = self.journal.record_lengths(stream, tail.batches());

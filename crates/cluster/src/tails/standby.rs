@@ -6,16 +6,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
 use parking_lot::Mutex;
+use tidewrack_engine::Work;
 use tidewrack_mesh::Addr;
 use tokio::{sync::Notify, time::Instant};
 
-use super::{Replica, team_of};
+use super::{Pinned, Replica, stream, team_of};
 use crate::{
+    base::fault::{Fault, Outcome},
     ledger::TeamId,
     members::{LATE, Placement},
 };
@@ -87,11 +90,9 @@ impl Replica {
     async fn advance_standby(self: &Arc<Self>, stream: u128, batch: u32, begun: &mut BTreeSet<u128>) -> bool {
         let held = self.tails.entry(stream, false);
         let Ok(next) = held.tail.try_read().map(|tail| tail.batches()) else { return false };
-        let behind =
-            || self.journal.record_lengths(stream, next).into_iter().zip(next..batch).map(|it| it.0).sum::<usize>();
         // One that was dropped for want of room would be again. It can't be during a round, so writes are left some.
         let has_room = (next > 0 || !begun.contains(&stream)) && self.tails.memory() < self.tails.budget / 8 * 7;
-        if !has_room || behind() < if next == 0 { LAG.0 } else { LAG.1 } {
+        if !has_room || self.bytes_of(stream, next..batch) < if next == 0 { LAG.0 } else { LAG.1 } {
             return false;
         }
         if self.cx.engine.pace().delay > LATE {
@@ -99,7 +100,21 @@ impl Replica {
         }
         begun.insert(stream);
         held.is_standby.store(true, Ordering::Relaxed);
-        self.clone().replay(self.cx.engine.sealing(team_of(stream)), stream, held, next + 1).await.is_ok()
+        let (work, counter) = (self.cx.engine.sealing(team_of(stream)), self.cx.metrics.standby_rounds.clone());
+        self.clone().replay(work, stream, held, next + 1, counter).await.is_ok()
+    }
+
+    /// The same as [`Self::pin_tail`], unless that would rebuild more than a tail which is too small for a standby.
+    pub async fn pin_standby(self: &Arc<Self>, work: &Work, extent: u64, batches: u32) -> Outcome<Pinned> {
+        let stream = stream(work.team(), extent);
+        if self.bytes_of(stream, self.tails.batches_of(stream)..batches) > LAG.0 {
+            return Err(Fault::elsewhere(format!("{} has no standby for extent {extent}", self.cx.me)));
+        }
+        self.pin_tail(work, extent, batches).await
+    }
+
+    fn bytes_of(&self, stream: u128, batches: Range<u32>) -> usize {
+        self.journal.record_lengths(stream, batches.start).into_iter().zip(batches).map(|(len, _)| len).sum()
     }
 }
 
