@@ -56,10 +56,11 @@ fn batches(rng: &mut Rng) -> [Vec<Span>; 3] {
             let value = Vec::from_iter((0..rng.usize(1..5)).map(|_| messages[rng.usize(..60 + 15 * batch)].clone()));
             draft(1 + at % 40, 3 * at + batch as u64, vec![text("note", json_array(&value)), text("first", &value[0])])
         };
-        // This ranks the words, and holds none of their grams. Each batch ranks one more that the others lack.
-        let word = |at: usize| if at % 5 == 4 { format!("b{batch}") } else { WORDS[at % 5].into() };
+        // This ranks the words, and holds none of their grams. Each batch ranks one more, which shifts other ranks in each.
+        let own = ["b0", "a1", "c2"][batch];
+        let word = |at: usize| WORDS.get(at % 5).unwrap_or(&own);
         let filler = String::from_iter((0..12_000).map(|at| format!("{} {batch}{at} ", word(at))));
-        let filler = draft(0, batch as u64, vec![text("filler", filler), text("pair", format!("b{batch} a d d"))]);
+        let filler = draft(0, batch as u64, vec![text("filler", filler), text("pair", format!("{own} a d d"))]);
         with_resource(vec![text("host", ["c c a", "b", "b"][batch])], (1..150).map(span).chain([filler]).collect())
     })
 }
