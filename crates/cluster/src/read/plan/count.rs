@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewrack_index::{Breakdown, Facets, Search, directory::Lookup, volume::Volume};
+use tidewrack_index::{Breakdown, Facets, Search, volume::Volume};
 
 use super::Plan;
 use crate::{
@@ -46,8 +46,8 @@ impl Plan<'_> {
 
     /// The matches of those segments that their volumes can count, and the other segments.
     async fn count_in_volumes(&self, question: &Arc<Question>, mut segments: Vec<u32>) -> Outcome<(u64, Vec<u32>)> {
-        // Common words pass the directories nearly everywhere, so those would only cost a round.
-        if let Some(directories) = self.directories.as_ref().filter(|_| Lookup::is_telling(&self.search.query)) {
+        // The page takes this look too, and then a round more than a volume does.
+        if let Some(directories) = &self.directories {
             segments = directories.first_candidates(&segments).await?;
         }
         let mut counted = self.attempt.ask_volumes(question, &segments).await?;
