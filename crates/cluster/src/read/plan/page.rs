@@ -10,14 +10,14 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewrack_engine::Work;
-use tidewrack_index::{Order, Search};
+use tidewrack_index::{Order, Search, volume::Volume};
 
 use super::{
     Early, Plan,
     directories::{Directories, Sifting},
     early_snippets::EarlySnippets,
     failures::{Failed, Failures},
-    waves::{Source, Waves},
+    waves::{Matches, Source, Waves},
 };
 use crate::{
     Caller,
@@ -26,7 +26,7 @@ use crate::{
         Reading,
         attempt::Attempt,
         memory::{Best, Room, hits_memory},
-        wire::{Hits, Page, Question, Response, SHORT_PAGE, is_plain},
+        wire::{Bounds, Hits, Page, Question, Response, SHORT_PAGE, is_plain},
     },
 };
 
@@ -47,6 +47,8 @@ enum Event<'a> {
     /// A keeper has answered, or has been given up.
     Sifted(Option<Arc<Response>>, Sifting),
     KeepersAnswered,
+    /// Some segments, and what their volumes say.
+    Bounded(Vec<u32>, Vec<(u32, RangeInclusive<u64>)>),
 }
 
 type Coming<'a> = BoxFuture<'a, Outcome<Event<'a>>>;
@@ -207,6 +209,15 @@ impl Plan<'_> {
         .boxed()
     }
 
+    /// The page does without an answer that fails.
+    fn ask_volumes(&self, question: Arc<Question>, segments: Vec<u32>) -> Coming<'_> {
+        async move {
+            let bounds = self.attempt.ask_volumes(&question, &segments).await.unwrap_or_default();
+            Ok(Event::Bounded(segments, bounds))
+        }
+        .boxed()
+    }
+
     async fn searched(&self, sources: Vec<u32>, hits: Outcome<Hits>) -> Outcome<Event<'_>> {
         let failed = match hits {
             Ok(hits) => return Ok(Event::Searched(sources, hits)),
@@ -222,7 +233,9 @@ impl Plan<'_> {
 
     async fn find_page(&self) -> Outcome<Hits> {
         let search = &*self.search;
-        let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, search));
+        // What volumes rule out in the last view may be in the confirmed one.
+        let has_volumes = self.early.is_none() && Volume::can_count(&search.query, &search.filter);
+        let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, search, has_volumes));
         let (mut waves, mut best) = (Waves::new(search, sources.collect()), Best::new(search));
         let mut room = Room::new(&self.attempt.reading.cx.engine, &self.attempt.work, search.limit);
         let (mut snippets, mut events) = (EarlySnippets::new(self.attempt, search), self.open(&mut waves));
@@ -243,6 +256,11 @@ impl Plan<'_> {
                 // Each searcher's answer counts as it comes, so the page waits for no segment that it turns out not to need.
                 let parts = self.attempt.by_searcher(&question, step.wave);
                 events.extend(parts.map(|sources| self.ask(question.clone(), sources)));
+            }
+            if !step.volumes.is_empty() {
+                let question = self.attempt.question(Bounds(search.clone()));
+                let parts = self.attempt.by_searcher(&question, step.volumes);
+                events.extend(parts.map(|segments| self.ask_volumes(question.clone(), segments)));
             }
             if let Some(directories) = &self.directories {
                 if !step.directories.is_empty() {
@@ -315,6 +333,7 @@ impl Plan<'_> {
                         }
                     }
                     Event::KeepersAnswered => waves.keepers_answered(),
+                    Event::Bounded(segments, bounds) => waves.bounded(&segments, &bounds),
                 }
                 event = events.next().now_or_never().flatten();
             }
@@ -324,11 +343,12 @@ impl Plan<'_> {
     }
 
     /// `None` if it has no span within the search's times and past its cursor.
-    fn source(&self, id: u32, search: &Search) -> Option<Source> {
+    fn source(&self, id: u32, search: &Search, has_volumes: bool) -> Option<Source> {
         if let Some(extent) = self.attempt.extent(id) {
             let (first, last) = self.attempt.bounds(id).starts;
             let (edge, end) = ranks(search, first..=last)?;
-            return Some(Source { id, edge, end, bulk: 0, spans: extent.content.spans, text: None, column: None });
+            let (spans, matches) = (extent.content.spans, Matches::Unknown);
+            return Some(Source { id, edge, end, bulk: 0, spans, text: None, column: None, matches });
         }
         let segments = &self.attempt.current.catalog().segments;
         let outline = &segments.outlines()[id as usize];
@@ -347,6 +367,7 @@ impl Plan<'_> {
             spans: outline.spans.into(),
             text: Some(outline.text_bytes),
             column: outline.column.filter(|_| self.directories.is_some()),
+            matches: if has_volumes && outline.volume.is_some() { Matches::Unasked } else { Matches::Unknown },
         })
     }
 }

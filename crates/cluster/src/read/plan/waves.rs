@@ -1,15 +1,19 @@
 //! Decides which sources a page needs, and how many to search at once. It does no I/O and has no clock.
 //!
 //! Sources are taken in the order of results. Each one that is added to a wave makes another wave less likely, and is
-//! wasted if those before it fill the page. A wave ends where the expected loss from both is least.
+//! wasted if those before it fill the page. A wave ends where the expected loss from both is least. Volumes tell the matches of
+//! the next segments, where the directories say too little.
 
 #[cfg(test)]
 mod tests;
 mod unread;
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use tidewrack_index::Search;
+use tidewrack_index::{Search, directory::Lookup};
 use tidewrack_spans::Status;
 
 use self::unread::Unread;
@@ -36,6 +40,9 @@ const OVERLAP: usize = 8;
 const MOST_STRETCH: u64 = 25;
 /// A segment that was passed need not wait for the directories of so many that come before it.
 const OVERTAKEN: usize = 64;
+/// Volumes are asked about so many segments beside the directories, if matches may be few in each. Once segments have passed in vain,
+/// they are asked in place of a wave: about so many, or so many times all before.
+const REACH: (usize, usize, usize) = (32, 256, 16);
 
 /// A tail or a segment.
 #[derive(Clone, Copy)]
@@ -51,6 +58,18 @@ pub struct Source {
     pub text: Option<u64>,
     /// A directory that has not answered yet, and the segment's column in it.
     pub column: Option<(u32, u32)>,
+    pub matches: Matches,
+}
+
+/// What a volume says of a segment's matches.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Matches {
+    /// It has no volume, or that could not tell.
+    Unknown,
+    Unasked,
+    /// It is not searched until its volume has answered.
+    Awaited,
+    Exactly(u64),
 }
 
 impl Source {
@@ -85,6 +104,8 @@ pub struct Step {
     pub tails: Vec<u32>,
     pub wave: Vec<u32>,
     pub directories: BTreeSet<u32>,
+    /// The segments whose volumes are to be asked. Call [`Waves::bounded`] for each, whatever comes of it.
+    pub volumes: Vec<u32>,
     /// Whether the tails have a head start. If they don't answer at once, call [`Waves::end_head_start`].
     pub is_head_start: bool,
 }
@@ -114,6 +135,11 @@ pub struct Waves {
     is_head_start: bool,
     has_asked_directories: bool,
     have_keepers_answered: bool,
+    /// Whether the first step that reads is to ask volumes too.
+    counts_first: bool,
+    /// The places of the segments whose volumes are being asked, and how many have been in all.
+    bounding: BTreeMap<u32, u32>,
+    bounded: usize,
 }
 
 impl Waves {
@@ -144,6 +170,9 @@ impl Waves {
             is_head_start: true,
             has_asked_directories: false,
             have_keepers_answered: false,
+            counts_first: (may_be_rare(search) || is_unusual) && !search.by_trace && !Lookup::is_telling(&search.query),
+            bounding: BTreeMap::new(),
+            bounded: 0,
         }
     }
 
@@ -225,12 +254,29 @@ impl Waves {
     /// The directories to ask again with more keys, each with the cost of the segments that it may spare. That is only
     /// done once those that were passed have proved to be mostly in vain.
     pub fn doubted(&mut self, is_worth: impl Fn(f64) -> bool) -> Vec<(u32, f64)> {
-        let tried = self.searched.iter().filter(|source| source.is_passed()).count();
-        if tried <= self.page.len() + 1 || !is_worth(f64::INFINITY) {
+        if !self.is_disappointed() || !is_worth(f64::INFINITY) {
             return Vec::new();
         }
         let stake = |directory| (directory, self.unread.of(directory).map(Source::cost).sum());
         std::mem::take(&mut self.trusted).into_iter().map(stake).filter(|&(_, stake)| is_worth(stake)).collect()
+    }
+
+    fn is_disappointed(&self) -> bool {
+        self.searched.iter().filter(|source| source.is_passed()).count() > self.page.len() + 1
+    }
+
+    /// The volumes of some segments have answered, with the fewest and the most matches of those that they know.
+    pub fn bounded(&mut self, segments: &[u32], bounds: &[(u32, RangeInclusive<u64>)]) {
+        let bounds = BTreeMap::from_iter(bounds.iter().map(|(id, bounds)| (id, (*bounds.start(), *bounds.end()))));
+        let judge = |source: &mut Source| {
+            let (fewest, most) = bounds.get(&source.id).copied().unwrap_or((0, u64::MAX));
+            source.matches = if fewest == most { Matches::Exactly(most) } else { Matches::Unknown };
+            source.column = source.column.filter(|_| fewest == 0);
+            most > 0
+        };
+        let places = segments.iter().filter_map(|id| self.bounding.remove(id));
+        places.for_each(|place| self.unread.retain_at(place, judge));
+        self.asked.retain_mut(|source| !bounds.contains_key(&source.id) || judge(source));
     }
 
     /// A directory that was doubted has answered again.
@@ -262,12 +308,18 @@ impl Waves {
         self.asked.extend(&tails);
         // Tails often hold the whole page, and answer in a small part of one store read.
         self.is_head_start &= !self.asked.is_empty();
-        let (mut directories, mut wave) = (BTreeSet::new(), Vec::new());
+        let (mut directories, mut volumes, mut wave) = (BTreeSet::new(), Vec::new(), Vec::new());
         if !self.is_head_start {
             if !std::mem::replace(&mut self.has_asked_directories, true) {
                 directories.extend(self.unread.directories());
+                volumes = self.ask_volumes(if self.counts_first { REACH.0 } else { 0 }, Matches::Unknown);
             }
-            let (width, blind) = self.width();
+            let (mut width, mut blind) = self.width();
+            let is_askable = |(_, source): (u32, &Source)| source.matches == Matches::Unasked;
+            if self.bounding.is_empty() && self.unread.iter().take(width).any(is_askable) && self.is_disappointed() {
+                volumes = self.ask_volumes(REACH.1.max(REACH.2 * self.bounded), Matches::Awaited);
+                (width, blind) = self.width();
+            }
             let chosen =
                 self.unread.iter().take(width).enumerate().filter(|(at, (_, it))| *at < blind || it.is_passed());
             let places = Vec::from_iter(chosen.map(|(_, (place, _))| place));
@@ -276,14 +328,31 @@ impl Waves {
             self.asked.extend(&wave);
         }
         let [tails, wave] = [tails, wave].map(|sources| sources.iter().map(|it| it.id).collect());
-        let step = Step { tails, wave, directories, is_head_start: self.is_head_start };
+        let step = Step { tails, wave, directories, volumes, is_head_start: self.is_head_start };
         (!self.asked.is_empty() || !self.tails.is_empty() || !self.unread.is_empty()).then_some(step)
+    }
+
+    /// Those of the next so many segments whose volumes have not been asked.
+    fn ask_volumes(&mut self, reach: usize, meanwhile: Matches) -> Vec<u32> {
+        let next = self.unread.iter().take(reach).filter(|(_, source)| source.matches == Matches::Unasked);
+        self.bounding = next.map(|(place, source)| (source.id, place)).collect();
+        self.bounded += self.bounding.len();
+        for &place in self.bounding.values() {
+            self.unread.retain_at(place, |source| {
+                source.matches = meanwhile;
+                true
+            });
+        }
+        self.bounding.keys().copied().collect()
     }
 
     /// How many of the unread segments to go through now. All that were passed are asked, and so many of the first others.
     fn width(&self) -> (usize, usize) {
         let fruitfulness = self.fruitfulness();
-        let hits = |source: &Source| fruitfulness * self.promise(source);
+        let hits = |source: &Source| match source.matches {
+            Matches::Exactly(count) => count as f64,
+            _ => fruitfulness * self.promise(source),
+        };
         let mut ahead = Ahead::default();
         ahead.open.extend(self.asked.iter().map(|source| (*source, hits(source))));
         let under_way: f64 = self.asked.iter().map(Source::cost).sum();
@@ -296,7 +365,9 @@ impl Waves {
         let blind = if is_blind { BLIND - self.spent } else { 0.0 };
         let (mut cost, mut waste, mut best) = (0.0, 0.0, (f64::INFINITY, 0));
         let (mut first_overtaken, mut overtaken) = (usize::MAX, 0);
-        for (width, next) in self.unread.iter().map(|(_, source)| Some(source)).chain([None]).enumerate() {
+        let ready =
+            self.unread.iter().map(|(_, source)| source).take_while(|source| source.matches != Matches::Awaited);
+        for (width, next) in ready.map(Some).chain([None]).enumerate() {
             let must_wait = next.filter(|next| !next.is_passed() && cost >= blind);
             if let Some(next) = must_wait.filter(|_| self.passed > 0 && overtaken < OVERTAKEN) {
                 (first_overtaken, overtaken) = (first_overtaken.min(width), overtaken + 1);
@@ -306,7 +377,9 @@ impl Waves {
             // The chance that the next one is needed, if the true rate of hits is spread exponentially.
             let needed = next.map_or(0.0, |next| {
                 let missing = (self.limit - self.page.partition_point(|&rank| rank < next.edge)) as f64;
-                missing / (missing + ahead.before(next.edge))
+                let likely = ahead.before(next.edge);
+                let missing = missing - ahead.sure;
+                if missing > 0.0 { missing / (missing + likely) } else { 0.0 }
             });
             let loss = waste + ROUND * needed;
             // Searchers answer one by one, so in a long search something is always under way.
@@ -368,13 +441,18 @@ struct Ahead {
     rank: u64,
     hits: f64,
     closed: f64,
+    /// The matches of the sources that end before it and were counted. The others leave these out.
+    sure: f64,
 }
 
 impl Ahead {
     /// Ranks must not fall from one call to the next.
     fn before(&mut self, rank: u64) -> f64 {
         if std::mem::replace(&mut self.rank, rank) != rank {
-            self.closed += self.open.extract_if(.., |(source, _)| source.end < rank).map(|(_, hits)| hits).sum::<f64>();
+            for (source, hits) in self.open.extract_if(.., |(source, _)| source.end < rank) {
+                *(if matches!(source.matches, Matches::Exactly(_)) { &mut self.sure } else { &mut self.closed }) +=
+                    hits;
+            }
             self.hits =
                 self.closed + self.open.iter().map(|(source, hits)| source.share_before(rank) * hits).sum::<f64>();
         }

@@ -28,6 +28,8 @@ struct Run {
     segments: usize,
     widest: usize,
     directories: usize,
+    /// The segments that volumes were asked about.
+    bounded: usize,
 }
 
 fn uniform(seed: u64, draw: u64) -> f64 {
@@ -56,6 +58,7 @@ fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u6
             spans,
             text: Some(text),
             column: Some((id / COLUMNS, id % COLUMNS)),
+            matches: Matches::Unknown,
         };
         Modelled { source, passes: !hits.is_empty() || uniform(seed, u64::MAX) < vain, hits }
     };
@@ -65,11 +68,16 @@ fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u6
 enum Event {
     Wave(Vec<u32>),
     Directory(u32),
+    Volumes(Vec<u32>),
 }
 
 /// Searches the team and checks the page. Answers that come in the same round do so in an order drawn from `seed`.
 fn run(team: &[Modelled], seed: u64) -> Run {
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    run_for(Query::And(Vec::new()), team, seed)
+}
+
+fn run_for(query: Query, team: &[Modelled], seed: u64) -> Run {
+    let mut waves = Waves::new(&Search::new(query, PAGE), team.iter().map(|it| it.source).collect());
     waves.keepers_answered();
     let (mut run, mut events, mut asked) = (Run::default(), Vec::new(), BTreeSet::new());
     while let Some(step) = waves.step() {
@@ -77,6 +85,8 @@ fn run(team: &[Modelled], seed: u64) -> Run {
         let segments = step.wave.len();
         (run.segments, run.directories) = (run.segments + segments, run.directories + step.directories.len());
         events.extend(step.directories.into_iter().map(|directory| (run.rounds + 1, Event::Directory(directory))));
+        run.bounded += step.volumes.len();
+        events.extend(step.volumes.chunks(64).map(|segments| (run.rounds + 1, Event::Volumes(segments.to_vec()))));
         for (sources, round) in [(step.tails, run.rounds), (step.wave, run.rounds + 1)] {
             events.extend((!sources.is_empty()).then_some((round, Event::Wave(sources))));
         }
@@ -90,6 +100,12 @@ fn run(team: &[Modelled], seed: u64) -> Run {
             Event::Wave(wave) => {
                 run.page = first(run.page.iter().chain(wave.iter().flat_map(|&id| &team[id as usize].hits)));
                 waves.landed(&wave, run.page.clone());
+            }
+            Event::Volumes(segments) => {
+                let counts = segments.iter().map(|&id| (id, team[id as usize].hits.len() as u64));
+                // Volumes can't tell of a segment here and there.
+                let known = counts.filter(|&(id, _)| !mix(seed, id.into()).is_multiple_of(500));
+                waves.bounded(&segments, &Vec::from_iter(known.map(|(id, count)| (id, count..=count))));
             }
             Event::Directory(directory) => {
                 let own = team.iter().filter(|it| it.source.column.is_some_and(|(own, _)| own == directory));
@@ -154,6 +170,40 @@ fn candidates_that_all_disappoint_are_read_in_few_waves_within_the_budget() {
             assert!(run.rounds <= rounds + 3 * usize::from(found > 0) && run.widest <= widest);
         }
     }
+}
+
+fn with_volumes(mut team: Vec<Modelled>) -> Vec<Modelled> {
+    team.iter_mut().for_each(|it| it.source.matches = Matches::Unasked);
+    team
+}
+
+#[test]
+fn volumes_rule_out_the_candidates_that_disappoint() {
+    let vain = || team(4_900, LARGE, 0.0, 1.0, 1);
+    let (without, with) = (run(&vain(), 1), run(&with_volumes(vain()), 1));
+    println!(
+        "{} segments in {} rounds; with volumes {} in {}",
+        without.segments, without.rounds, with.segments, with.rounds
+    );
+    assert!(with.segments < 100 && with.rounds <= 6 && without.rounds > 10);
+    assert_eq!(run(&with_volumes(team(4_900, LARGE, 30.0, 0.0, 1)), 1).bounded, 0);
+}
+
+#[test]
+fn volumes_plan_one_wave_for_a_phrase_that_is_everywhere_and_rare() {
+    let late = |has_volumes: bool| {
+        let runs = (0..100).map(|seed| {
+            let mut team = team(490, LARGE, 10_000.0, 0.0, seed);
+            team.iter_mut().for_each(|it| it.hits.truncate(1 + mix(seed, it.source.id.into()) as usize % 2));
+            run_for(
+                Query::parse("\"of the same\"").unwrap(),
+                &if has_volumes { with_volumes(team) } else { team },
+                seed,
+            )
+        });
+        runs.filter(|run| run.rounds > 2).count()
+    };
+    assert_eq!((late(false), late(true)), (100, 0));
 }
 
 #[test]
@@ -299,12 +349,13 @@ fn the_page_is_exact_however_sources_overlap_and_answers_come() {
             match draw(at + 1, 40) {
                 0 => (it.source.text, it.source.column) = (None, None),
                 1..10 => (it.source.spans, it.source.text) = (LARGE.0, Some(LARGE.1)),
+                10.. if seed % 2 == 0 => it.source.matches = Matches::Unasked,
                 _ => {}
             }
         }
         // Columns are numbered anew without the tails.
         let listed = team.iter_mut().filter_map(|it| it.source.column.as_mut());
         listed.zip(0..).for_each(|(column, at)| *column = (at % 3, at / 3));
-        run(&team, seed);
+        run_for(Query::parse(["word", "\"of the same\""][draw(2, 2) as usize]).unwrap(), &team, seed);
     }
 }

@@ -63,11 +63,17 @@ impl Unread {
 
     /// Shows each of a directory's to `keep`, with its column.
     pub fn retain_of(&mut self, directory: u32, mut keep: impl FnMut(u32, &mut Source) -> bool) {
-        for &(place, column) in self.listed.get(directory as usize).into_iter().flatten() {
-            let (word, bit) = (&mut self.left[place as usize / 64], 1 << (place % 64));
-            if *word & bit != 0 && !keep(column, &mut self.all[place as usize]) {
-                *word &= !bit;
-            }
+        for at in 0..self.listed.get(directory as usize).map_or(0, Vec::len) {
+            let (place, column) = self.listed[directory as usize][at];
+            self.retain_at(place, |source| keep(column, source));
+        }
+    }
+
+    /// The same for the one at a place, if it is left.
+    pub fn retain_at(&mut self, place: u32, keep: impl FnOnce(&mut Source) -> bool) {
+        let (word, bit) = (&mut self.left[place as usize / 64], 1 << (place % 64));
+        if *word & bit != 0 && !keep(&mut self.all[place as usize]) {
+            *word &= !bit;
         }
     }
 

@@ -21,7 +21,7 @@ pub use self::{
     fetch::{FieldNames, Snippets, Spans, ValuesOf},
     first_wave::{FirstWave, OfTails},
     search::{Count, Page, PageOfEach},
-    volumes::VolumeVisit,
+    volumes::{Bounds, VolumeVisit},
 };
 use super::{response::Response, target::Target};
 use crate::base::objects::Reader;
@@ -103,6 +103,7 @@ operators! {
     Spans(Spans),
     FieldNames(FieldNames),
     Count(Count),
+    Bounds(Bounds),
 }
 
 /// Format 6 sends a count under the number of a page, and tells them apart by what the search asks for.

@@ -2,18 +2,55 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use futures::{FutureExt, future::BoxFuture};
+use serde::{Deserialize, Serialize};
 use tidewrack_index::{
-    self as index, Search, Visible,
+    self as index, Io, Reuse, Search, Visible,
     volume::{Asked, Volume},
 };
 use tidewrack_spans::TraceId;
 
+use super::{Cost, Kind, Operator, Visit};
 use crate::{
     base::objects::Reader,
-    read::wire::{Response, Target},
+    read::wire::{Response, Target, shared_traces},
 };
 
 const UNKNOWN: RangeInclusive<u64> = 0..=u64::MAX;
+
+/// How few and how many matches each segment may have. That only helps to plan a page, so a cold node does not answer it. Format 7.
+#[derive(Serialize, Deserialize)]
+pub struct Bounds(#[serde(with = "shared_traces")] pub Search);
+
+impl Operator for Bounds {
+    type Reply = Vec<(u32, RangeInclusive<u64>)>;
+
+    fn cost(&self, _: usize) -> Cost {
+        Cost::of(Kind::Fetch)
+    }
+
+    fn on<'a>(&'a self, _: Visit<'a>) -> BoxFuture<'a, index::Result<Response>> {
+        async { Ok(Response::default()) }.boxed()
+    }
+
+    fn on_volume<'a>(&'a self, visit: VolumeVisit<'a>) -> BoxFuture<'a, index::Result<Response>> {
+        async move {
+            let (search, volume, visible) = (&self.0, visit.volume, visit.visible());
+            let (io, index, opening) = (visit.io, volume.index, &volume.opening());
+            if io.in_memory(index, opening, Reuse::Whole).is_none() && io.lacks(index, opening) {
+                return Ok(Response::default());
+            }
+            let (places, asked) = visit.asked(search, &visible);
+            Ok(visit
+                .response(places, volume.bounds(visit.io, &search.query, &search.filter, &asked).await?.into_iter()))
+        }
+        .boxed()
+    }
+
+    fn reply(response: Response) -> Self::Reply {
+        response.bounds
+    }
+}
 
 /// Some segments of one volume, as a question's snapshot shows them.
 pub struct VolumeVisit<'a> {
