@@ -21,6 +21,7 @@ mod scenarios;
 mod spans;
 mod upgrade;
 mod visitors;
+mod volumes;
 mod workload;
 mod world;
 
@@ -63,7 +64,13 @@ fn random_seeds_keep_every_promise_while_deleted_ids_are_archived() {
     run_seeds(random::run_archiving);
 }
 
-fn run_seeds(run: fn(u64) -> Report) {
+#[test]
+fn random_seeds_keep_every_promise_while_volumes_are_built_and_lost() {
+    let counted = run_seeds(random::run_shelving).counted_in_volumes;
+    assert!(counted > 0 || seeds().count() < 8, "no volume has counted");
+}
+
+fn run_seeds(run: fn(u64) -> Report) -> Report {
     show_logs();
     let threads =
         env::var("SIM_THREADS").map_or(thread::available_parallelism().unwrap().get(), |text| text.parse().unwrap());
@@ -84,6 +91,7 @@ fn run_seeds(run: fn(u64) -> Report) {
     println!("{total:?}");
     assert!(failed.is_empty(), "these seeds failed; replay one with SIM_SEEDS: {failed:?}");
     assert!(total.acknowledged > 0 && total.unjudged_reads * 10 < total.reads, "the runs proved too little");
+    total
 }
 
 /// Without the flag, which `.cargo/config.toml` sets, Tokio wakes some tasks in an order of its own choosing.

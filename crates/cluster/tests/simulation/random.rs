@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use futures::future::join_all;
-use tidewrack_cluster::Config;
+use tidewrack_cluster::{Config, Shelving};
 use tidewrack_mesh::sim::{Rng, Sim};
 use tokio::time::{sleep, timeout};
 
@@ -13,7 +13,7 @@ use crate::{
     faults::{self, Nemesis},
     history::Moment,
     spans::Version,
-    visitors, workload,
+    visitors, volumes, workload,
     world::{World, busy_config, seconds},
 };
 
@@ -33,6 +33,8 @@ pub struct Report {
     pub acknowledged: u64,
     pub reads: u64,
     pub unjudged_reads: u64,
+    /// Segments, by the nodes that run at the end.
+    pub counted_in_volumes: u64,
 }
 
 impl Report {
@@ -45,6 +47,7 @@ impl Report {
         self.acknowledged += other.acknowledged;
         self.reads += other.reads;
         self.unjudged_reads += other.unjudged_reads;
+        self.counted_in_volumes += other.counted_in_volumes;
     }
 }
 
@@ -62,19 +65,24 @@ fn some_config(rng: &mut Rng) -> Config {
 }
 
 pub fn run(seed: u64) -> Report {
-    run_with(seed, None)
+    run_with(seed, |config| config)
 }
 
 /// Every deleted id goes to the bucket at once.
 pub fn run_archiving(seed: u64) -> Report {
-    run_with(seed, Some(2))
+    run_with(seed, |config| Config { leaf_ids: Some(2), ..config })
 }
 
-fn run_with(seed: u64, leaf_ids: Option<usize>) -> Report {
+/// Its small segments get volumes, of which some rot.
+pub fn run_shelving(seed: u64) -> Report {
+    tidewrack_index::with_shrunk_thresholds(seed, || run_with(seed, volumes::shelving))
+}
+
+fn run_with(seed: u64, adjust: fn(Config) -> Config) -> Report {
     let mut rng = Rng::new(seed);
     let (seeds, config, tick_ms) = (*rng.pick(&[3, 3, 5]), some_config(&mut rng), *rng.pick(&[2, 5, 5]));
     let directory_part = if seed % 4 == 3 { 4_000 } else { config.directory_part };
-    let config = Config { leaf_ids, directory_part, ..config };
+    let config = adjust(Config { directory_part, ..config });
     // A few kinds of fault at a time go deeper than all at once, which mostly keep the cluster down.
     let kinds: Vec<_> = (0..*rng.pick(&[1, 2, 3, 5, 19])).map(|_| *rng.pick(faults::ALL)).collect();
     let gap_ms = *rng.pick(&[500, 1_500, 3_000]);
@@ -96,7 +104,12 @@ fn run_with(seed: u64, leaf_ids: Option<usize>) -> Report {
             sleep(CURSORS_EXPIRE).await;
         }
         let chaos = nemesis.run(&kinds, gap_ms, CHAOS);
-        let clients = async { tokio::join!(workload::run(&world, CHAOS), visitors::run(&world, CHAOS)) };
+        let rot = async {
+            if world.config.shelving != Shelving::USUAL {
+                volumes::rot(&world.bucket, sim.rng(), CHAOS).await;
+            }
+        };
+        let clients = async { tokio::join!(workload::run(&world, CHAOS), visitors::run(&world, CHAOS), rot) };
         let ((), _, backup) = tokio::join!(chaos, clients, flush_and_copy(&world, rng.fork()));
 
         tracing::info!("the faults have ended");
@@ -178,7 +191,8 @@ pub async fn examine(world: &World, thorough: bool) -> Report {
     if thorough {
         wait_until_tidy(world).await;
     }
-    let mut report = Report { unjudged_reads: world.clients.check() as u64, ..Report::default() };
+    let counted_in_volumes = world.machines().iter().map(|machine| machine.counter("volume_counts")).sum();
+    let mut report = Report { unjudged_reads: world.clients.check() as u64, counted_in_volumes, ..Report::default() };
     for history in teams.map(|team| world.clients.history(team)) {
         report.writes += history.writes.len() as u64;
         report.acknowledged += history.writes.iter().filter(|write| write.acknowledged != Moment::MAX).count() as u64;

@@ -93,8 +93,9 @@ impl Drop for Process {
 
 pub fn up_argv(dir: &Path, ports: &Ports, options: &[&str]) -> Vec<String> {
     let (dir, base) = (dir.to_str().unwrap(), ports.base.to_string());
-    let fixed = [BINARY, "up", "--dir", dir, "--base-port", &base, "--memory-limit", "1GiB"];
-    fixed.iter().chain(options).map(|word| word.to_string()).collect()
+    let fixed = [BINARY, "up", "--dir", dir, "--base-port", &base];
+    let memory = if options.contains(&"--memory-limit") { &[][..] } else { &["--memory-limit", "1GiB"] };
+    fixed.iter().chain(memory).chain(options).map(|word| word.to_string()).collect()
 }
 
 pub struct Cluster {

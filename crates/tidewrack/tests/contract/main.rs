@@ -44,3 +44,4 @@ mod streams;
 mod tools;
 mod traces;
 mod transcripts;
+mod volumes;

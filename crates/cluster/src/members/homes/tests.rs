@@ -247,3 +247,36 @@ fn homes_stay_while_teams_grow_slowly_and_a_node_that_is_gone_moves_little_but_i
     println!("growth moved {sum:.4} of all bytes, and the loss of a node {lost:.4}");
     assert!(sum < 0.03 && lost < 0.04 && !after.concat().contains(&"n0007".into()), "{sum}, {lost}");
 }
+
+/// The fullest node against the mean, if teams have volumes of this `width`. Also gives the volumes and single columns that the burst's mean count reads.
+fn fullest_with_volumes(placement: &Placement, width: impl Fn(usize) -> usize, is_dealt: bool) -> (f64, f64) {
+    use crate::views::{Placed, Searchers};
+    let (mut loads, mut read) = (BTreeMap::<Addr, f64>::new(), 0.0);
+    for team in 1..=900 {
+        let full = (45_685.0 / 7.38 / f64::from(team)).round() as usize;
+        let shelved = if full < 32 { 0 } else { full - full % width(full) };
+        let segments = Vec::from_iter((0..full).rev().map(|at| {
+            let (shelf, is_shelved) = (at / width(full), at < shelved);
+            let id = crate::ledger::object_id(team, if is_shelved && !is_dealt { shelf } else { at } as u64, 0);
+            let mut segment = tidewrack_index::Segment::placeholder(tidewrack_index::Object { id, len: 2 << 30 });
+            segment.last_start = at as u64;
+            Placed::from(&segment).on((is_shelved && is_dealt).then_some(shelf as u32))
+        }));
+        let searchers =
+            Searchers::new(placement.searchers(team).into_iter().map(|node| (node, ())), segments.iter().copied());
+        segments.iter().for_each(|&segment| *loads.entry(searchers.owners(segment)[0].clone()).or_default() += 1.0);
+        read += if team <= 40 { (shelved / width(full) + full - shelved) as f64 / f64::from(team) / 4.28 } else { 0.0 };
+    }
+    let mean = loads.values().sum::<f64>() / placement.serving.len() as f64;
+    (most(loads) / mean, read)
+}
+
+#[test]
+fn volumes_that_are_dealt_out_and_follow_their_teams_size_fill_the_nodes_evenly() {
+    let mut placement = placement(100, 3, 1);
+    settle(&mut placement, &zipf(0.0));
+    let (by_chance, reads_of_widest) = fullest_with_volumes(&placement, |_| 64, false);
+    let (dealt, reads) = fullest_with_volumes(&placement, |full| crate::Shelving::USUAL.width(full), true);
+    assert!(dealt < 1.3 && by_chance > 1.6, "{dealt} and {by_chance}");
+    assert!(reads < 1.1 * reads_of_widest, "{reads} and {reads_of_widest}");
+}

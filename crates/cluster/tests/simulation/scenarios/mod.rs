@@ -33,6 +33,7 @@ mod storage;
 mod teams;
 mod throttling;
 mod twins;
+mod volumes;
 mod wild;
 mod writes;
 
