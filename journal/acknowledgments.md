@@ -30,7 +30,7 @@ Two smaller causes:
 ## The median, and the CPU: fewer messages
 
 **Only a majority gets a record at once** (`write/batcher.rs`, `write/replica.rs`). With five replicas the writer hurries the two
-holders that have been quickest. The other two get the record in a later call, within 100 ms, or at once if the first two take three
+holders that have been quickest. The other two get the record in a later call, within 100 ms ([now 240](traffic-of-writes.md)), or at once if the first two take three
 times as long as usual. Each holder has one call under way from each writer, with all that waits for it, so calls get fuller as nodes
 get slower. An acknowledgment still needs three fsyncs of five, and all five still get every record. Sending to three only would save
 more, but the holder that seals after a failure would then often lack records.

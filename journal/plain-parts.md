@@ -1,5 +1,7 @@
 # Parts go uncompressed
 
+This was [reversed](traffic-of-writes.md): parts are compressed again, except on loopback.
+
 ## The problem
 
 A collector's request mixes traces, so a gateway inflates it and splits it among the team's writers. Each part was compressed again, and inflated again. That was a tenth of all that such a team cost.

@@ -53,7 +53,7 @@ The counts include the cluster's start, its heartbeats and the test store. The l
 - A commit waits for the follower that was quickest last time, not for the quickest this time. If that one has failed, the next commit takes
   8 ms longer. The same holds for a record with three replicas.
 - Where commits usually take over 8 ms, followers hardly rest, and little is saved. It was not measured with real disks or zones.
-- For up to 100 ms only a bare majority has a commit or a record. An acknowledgment never promised more.
+- For up to 100 ms only a bare majority has a commit or a record ([now 240 for a record](traffic-of-writes.md)). An acknowledgment never promised more.
 - A follower that is behind can't win an election, so one of two may have to wait for the other's timeout, which is still at most 600 ms.
 - The table takes a bit for each token of a tail.
 

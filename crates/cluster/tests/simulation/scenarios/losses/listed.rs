@@ -119,16 +119,22 @@ fn an_unchecked_span_stays_in_the_bucket_until_its_replay_is_sealed() {
 #[test]
 #[should_panic(expected = "bug 530")]
 fn an_imported_span_stays_in_the_bucket_until_it_is_sealed() {
-    play_with_a_missing_segment(&[], async |world, _, put_back| {
-        put_back.await;
-        assert_eq!(world.import(named(update())).await.cleared, 1);
-        wait(7_000).await;
-        world.cut_the_power();
-        let restored = world.restore("r", world.bucket.clone(), true).await;
-        let is_listed = restored.listed().await.iter().any(|(span, _)| *span == update());
-        assert!(is_listed || restored.spans().await.contains(&update()), "bug 530: it neither stands nor is listed");
-        restored.forget_reads();
-    });
+    // The leader replays it by itself if it looks first, which it does every 5 s. One of these imports is ahead of that.
+    for delay in [0, 2_500] {
+        play_with_a_missing_segment(&[], async |world, _, put_back| {
+            wait(delay).await;
+            put_back.await;
+            let is_imported = world.import(named(update())).await.cleared == 1;
+            wait(7_000).await;
+            world.cut_the_power();
+            let restored = world.restore("r", world.bucket.clone(), true).await;
+            let is_listed = restored.listed().await.iter().any(|(span, _)| *span == update());
+            let is_kept = is_listed || restored.spans().await.contains(&update());
+            assert!(is_kept || is_imported, "the leader's replay has lost it");
+            assert!(is_kept, "bug 530: it neither stands nor is listed");
+            restored.forget_reads();
+        });
+    }
 }
 
 #[test]
