@@ -11,6 +11,7 @@ needs something that only the operator has, or has a price that not everyone sho
 | `backup --recheck all` | Finds decay anywhere in the backup | It reads all of it on every run | Now and then, on a store that does not guard against decay itself |
 | `--store-credentials` with a role | Keys that expire, in place of lasting ones on the machine | A chain of sources, as the AWS SDKs have, asks a metadata service unbidden and may take an identity that nobody meant | Wherever AWS gives the machine or pod a role |
 | `--zone` | A cluster of three zones survives the loss of one | A node can't find out where it runs | Wherever machines can fail together |
+| `--ingest-on-few` (hidden) | About a tenth fewer messages and packets for each write | The nodes that write are busier, and a page waits for its busiest node ([traffic-of-writes.md](traffic-of-writes.md#ingest-on-few-nodes)) | On every node, to compare the two |
 | A team's retention | A bound on what it stores, and so on what its counts cost | It deletes for good ([retention.md](retention.md)) | Once the team knows how long it needs its traces |
 | `restore --quick` | It reads the end of each object, not the whole bucket | It misses corruption inside an object ([upload-integrity.md](upload-integrity.md)) | When the outage can't wait for that reading |
 | `--without-damaged` | `backup` and `restore` go on past damage | What the damaged objects held is given up ([backup.md](backup.md)) | When no whole copy is left |
