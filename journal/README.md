@@ -30,7 +30,13 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs | Current |
 | [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency | Current |
 | [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it | Current |
-| [format-7](format-7.md) | Give positions and slots once, keep short lists in volumes, and count passages from links: the next format, on paper | Current |
+| [format-7](format-7.md) | The design of format 7 on paper, and where the build departs from it | Partly replaced by the next six |
+| [slots](slots.md) | Number rows by label and trace, let the map know fields, and make filters masks | Current |
+| [roles](roles.md) | The writer applies the aliases' rules | Current |
+| [sheet](sheet.md) | Keep short values in columns | Current |
+| [volumes](volumes.md) | Lay 64 segments' short lists and sets side by side, and count passages from shared text and links | Current |
+| [shelves](shelves.md) | How volumes are built, placed and asked, and why small teams' are narrower | Current |
+| [index-once](index-once.md) | A merge takes over grams and sets, and still drops repeats | Current |
 
 ## Searching
 
@@ -44,7 +50,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [counts-at-full-size](counts-at-full-size.md) | Prefetch row maps, and bound what counts read beside pages | Partly replaced by [pages-before-scans](pages-before-scans.md) |
 | [work-done-once](work-done-once.md) | Keep a scan's results by question and segment, so that retries, copies and hedges join them | Current |
 | [large-teams](large-teams.md) | Plan from outlines, and keep directories on warm coordinators | Current |
-| [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Current |
+| [kept-directories](kept-directories.md) | The node that made a small directory answers for it | Partly replaced by [fewer-nodes](fewer-nodes.md) |
+| [repeats](repeats.md) | Each source finds its own calls that two spans record, so one counts once at any size | Current |
 | [burst-live](burst-live.md) | What the changes for a live team gained together, and what is left | Current |
 | [passages](passages.md) | Spread a passage's keys over it, and learn guards from the rows that fail | Current |
 | [passage-windows](passage-windows.md) | Find a passage by short lists, and try other windows if it has many candidates; what else searches read needlessly | Current |
@@ -93,7 +100,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [ingest-cost](ingest-cost.md) | What a byte costs to index and store, and the work that was avoided | Current |
 | [write-cost](write-cost.md) | Let the replicas that a majority can do without lag | Current |
 | [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait | Current |
-| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Current |
+| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Replaced by [traffic-of-writes](traffic-of-writes.md) |
+| [traffic-of-writes](traffic-of-writes.md) | Compress parts, relay records inside a zone, and ingest on all nodes | Current |
 | [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer | Current |
 | [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly | Partly replaced by [scheduler](scheduler.md) |
 | [retention](retention.md) | Expire by the time that most clocks agree on | Current |
@@ -106,8 +114,10 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it | Current |
 | [pages-before-scans](pages-before-scans.md) | Pages have a lead over scans in every budget, and scans' reads yield to delay | Current |
 | [costs-by-cause](costs-by-cause.md) | Every account has a cause, which names its reads and CPU time in the metrics | Current |
-| [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Current |
-| [node-score](node-score.md) | One weight for each node, from how its work fares | Current |
+| [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Partly replaced by [slow-endpoints](slow-endpoints.md) |
+| [slow-endpoints](slow-endpoints.md) | A window for each endpoint, a door that goes by most, and no new objects on one that lags | Current |
+| [node-score](node-score.md) | One weight for each node, from how its work fares | Partly replaced by [fewer-nodes](fewer-nodes.md) |
+| [fewer-nodes](fewer-nodes.md) | Cut weights only for a slowness that lasts, name eight keepers, and rebuild no tail for a late writer | Current |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
 | [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Partly replaced by [one-plan](one-plan.md) |
 | [resends-in-the-ledger](resends-in-the-ledger.md) | Seek a resend's copy among the unsealed batches in place, since a few timeouts stopped a fast team's voters | Current |
@@ -132,7 +142,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [health](health.md) | A node tests itself, and stands aside if it can't do what its peers can | Current |
 | [failover](failover.md) | Hedge every hop when a ping goes unanswered, and give new segments a second owner | Partly replaced by [node-score](node-score.md) |
 | [clean-stops](clean-stops.md) | A token that is spent once shows a disk to be current, and the roster reserves stops | Current |
-| [warm-second](warm-second.md) | Keep standby tails for teams that are searched hard, and replace a leader at once when its connections are refused | Current |
+| [warm-second](warm-second.md) | Keep standby tails for teams that are searched hard, and replace a leader at once when its connections are refused | Partly replaced by [fewer-nodes](fewer-nodes.md) |
 | [long-outages](long-outages.md) | Without the bucket, refuse a team only at its share of the disks or the ledger | Current |
 | [stalls](stalls.md) | Let no team or node stall the others | Current |
 | [epochs](epochs.md) | After a loss, take new numbers from an epoch that is claimed in the bucket | Current |
@@ -180,7 +190,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
-| [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Current |
+| [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Replaced by [full-size-7](full-size-7.md) |
+| [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Current |
 | [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |
 | [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared | Current |

@@ -370,3 +370,14 @@ That had not helped. Nor did waiting for the pools to rest, or trying again when
 | The unit tests of `read/recall.rs` | That module is replaced | The cases on when a result holds are in `read/serve/once/basis.rs`, with more. The rule that only long requests keep results is gone for scans. `kept.rs` tests the bound and the sweep |
 
 The tests of `reservations` wait until no request holds memory. Kept results were first charged to the searches' share, so each step waited a minute for them. They now have a share of their own, and those tests are unchanged.
+
+## With format 7
+
+| Test | Why | Now |
+|---|---|---|
+| Those of what went wrong only in format 5 | [That format is no longer written](rolling-upgrades.md#the-end-of-writing-format-5) | Gone, or moved to the upgrade from 0.4.0 where they still say something |
+| `test_a_holder_that_lacks_a_refusal_…` | On a busy machine a writer could choose a voter as a holder, which left the survivor without the record | It waits for the roster, and starts again if a voter holds anything. Its checks are the same |
+| `request_log_grows_without_bound`, `revoked_key_fills_the_request_log` | Each needs 10,000 requests in its flood, and both failed in a run whose cores were full. That cause is inferred | They have cores of their own. The limits are the same |
+| `packets_that_queue_prove_a_full_link_…` | One round of slow reads must no longer be proof | It sends three, and a new test asserts that one is not enough |
+| The bound on what a large segment caches, in `essentials.rs` | Slots add two tables | The cap of 0.25% leaves those out, and they have one of 4 bytes a row |
+| `an_imported_span_stays_in_the_bucket_until_it_is_sealed` | Its import raced the leader's replay | It tries two delays, of which one is ahead. It is still expected to fail for its bug |

@@ -1,6 +1,18 @@
 # Format 7, on paper
 
-Nothing here is built yet, apart from one experiment. A model that had just changed the index read the design, and its objections are worked in. Figures come from prototypes on release 0.4.0 unless they are marked *arithmetic* or *guess*.
+**This is the plan as it was before any of it was built.** The table says what became of each part, and its file has the reasons.
+
+| Part | Built | Departs from the plan |
+|---|---|---|
+| Footer's parts, `secret` | Yes | The footer also counts its tables. Commands and services were added with each part, and not in one commit |
+| [`slots`, `classes`](slots.md) | Yes, as one part | A slot is not the recipe's number. Holders stay in rows, and the column of labels stays. No sets by side |
+| [Roles](roles.md) | Yes, for aliases | They are further values that only searches see, and not cuts in recipes. No kinds of message yet |
+| [`columns`](sheet.md) | Yes, as the *sheet* | By row, with a dictionary for each block. No members of tools' arguments, no hashes, and no joins inside a segment. [Pairs](repeats.md) are not stored |
+| [Volumes and links](volumes.md) | Yes | Heavy is 8,192 positions. The cipher's key comes from the column's nonce. [Widths follow the team's size](shelves.md), and the shelf is on the volume's record |
+| [Lexicon and stacks](index-once.md) | Otherwise | Copying text unopened stored 22-59% more, so a stack still drops repeats and gives positions anew. No part, no generations, and no lists in parts |
+| Blanking, large tails, `words`, `noise`, jobs | No | |
+
+A model that had just changed the index read the design, and its objections are worked in. Figures come from prototypes on release 0.4.0 unless they are marked *arithmetic* or *guess*.
 A *full* segment has 9-13 GB of generated input in 250,000 spans. "Real" is 3.8 GB of public traces in 407,000 spans.
 
 ## The problem
