@@ -28,6 +28,7 @@ mod pace;
 mod page;
 mod path;
 mod pool;
+mod precedence;
 mod priority;
 mod read;
 mod request;

@@ -36,8 +36,9 @@ use crate::{
     account::{Account, InPhase, Phase},
     budget::Usage,
     door::Doors,
-    fair::{Class, FairQueue, Pressing, Ticket, Tier},
+    fair::{Class, FairQueue, Flow, Pressing, Ticket, Tier},
     pace::Pacer,
+    precedence::{PAGES_TO_WRITES, Precedence},
     thread_clock::ThreadClock,
 };
 
@@ -120,6 +121,7 @@ impl Job {
 struct State {
     queue: FairQueue<Job>,
     pressing: Pressing,
+    precedence: Precedence,
     cores: usize,
     loops: usize,
     /// How many workers of each kind are in a slice.
@@ -158,6 +160,18 @@ impl State {
             matches!(flow.tier(), Tier::Pages | Tier::Ingest) && self.queue.len_of(flow.tier(), flow.team) == 0;
         let ticket = self.queue.insert(flow, job.number, job);
         waited.inspect(|&waited| self.pressing.insert(ticket, waited));
+    }
+
+    fn charge(&mut self, flow: Flow, cpu: Duration) {
+        let holds_up_writes = flow.tier() == Tier::Pages && self.queue.has_any(Tier::Ingest);
+        if holds_up_writes && self.precedence.covers(cpu, self.cores, Instant::now()) {
+            // Its class pays for a part, at the price of writes. Its team pays for all.
+            let part = cpu / PAGES_TO_WRITES;
+            self.queue.charge(Flow { price: 1, ..flow }, part.as_nanos());
+            self.queue.charge(Flow { price: 0, ..flow }, (cpu - part).as_nanos());
+        } else {
+            self.queue.charge(flow, cpu.as_nanos());
+        }
     }
 
     /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
@@ -324,7 +338,7 @@ impl Pool {
             let (flow, mut state) = (account.flow(), pool.shared.state.lock());
             state.spent[account.cause() as usize] += cpu;
             if flow.class == Class::Search {
-                state.queue.charge(flow, cpu.as_nanos());
+                state.charge(flow, cpu);
             }
             polled
         })
@@ -537,7 +551,7 @@ impl Shared {
         }
         state.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
         state.spent[cause as usize] += cpu;
-        state.queue.charge(flow, cpu.as_nanos());
+        state.charge(flow, cpu);
         if let Some(job) = awake {
             state.push(job);
         }

@@ -445,6 +445,28 @@ async fn pages_have_the_cpu_before_scans_until_they_flood_it() {
     }
 }
 
+#[tokio::test]
+async fn a_burst_of_pages_has_the_cpu_before_writes() {
+    let (engine, [written, paged]) =
+        (engine(Limits { inline: false, cores: 1, ..limits() }), <[Arc<AtomicU64>; 2]>::default());
+    let (is_over, marks) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
+    let write = |_| {
+        let is_over = is_over.clone();
+        compute(&engine.work(2, Class::Ingest), &written, move |_| is_over.load(Relaxed))
+    };
+    let page = |_| {
+        let (is_over, marks, written) = (is_over.clone(), marks.clone(), written.clone());
+        compute(&engine.work(OWN, Class::Search), &paged, move |step| {
+            marks.lock().extend([30, 330].contains(&step).then(|| written.load(Relaxed)));
+            is_over.store(step >= 330, Relaxed);
+            step >= 330
+        })
+    };
+    join_all((0..4).map(write).chain((0..4).map(page))).await;
+    let marks = marks.lock();
+    assert!((60..180).contains(&(marks[1] - marks[0])), "{marks:?} steps of writes beside 300 of pages");
+}
+
 async fn scripted() -> (Engine, Arc<Scripted>) {
     let store = Scripted::new();
     let engine = Engine::new(limits(), Store::new(vec![store.clone()])).unwrap();
