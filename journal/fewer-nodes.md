@@ -58,6 +58,26 @@ Tails are rebuilt only for a writer that is 400 ms late, or answers no ping. In 
 
 **Two kinds of call still have no quick second way.** A second call for a tail is passed on only when its writer answers no ping. A large segment with one owner is asked elsewhere after 600 ms, since its stand-in is cold.
 
+## The next run at full size
+
+It had all of the above, with volumes and that day's other changes, on other machines. So no gain is one change's alone.
+
+| | before | with these |
+|---|---|---|
+| Top 20s' p99 in three bursts, s; without counts | 2.0, 5.9 and 8.2; 1.8 | **3.9**, 2.1 and 1.6; 0.82 |
+| Searches refused at the store's door, in a burst | 110-389 | 0 |
+| Pages' reads with a second copy, without counts | half | nine in ten |
+| Sum of the least weights in 10 s, of 1,600 | 1,204-1,329 | 1,489-1,553 |
+| Nodes that a page of the largest team called | 40-90 | 25-33 at the median, and 61 at most |
+
+**What was left was the wait for the CPU on a few full nodes.** In the first burst all of the slowest were the largest team's, and they waited 1.5 s for it, nearly all in their tails. Such nodes had 110-730 steps waiting and no idle time.
+In each second they gave ingest 200-520 ms and pages mostly 50-240. Two changes followed, and **neither has run on real nodes.**
+
+- **A burst of pages goes before writes** (`engine/src/precedence.rs`). Writes had three turns for each of the searches', and pages shared theirs with scans. For half a second of each core that is now reversed, and a flood keeps a twentieth of that advantage.
+  In the engine's test writes then get 0.33 steps for each of pages', and 2.5 once it is used up. On a full node acknowledgments come up to a second later in a burst.
+- **A team with sixteen writers always has standbys.** A holder begins none while it is 10 ms late, and the median node was 40 ms late at its worst in that burst. The next two bursts had theirs, and their slowest spent 118 and 5 ms in tails, against 1,685.
+  That adds about 13% to such a team's CPU for ingest, which is about 0.4 of the 200 cores for the largest.
+
 ## Pages' steps on the event loop
 
 The pool's threads have a low priority. On two local nodes beside compilers they waited four to five times as long as they ran, and the loops 0.9 times. So [a trial](../experiments/scheduler/pages-on-loop.patch) kept pages' short steps

@@ -60,6 +60,8 @@ In the last burst at full size only half of the pages' reads had a second copy, 
 
 Connections without TLS are now opened ahead too, if a handshake takes over 0.5 ms. They expire between bursts, and a local burst of 72,000 reads opened 3,000.
 
+In [the next run at full size](fewer-nodes.md#the-next-run-at-full-size) the store's door refused nothing, though one store's median round trip was 35-96 ms in the bursts. No endpoint was made slow on purpose.
+
 ## What it costs
 
 - A link that is really full is found two rounds of reads later. That was not run on real sockets.

@@ -1,4 +1,4 @@
-//! A second tail for each open extent of a team that is being searched, so that its writer's failure costs no whole rebuild.
+//! A second tail for each open extent of a team that is being searched or is very wide, so that its writer's failure costs no whole rebuild.
 //!
 //! The writer sees the searches, and marks the records that it sends to the first holder in its succession. That holder then replays
 //! them as upkeep, many at a time. It is a cache like any rebuilt tail: a search has it catch up from the journal, or is
@@ -28,6 +28,9 @@ const AGAIN: Duration = Duration::from_secs(3);
 /// It keeps its standbys for so long afterwards, since an incident has many bursts.
 const KEPT: Duration = Duration::from_secs(60);
 
+/// A team with so many writers always has them. Nearly every page meets a late writer, and a burst leaves no CPU to begin standbys.
+const WIDE: u32 = 16;
+
 /// A standby is begun once its extent has the first so many bytes of records, and then falls behind by the second at most.
 const LAG: (usize, usize) = (1 << 20, 256 << 10);
 
@@ -55,6 +58,14 @@ impl Standbys {
         let [earns, wanted] = searched.entry(team).or_insert([now; 2]);
         if std::mem::replace(earns, now + AGAIN) > now {
             *wanted = now + KEPT;
+        }
+    }
+
+    /// Notes a write of a team with so many writers.
+    pub fn note_width(&self, team: TeamId, width: u32) {
+        if width >= WIDE {
+            let now = Instant::now();
+            self.searched.lock().entry(team).or_insert([now; 2])[1] = now + KEPT;
         }
     }
 
@@ -123,6 +134,14 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_very_wide_team_has_standbys_without_a_search() {
+        let standbys = Standbys::default();
+        standbys.note_width(1, WIDE - 1);
+        standbys.note_width(2, WIDE);
+        assert_eq!([1, 2].map(|team| standbys.are_wanted_by(team)), [false, true]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn two_searches_earn_standbys_for_a_minute_and_lone_ones_none() {

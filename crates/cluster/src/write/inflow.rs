@@ -70,6 +70,7 @@ impl Writing {
     /// Lets a part of a team that has `width` writers into a lane, where it counts until the result is dropped.
     pub(super) fn let_in(self: &Arc<Self>, lane: (TeamId, u32), width: u32, bytes: usize) -> Outcome<impl Sized> {
         let (inflow, team, writer_rate) = (&self.inflow, lane.0, self.writer_rate());
+        self.tails.standbys.note_width(team, width);
         if let Some((rate, shared_by)) =
             inflow.count(team, width, bytes).filter(|&(rate, _)| rate > SURGE.0 * writer_rate)
         {
