@@ -178,6 +178,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags | Current |
 | [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again | Current |
 | [check-of-full-size](check-of-full-size.md) | A model tester found no wrong answer from kept results, but tests that had lost their trigger, and three costs | Current |
+| [check-of-format-7](check-of-format-7.md) | Model testers found no loss or leak in format 7, and wrong answers only for two kinds of odd span | Current |
 | [count-off-by-one](count-off-by-one.md) | A reported wrong count of `@tool` was an outdated oracle's | Current |
 | [generated-traces](generated-traces.md) | Generate traces that don't flatter the index | Current |
 | [growth](growth.md) | Measure how cost grows, since latency can't tell | Current |
