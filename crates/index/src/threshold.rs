@@ -2,6 +2,7 @@
 //! a test can shrink them.
 
 use std::cell::Cell;
+use std::sync::LazyLock;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -13,6 +14,14 @@ thread_local! {
 pub fn with_shrunk_thresholds<T>(seed: u64, work: impl FnOnce() -> T) -> T {
     let _restore = scopeguard::guard(SHRINKING.replace(Some(seed)), |before| SHRINKING.set(before));
     work()
+}
+
+/// For tests of real nodes: a debug build takes a seed for all its threads from `TIDEWRACK_TEST_SHRINK`. An optimized build has no
+/// code for that.
+#[inline]
+fn of_process() -> Option<u64> {
+    static ASKED: LazyLock<Option<u64>> = LazyLock::new(|| std::env::var("TIDEWRACK_TEST_SHRINK").ok()?.parse().ok());
+    if cfg!(debug_assertions) { *ASKED } else { None }
 }
 
 /// No answer depends on its value, and what was written with one value is read with any other.
@@ -29,7 +38,7 @@ impl<T: Copy + TryFrom<u64> + TryInto<u64>> Threshold<T> {
 
     #[inline]
     pub fn get(self) -> T {
-        SHRINKING.get().and_then(|seed| self.shrunk(seed)).unwrap_or(self.usual)
+        SHRINKING.get().or_else(of_process).and_then(|seed| self.shrunk(seed)).unwrap_or(self.usual)
     }
 
     /// One in five stays as it is, so that small ones meet large ones. The others are up to 32 times their least.

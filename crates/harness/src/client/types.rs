@@ -390,6 +390,7 @@ impl Status {
         self.teams.values().fold(TeamStatus::default(), |sum, team| TeamStatus {
             spans: sum.spans + team.spans,
             segments: sum.segments + team.segments,
+            segments_in_volumes: sum.segments_in_volumes + team.segments_in_volumes,
             stored_bytes: sum.stored_bytes + team.stored_bytes,
             deletions_pending: sum.deletions_pending + team.deletions_pending,
         })
@@ -403,6 +404,9 @@ pub struct TeamStatus {
     pub spans: u64,
     /// Its segments.
     pub segments: u64,
+    /// Those of them that have a column. Older releases don't say.
+    #[serde(default)]
+    pub segments_in_volumes: u64,
     /// Its bytes on object storage.
     pub stored_bytes: u64,
     /// Deleted traces that are still in a segment.

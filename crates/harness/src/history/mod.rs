@@ -28,6 +28,10 @@ use report::Report;
 use crate::cluster::{Cluster, Setup};
 use crate::rng::Rng;
 
+/// With `--shrink`: the most spans of a segment, and a team's least full segments, its narrowest volume and its widest.
+const SHRUNK_SPANS: u64 = 600;
+const SHRUNK_SHELVING: &str = "3,2,4";
+
 /// The options of `history`.
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -55,6 +59,12 @@ pub struct Options {
     /// Seeds the requests and the faults. Their timing is still the machine's.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    // It is off because the usual sizes must be checked too. Turn it on after a change to volumes, stacks or any other path
+    // that only large teams take. See `journal/rig-volumes.md`.
+    /// Have teams of a few thousand spans get volumes, and fail if none does. Nodes with debug assertions also shrink all sizes
+    /// that choose between the index's paths, by the seed.
+    #[arg(long, conflicts_with_all = ["attach", "urls"])]
+    pub shrink: bool,
     /// Print late refusals, but don't fail for them. It is for a busy machine, whose lags can't all be measured.
     #[arg(long)]
     pub excuse_late_refusals: bool,
@@ -113,7 +123,13 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
     let dir = std::path::absolute(options.setup.dir.as_deref().unwrap_or(temporary.path()))?;
     let usual = Vec::from_iter(Kind::value_variants().iter().copied().filter(|&kind| kind != Kind::Upgrade));
     let kinds = if options.faults.is_empty() { &usual } else { &options.faults };
-    let mut stage = Stage::open(&options.setup, &dir, kinds).await?;
+    let mut setup = options.setup.clone();
+    if options.shrink {
+        setup.segment_max_spans.get_or_insert(SHRUNK_SPANS);
+        setup.up_env.push(("TIDEWRACK_SHELVING".into(), SHRUNK_SHELVING.into()));
+        setup.up_env.push(("TIDEWRACK_TEST_SHRINK".into(), options.seed.to_string()));
+    }
+    let (mut stage, mut in_volumes) = (Stage::open(&setup, &dir, kinds).await?, 0);
     let load = Load::new(&stage.cluster, options.teams.into()).await?;
     let stop_watching = watch_lags(&stage, load.clone(), &dir)?;
     let clients = load.start(options.seed, options.rate.into());
@@ -139,6 +155,15 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
             load.history.lock().breakdowns.push(format!("{kind:?}: {error:#}"));
             break;
         }
+        if options.shrink
+            && let Ok(Ok(status)) = timeout(Duration::from_secs(2), saboteur.stage.cluster.status()).await
+        {
+            in_volumes = in_volumes.max(status.sum().segments_in_volumes);
+        }
+    }
+    if options.shrink {
+        println!("between the faults, up to {in_volumes} segments were in volumes");
+        load.history.lock().breakdowns.extend((in_volumes == 0).then(|| "no segment got a column".into()));
     }
     let mut history = finish(&stage.cluster, &load, clients).await;
     block_in_place(stop_watching);

@@ -117,6 +117,7 @@ fn describe_node(setup: &Setup, binary: &Path, dir: &Path, node: usize, token: &
     if node + 1 < setup.nodes {
         env["TIDEWRACK_WRITER_RATE"] = json!(WRITER_RATE);
     }
+    setup.up_env.iter().for_each(|(name, value)| env[name] = json!(value));
     drag.environment(node).into_iter().for_each(|(name, value)| env[name] = json!(value));
     json!({ "url": url, "data_dir": data_dir, "argv": argv, "env": env })
 }
