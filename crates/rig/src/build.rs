@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use tidewrack_cluster::stock::{self, Stock};
 use tidewrack_harness::bench::{Bench, team_name};
-use tidewrack_harness::cluster::Setup;
+use tidewrack_harness::cluster::{Cluster, Setup};
 use tidewrack_harness::corpus::Recipe;
 use tidewrack_harness::figures::mb;
 use tidewrack_harness::generate::Model;
@@ -19,6 +19,9 @@ use crate::bucket;
 use crate::files::{BUCKET, Folder};
 use crate::originals::Originals;
 use crate::volumes::Columns;
+
+/// With `--segments`, each is merged from about so many. A seal that reached the cap would lack what only merges write.
+const MERGED: u64 = 4;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -85,6 +88,11 @@ fn print(originals: &Originals, Columns(columns): &Columns) {
             segment.spans
         );
     }
+    if originals.used().any(|original| !columns.contains_key(&original)) {
+        println!(
+            "aliases of an original without a column are in no volume; a generated one needs about 450 MB of input"
+        );
+    }
 }
 
 /// Removes the objects that the nodes had replaced, and not yet deleted.
@@ -107,7 +115,13 @@ async fn load(options: &Options, folder: &Folder) -> anyhow::Result<Originals> {
     let setup = Setup { dir: Some(folder.real()), latency_ms: "0".into(), fail_rate: 0.0, ..options.setup.clone() };
     let real = options.traces.as_ref().map(std::path::absolute).transpose()?;
     let recipe = Recipe { size: options.size.unwrap_or(0), real, teams: 1, model: options.model };
-    let mut bench = Bench::open(&setup, &recipe, options.segments).await?;
+    let mut bench = Bench::open(&setup, &recipe, options.segments.map(|segments| segments * MERGED)).await?;
+    if let Some(segments) = options.segments {
+        bench.cluster.flush().await?;
+        let segment_max_spans = Some((bench.size.spans / segments.max(1)).max(1));
+        drop(bench.cluster);
+        bench.cluster = Cluster::open(&Setup { segment_max_spans, ..setup }).await?;
+    }
     bench.compact().await?;
     // This checkpoints the last merges.
     bench.cluster.flush().await?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use anyhow::{Context, ensure};
+use anyhow::{anyhow, ensure};
 use tidewrack_cluster::Shelving;
 use tidewrack_harness::units::parse_bytes;
 
@@ -87,13 +87,8 @@ impl Layout {
 
 /// The volumes that nodes with these arguments keep.
 pub fn shelving(arguments: &[String]) -> anyhow::Result<Shelving> {
-    let Some(given) = arguments.iter().rev().find_map(|it| it.strip_prefix("--shelving=")) else {
-        return Ok(Shelving::USUAL);
-    };
-    let numbers =
-        given.split(',').map(str::parse).collect::<Result<Vec<_>, _>>().ok().and_then(|it| it.try_into().ok());
-    let [least_segments, narrowest, widest] = numbers.context("--shelving takes three numbers")?;
-    Ok(Shelving { least_segments, narrowest, widest })
+    let given = arguments.iter().rev().find_map(|argument| argument.strip_prefix("--shelving="));
+    given.map_or(Ok(Shelving::USUAL), str::parse).map_err(|why| anyhow!("--shelving: {why}"))
 }
 
 /// What each column adds to the length of a directory. Nodes go by lengths when they merge, cache and ask directories, so

@@ -1,5 +1,6 @@
 //! The rig in miniature: real nodes search aliases, and every answer is checked against a brute-force scan.
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use clap::Parser;
@@ -9,8 +10,12 @@ const BINARY: &str = env!("CARGO_BIN_EXE_tidewrack");
 
 /// Runs a command of the rig on free ports, of which the first comes after the `line`.
 async fn run(line: &str, more: &[&str]) -> anyhow::Result<()> {
+    run_with(BINARY, line, more).await
+}
+
+async fn run_with(binary: &str, line: &str, more: &[&str]) -> anyhow::Result<()> {
     let port = Setup::on_free_ports(BINARY)?.base_port.to_string();
-    let cluster = [&port, "--binary", BINARY, "--memory-limit", "1GiB", "--latency-ms", "1-5"];
+    let cluster = [&port, "--binary", binary, "--memory-limit", "1GiB", "--latency-ms", "1-5"];
     let arguments = ["rig"].into_iter().chain(line.split_whitespace()).chain(cluster).chain(more.iter().copied());
     tidewrack_rig::Command::try_parse_from(arguments)?.run().await
 }
@@ -27,12 +32,14 @@ async fn job(folder: &Path, options: &str) -> (String, anyhow::Result<()>) {
 async fn aliases_and_the_spans_on_top_of_them_are_searched_exactly() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let rig = folder.path().join("rig").display().to_string();
-    for line in [
-        "build --size 30MB --segments 4 --agents 1 --needles 2 --searches 120 --nodes 1",
-        "burst --segments 60 --teams 2 --cold --bursts 1 --searches 60 --window 1 --rest 0 --ingest-rate 1MB --lead-in 2",
-    ] {
-        run(&format!("{line} --base-port"), &[&rig]).await?;
-    }
+    // Only with shrunk thresholds can segments this small have columns.
+    let shrunk = folder.path().join("shrunk");
+    std::fs::write(&shrunk, format!("#!/bin/sh\nTIDEWRACK_TEST_SHRINK=1 exec '{BINARY}' \"$@\"\n"))?;
+    std::fs::set_permissions(&shrunk, std::fs::Permissions::from_mode(0o755))?;
+    let build = "build --size 30MB --segments 4 --agents 1 --needles 2 --searches 120 --nodes 1 --base-port";
+    run_with(&shrunk.display().to_string(), build, &[&rig]).await?;
+    let burst = "burst --segments 60 --teams 2 --cold --bursts 1 --searches 60 --window 1 --rest 0 --ingest-rate 1MB";
+    run(&format!("{burst} --lead-in 2 --base-port"), &[&rig]).await?;
 
     let course = "--warm-for 0 --idle-bursts 30:no-counts --quiet 4 --gap 2 --bursts 90:narrowed --delete-every 1";
     let (table, outcome) = job(folder.path(), &format!("--rig {rig} --segments 60 {course}")).await;
@@ -41,6 +48,7 @@ async fn aliases_and_the_spans_on_top_of_them_are_searched_exactly() -> anyhow::
         table.contains("Of 120 answers, **120 were checked whole**") && table.contains("**6 of 6 lanes**"),
         "{table}"
     );
+    assert!(!cfg!(debug_assertions) || table.contains("3 volumes of 16 and 12 single columns"), "{table}");
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! What a node is told when it starts.
 
-use std::{sync::Arc, time::Duration};
+use std::{str::FromStr, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Engine;
@@ -104,6 +104,20 @@ impl Shelving {
 impl Default for Shelving {
     fn default() -> Self {
         Self::USUAL
+    }
+}
+
+impl FromStr for Shelving {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let most = Self::USUAL.widest;
+        match text.split(',').map(str::parse).collect::<Result<Vec<usize>, _>>().as_deref() {
+            Ok(&[least_segments, narrowest, widest]) if (2..=widest).contains(&narrowest) && widest <= most => {
+                Ok(Self { least_segments, narrowest, widest })
+            }
+            _ => Err(format!("expected three numbers, of which the last two are from 2 to {most} and in order")),
+        }
     }
 }
 

@@ -30,7 +30,7 @@ use crate::rng::Rng;
 
 /// With `--shrink`: the most spans of a segment, and a team's least full segments, its narrowest volume and its widest.
 const SHRUNK_SPANS: u64 = 600;
-const SHRUNK_SHELVING: &str = "3,2,4";
+const SHRUNK_SHELVING: &str = "--shelving=3,2,4";
 
 /// The options of `history`.
 #[derive(Debug, clap::Args)]
@@ -61,8 +61,8 @@ pub struct Options {
     pub seed: u64,
     // It is off because the usual sizes must be checked too. Turn it on after a change to volumes, stacks or any other path
     // that only large teams take. See `journal/rig-volumes.md`.
-    /// Have teams of a few thousand spans get volumes, and fail if none does. Nodes with debug assertions also shrink all sizes
-    /// that choose between the index's paths, by the seed.
+    /// Shrink the sizes that choose between the index's paths, by the seed, so that small teams get stacks and volumes. It needs
+    /// nodes with debug assertions, and fails if no segment gets a column.
     #[arg(long, conflicts_with_all = ["attach", "urls"])]
     pub shrink: bool,
     /// Print late refusals, but don't fail for them. It is for a busy machine, whose lags can't all be measured.
@@ -126,7 +126,7 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
     let mut setup = options.setup.clone();
     if options.shrink {
         setup.segment_max_spans.get_or_insert(SHRUNK_SPANS);
-        setup.up_env.push(("TIDEWRACK_SHELVING".into(), SHRUNK_SHELVING.into()));
+        setup.up_arg.push(SHRUNK_SHELVING.into());
         setup.up_env.push(("TIDEWRACK_TEST_SHRINK".into(), options.seed.to_string()));
     }
     let (mut stage, mut in_volumes) = (Stage::open(&setup, &dir, kinds).await?, 0);

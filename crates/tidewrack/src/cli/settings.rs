@@ -50,7 +50,7 @@ pub struct Tuning {
     pub segment_max_spans: Option<NonZero<u32>>,
     // It gives a few segments volumes. In production, narrower ones would only make counts read more. See `journal/shelves.md`.
     /// For tests: the full segments from which a team has volumes, and their fewest and most columns [default: 32,16,64]
-    #[arg(long, value_name = "N,N,N", value_parser = shelving)]
+    #[arg(long, value_name = "N,N,N")]
     pub shelving: Option<Shelving>,
     // Lower it to have spans reach the bucket, and deleted ones leave the logs, sooner. That makes more and smaller
     // segments, each of which stores its traces' conversations again. See `journal/merge-cost.md`.
@@ -108,16 +108,6 @@ fn size(text: &str) -> Result<u64, String> {
 
 pub fn writer_rate(text: &str) -> Result<u64, String> {
     Some(size(text)?).filter(|rate| (1..=1 << 30).contains(rate)).ok_or_else(|| "expected 1B to 1GiB".to_owned())
-}
-
-fn shelving(text: &str) -> Result<Shelving, String> {
-    let most = Shelving::USUAL.widest;
-    match text.split(',').map(str::parse).collect::<Result<Vec<usize>, _>>().as_deref() {
-        Ok(&[least_segments, narrowest, widest]) if (2..=widest).contains(&narrowest) && widest <= most => {
-            Ok(Shelving { least_segments, narrowest, widest })
-        }
-        _ => Err(format!("expected three numbers, of which the last two are from 2 to {most} and in order")),
-    }
 }
 
 fn memory_limit(text: &str) -> Result<u64, String> {

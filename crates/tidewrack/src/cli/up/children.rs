@@ -36,7 +36,8 @@ impl Children {
         let mut command = Command::new(&argv[0]);
         // Settings that are meant for some other cluster must not reach this one.
         for (variable, _) in std::env::vars_os() {
-            if variable.as_encoded_bytes().starts_with(b"TIDEWRACK_") && variable != "TIDEWRACK_LOG" {
+            let is_for_any = variable == "TIDEWRACK_LOG" || variable == "TIDEWRACK_TEST_SHRINK";
+            if variable.as_encoded_bytes().starts_with(b"TIDEWRACK_") && !is_for_any {
                 command.env_remove(variable);
             }
         }
