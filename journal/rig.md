@@ -14,7 +14,7 @@ that have a base, and a time is nine bytes until 2261, so an alias differs from 
 |---|---|---|
 | Which real segments | One team's stream, with whatever segments its merges make. That load is also what the rig is compared with | A seed for each segment. System prompts follow the seed, so a passage from one would be in a single segment, where really it is in all |
 | Keeping ids rare | Three neighbouring segments have one name each, and searches are drawn from traces wholly within them | Drawing from every trace after the haystack's last. Merges leave stragglers, and on a small load that left 4 traces of 1,400 |
-| The ledger | The records of a backup in format 4, which the nodes' own `restore --quick` takes. Every later build reads those, so one rig serves old and new nodes | Today's format, which changed several times while the rig was written |
+| The ledger | The records of a backup in format 4, which the nodes' own `restore --quick` takes. Every later build reads those, so one rig serves old and new nodes. [Format 7 ended that](rig-volumes.md) | Today's format, which changed several times while the rig was written |
 | The oracle | One scan at build time keeps each original's count and newest 20 for 2,400 searches | A scan for each run, which takes 85 CPU-minutes |
 
 ## Directories
