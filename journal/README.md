@@ -190,6 +190,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces | Current |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
+| [rig-volumes](rig-volumes.md) | Serve volumes from a few real columns. Counts cost what real ones do, and pages are 12-25% kinder | Current |
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
 | [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Replaced by [full-size-7](full-size-7.md) |
 | [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Current |
