@@ -84,6 +84,24 @@ It then came to share the splitting's look at each word's neighbours. The machin
 | One column at a time, unless it waits for a read; and a long block of the map read alone | the most that a generated boolean claimed: 268 MB to 6 | none seen |
 | Windows at over 1,024 places are not looked up | bounds of rare real passages: 2.1 ms to 0.4 | weaker bounds for those |
 
+## At full size
+
+The first run had 105 volumes in its largest team, and no wrong count. Most counts cost what the example had said. But the scans of four bursts took 18,000-197,000 requests, 1.4-9.1 GB and 35-124 CPU-s each, since one or two counts in each were far dearer.
+
+| A count | Requests | GB | Volumes left it |
+|---|---|---|---|
+| a boolean, over 1,356 segments, with no ingest | 67,000 | 1.9 | next to nothing |
+| a rare phrase, over 2,285 | 21,000 | 0.4 | next to nothing |
+| a boolean, over 6,836 | 146,000 | 6.1 | all its segments, by the counter of misses |
+
+**Both causes are inferred from counters and the code.** The run kept no queries, and neither was reproduced.
+
+1. **A third of the maps were only on disk.** A node planned 4.4-5.5 GB of tables, and its memory kept 3.2, which went to all tables of the newest segments. The example had supposed that every map is in memory.
+   A volume's count then asks the disk for thousands of scattered pages at once. After 100 ms in its queue, each went to the store alone, which fits their 18-28 KB a request.
+   Now all maps are fetched before any segment's other tables, and what was fetched last leaves memory first. Footers and maps are about 2.5 GB. A scan also waits for the disk for a second.
+   The price is that a page in an old segment reads its slots and row origins from disk.
+2. **Any word of 20 letters was taken for an id,** and left out if it was rare. Under `OR` or `NOT` the directories can't spare a segment for it, so the whole team is counted alone. Now only words with a digit are left out.
+
 ## Weighed and not built
 
 | Option | Why not |
@@ -98,6 +116,8 @@ It then came to share the splitting's look at each word's neighbours. The machin
 - A heavy word or gram in a field, a passage in a field, an alias in spans without roles, prefixes and equalities are counted in segments. Volumes only bound them.
 - Dead rows void a set's size, so a live team's common phrase reads its sets. That was tested, and not measured.
 - A team whose segments differ in turn gets a new vocabulary each time, and its columns stay single.
+- **Rare passages of real traces are still dear.** On a rig of those, with volumes of 16, a count took 9 requests a segment, and 4 of 50 searches got no answer in 30 s on three busy nodes.
+  Their pages had 2-10 matches and read 165-520 segments, which three windows had not ruled out. Asking a volume for the exact count would, at the price of its whole lists.
 - A real passage can hold 128 MB of lists and links, and more in the columns that wait for recipes.
 
 ## Wrong guesses

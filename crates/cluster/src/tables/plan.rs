@@ -17,6 +17,11 @@ use super::list::{Entry, Tenure, Wanted};
 /// parts at the cut don't leave and return with each seal and merge.
 const SLACK: u64 = 16;
 
+/// The number of a segment's part with the tables after its first, which is its map. A plan may be larger than memory, which then
+/// keeps what was fetched first. A count looks into the maps of thousands of segments, and a page into the other tables of a few, so
+/// those are fetched after all maps.
+const OTHER_TABLES: usize = 2;
+
 /// The kinds of parts, worthiest first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -153,7 +158,8 @@ impl Plan {
             );
         }
         parts.sort_unstable_by_key(|(worth, _)| *worth);
-        (self.due, self.taken, self.listed) = (Vec::new(), 0, parts.iter().map(|(_, part)| part.bytes).sum());
+        (self.taken, self.listed) = (0, parts.iter().map(|(_, part)| part.bytes).sum());
+        let mut due = Vec::new();
         // Nothing enters behind a part that waits for room, which would push it out again.
         let mut limit = room - room / SLACK;
         for ((.., key), part) in parts {
@@ -164,9 +170,10 @@ impl Plan {
             }
             self.taken += part.bytes;
             part.state = if part.state == State::Cut { State::Due } else { part.state };
-            self.due.extend((part.state == State::Due).then_some(key));
+            due.extend((part.state == State::Due).then_some((part.kind, key)));
         }
-        self.due.reverse();
+        due.sort_by_key(|&(kind, (_, at))| (kind, at == OTHER_TABLES));
+        self.due = due.into_iter().rev().map(|(_, key)| key).collect();
     }
 
     /// Plans a new object's parts at once, as far as that pushes nothing out. Returns those that are due.
@@ -182,6 +189,7 @@ impl Plan {
             }
             (self.taken, part.state) = (self.taken + part.bytes, State::Due);
             due.push((id, at));
+            due.extend(part.ranges.is_none().then_some((id, OTHER_TABLES)));
         }
         (due, item.news())
     }
@@ -209,8 +217,10 @@ impl Plan {
     pub fn end(&mut self, (id, at): Key, state: State, tables: Option<Vec<Range<u64>>>) -> Option<Change> {
         let item = self.items.get_mut(&id)?;
         item.parts.get_mut(at).filter(|part| part.state == State::Fetching)?.state = state;
-        let (ranges, part) = tables.zip(item.parts.iter_mut().find(|part| part.ranges.is_none()))?;
-        *part = Part { state: part.state, ..Part::new(part.kind, ranges) };
+        let (mut ranges, part) = tables.zip(item.parts.iter_mut().find(|part| part.ranges.is_none()))?;
+        let (others, kind, state) = (ranges.split_off(ranges.len().min(1)), part.kind, part.state);
+        *part = Part { state, ..Part::new(kind, ranges) };
+        item.parts.extend((!others.is_empty()).then(|| Part { state, ..Part::new(kind, others) }));
         item.news()
     }
 

@@ -320,6 +320,10 @@ impl MemoryCache {
                     None => Bytes::copy_from_slice(payload),
                 };
             shard.queues[queue].add(key, team);
+            if queue == PLANNED && reuse == Reuse::Ahead {
+                // What is fetched later is worth less, so it goes first.
+                shard.queues[queue].keys.rotate_right(1);
+            }
             shard.entries.insert(key, Entry { payload, team, queue, chances, used: now });
         });
         self.shrink();

@@ -98,6 +98,16 @@ fn a_plan_that_is_larger_than_memory_keeps_its_first_pages_there_and_leaves_othe
 }
 
 #[test]
+fn of_a_plan_the_pages_that_were_fetched_last_give_way_first() {
+    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
+    let cache = planned_cache(&plan);
+    set(&plan, 1, 0..50_000);
+    read(&cache, 1, 0..25_000, Reuse::Ahead, now);
+    read(&cache, 1, 25_000..25_500, Reuse::Always, now);
+    assert_eq!(read(&cache, 1, 0..2000, Reuse::Never, now), 2000);
+}
+
+#[test]
 fn a_team_that_churns_displaces_only_what_a_quiet_team_has_long_left_unused() {
     let (cache, now) = (cache(), Instant::now());
     read(&cache, 1, 0..300, Reuse::Always, now);

@@ -15,7 +15,7 @@ use super::guide::Seal;
 use super::key::Key;
 
 /// BLAKE3's key, which sets these hashes apart from all others.
-const PURPOSE: &[u8; 32] = b"tidewrack, a column of a volume.";
+const PURPOSE: &[u8; 32] = b"tidewrack: a column of a volume.";
 
 pub(super) struct Cipher(Aes128Enc);
 

@@ -13,6 +13,8 @@ use super::corrupt;
 use super::key::Key;
 use crate::Result;
 use crate::codec::{Cursor, put_bytes};
+use crate::directory::is_id;
+use crate::term::Term;
 use crate::threshold::Threshold;
 
 pub(super) type Class = u16;
@@ -38,6 +40,11 @@ pub(super) fn packed(classes: &[Class]) -> u64 {
 /// The class of the heavy word with this place among them.
 pub(super) fn heavy_class(place: usize) -> Class {
     FIRST_HEAVY + place as Class
+}
+
+/// Whether a column leaves a word out if it is rare. A long word without a digit is no id, and may well be asked for under `NOT`.
+pub(super) fn may_be_left_out(term: &Term) -> bool {
+    is_id(term.digest()) && term.as_bytes().iter().any(u8::is_ascii_digit)
 }
 
 /// It is searched in place.

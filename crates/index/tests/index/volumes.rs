@@ -446,6 +446,15 @@ fn a_phrase_in_an_alias_is_counted_if_the_spans_have_roles() {
 }
 
 #[test]
+fn only_a_rare_id_is_left_to_the_segments() {
+    let values = |start| vec![text("note", ["w1 internationalizations a1b2c3", "w1"][start as usize % 2])];
+    let case = Case::new(0, 1, u32::MAX, |_| spans((1..5).map(|start| draft(start, start, values(start))).collect()));
+    let count = |query| case.count(&Query::parse(query).unwrap(), &Filter::default(), &everything()).0[0];
+    let queries = ["w1 NOT internationalizations", "w1 NOT counterrevolutionaries", "w1 NOT a1b2c3", "absent a1b2c3"];
+    assert_eq!(queries.map(count), [Some(4), Some(8), None, Some(0)]);
+}
+
+#[test]
 fn a_volume_spells_no_word() {
     let case = Case::new(0, 1, u32::MAX, |_| {
         spans(vec![draft(1, 1, vec![text("note", "confidential ".repeat(3000) + "zebrafish")])])

@@ -34,6 +34,33 @@ fn openings_go_first_and_newer_before_older_and_what_does_not_fit_is_never_fetch
     assert_eq!(settle(&mut plan, &entries, 11), []);
 }
 
+/// Ends an errand of a segment that has a map and two more tables, and returns the object and the first page of each range.
+fn fetch_with_map(plan: &mut Plan, Errand { key, kind, ranges, .. }: Errand) -> (u128, Vec<u64>) {
+    let tables = [0, 2, 4].map(|page| page * PAGE..(page + 1) * PAGE);
+    plan.end(key, State::Done, (kind == Kind::Opening).then(|| tables.into()));
+    (key.0, ranges.iter().map(|range| range.start / PAGE).collect())
+}
+
+#[test]
+fn all_maps_are_fetched_before_other_tables_but_the_oldest_segment_loses_its_room_first() {
+    let (mut plan, entries, mut fetched) = (Plan::default(), [1, 2, 3].map(segment), Vec::new());
+    for _ in 0..9 {
+        plan.follow(entries.iter(), 11 * PAGE);
+        fetched.extend(plan.begin_next().map(|errand| fetch_with_map(&mut plan, errand)));
+    }
+    let tables = Vec::from_iter(fetched.into_iter().skip(3).filter(|&(id, _)| id > 1));
+    assert_eq!(tables, [(3, vec![0]), (2, vec![0]), (3, vec![2, 4]), (2, vec![2, 4])]);
+    assert!(plan.items[&1].told.len() < 4);
+}
+
+#[test]
+fn a_new_segment_is_fetched_whole_at_once() {
+    let mut plan = Plan::default();
+    let (due, _) = plan.admit(&segment(1), 99 * PAGE);
+    let fetch = |key| plan.begin(key).map(|errand| fetch_with_map(&mut plan, errand).1);
+    assert_eq!(Vec::from_iter(due.into_iter().filter_map(fetch)), [vec![99], vec![0], vec![2, 4]]);
+}
+
 #[test]
 fn the_room_of_an_object_that_leaves_goes_to_the_next_in_worth() {
     let (mut plan, entries) = (Plan::default(), [1, 2, 3].map(segment));

@@ -35,10 +35,9 @@ use super::cipher::Cipher;
 use super::guide::{Guide, IndexWriter};
 use super::key::Key;
 use super::table::{PartWriter, WRITE};
-use super::vocabulary::{FREQUENT, Vocabulary};
+use super::vocabulary::{FREQUENT, Vocabulary, may_be_left_out};
 use super::{Volume, corrupt};
 use crate::budget::Pace;
-use crate::directory::is_id;
 use crate::search::Opened;
 use crate::segment::SegmentReader;
 use crate::term::Term;
@@ -149,7 +148,7 @@ async fn all_words<'a, I: Io>(
             return Err(corrupt("its heavy words are out of order"));
         } else if !is_heavy
             && positions.len() < LEAST_ID.get()
-            && is_id(term.digest())
+            && may_be_left_out(&term)
             && !recorder.is_any_shared(positions)
         {
             continue;

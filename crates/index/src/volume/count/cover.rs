@@ -4,12 +4,11 @@ use std::ops::Range;
 
 use super::REQUEST;
 use crate::budget::Claim;
-use crate::directory::is_id;
 use crate::term::Term;
 use crate::volume::guide::Guide;
 use crate::volume::key::{Key, Tier};
 use crate::volume::table::Block;
-use crate::volume::vocabulary::{Class, FREQUENT, LONGEST, Vocabulary};
+use crate::volume::vocabulary::{Class, FREQUENT, LONGEST, Vocabulary, may_be_left_out};
 use crate::{Io, Result};
 
 /// A key of a phrase.
@@ -50,7 +49,7 @@ impl Tokens {
         let key = |own: Range<usize>| {
             let is_heavy = vocabulary.is_heavy(&classes[own.clone()]);
             match own.len() {
-                1 => Some((words[own.start], !is_heavy && is_id(terms[own.start].digest()), is_heavy)),
+                1 => Some((words[own.start], !is_heavy && may_be_left_out(&terms[own.start]), is_heavy)),
                 _ => Some((vocabulary.gram(&classes[own])?, false, is_heavy)),
             }
         };
