@@ -14,3 +14,13 @@ They went through deletion, expiry, replaced spans, snapshots, cursors, killed n
 | Corrections of repeats are keyed without the start, so two spans with one id in a trace share theirs. Release 0.4.0 dropped both | Open |
 | A key that starts with the roles' mark can match an alias. One that 0.4.0 saved is missing from `/v1/fields` | Open |
 | 150,000 pairs that are split across sources are counted exactly, at 9 CPU-s a search | Open |
+
+## Volumes and the write path
+
+About 20,100 counts were compared with a cluster of 0.4.0, and 516 with brute force too. None differed. Volumes answered for 51,500 segments in them, and left 8,300 to be counted alone.
+They went through replaced spans, snapshots, deletion, expiry, a raise, a restore, missing and corrupt volumes, and nodes that were killed or frozen during builds and counts. A team that was deleted during a build left nothing.
+Five runs of the history check on six or nine nodes in three zones had 62 faults and 320,000 acknowledged spans, with no violation.
+
+- Nodes of 1 GiB build no volume, and don't say so. The manual now does.
+- A volume's vocabulary keeps hashes of frequent words and phrases, as directories do, so a guessed one can be confirmed after erasure.
+- Not tried: volumes of over six columns, full segments, a corrupt input to a transposing, and ingest on few nodes.
