@@ -70,11 +70,35 @@ With the hidden `--ingest-on-few` on every node, a writer takes twice as much of
 
 In the run above it cut messages from 88 to 78, packets from 180 to 165 and syncs from 29 to 25. The busiest node did a fifth more. It is off, since a page waits for its busiest node.
 
+## At full size
+
+One run of the main job had all these steps, with ingest on all nodes. These are 33 s at 1.52 GB/s, before any burst. Two load machines fell behind, so the times are too long by an unknown amount. *Before* is the earlier run, which differs in much else.
+
+| | Before | After |
+|---|---|---|
+| MB/s that a node sent | 25 | 18 |
+| Cores, computing | 0.6 | 0.62 |
+| Cores, sending | 0.4 | 0.35 |
+| p99 of acknowledgments, in each 10 s | 350-500 ms | 500-1,400 ms |
+| The same after the start | 5-14 s, for 40 s | 4.6 s, for 20 s |
+
+**The CPU did not fall.** I had predicted 0.55 and 0.32 cores. Compression costs the process about what the fewer bytes spare the network.
+
+Nodes sent each other 0.70 bytes for each one ingested, and 0.43 between zones. In a second the cluster made these calls for 4,300 requests, with 76,000 socket writes and 11,400 syncs:
+
+| Parts | Records | To the ledger | Raft | Other |
+|---|---|---|---|---|
+| 11,500 | 7,300 | 5,900 | 5,700 | 2,300 |
+
+I had expected 2,500 for Raft. A leader made 300 to 540, so its followers hardly rest. The other calls are probably those of `write/standstill.rs`, which asks the root's voters for each request that has copies.
+
+So **a cluster of 20 nodes or more has a Raft tick of 20 ms** (`mesh/src/raft/departures.rs`). By arithmetic that saves 2,600 calls and 3,000 syncs a second, or 3-4% of the CPU, and adds 5 ms to the mean acknowledgment. A test counts the calls in the simulation. It was not timed.
+Smaller clusters keep 10 ms, since a few clients that send one request after another would be slowed to half.
+
 ## Not built
 
 | | |
 |---|---|
-| A tick of 20 ms for Raft | Under 0.01 cores, for 10 ms more on each acknowledgment |
 | Delayed TCP acknowledgments by force | 2% of the packets |
 | Commits proposed by a writer | As many messages |
 | Parts through one node of each zone | A hop more for each part, and the same bytes between zones |
@@ -84,6 +108,11 @@ In the run above it cut messages from 88 to 78, packets from 180 to 165 and sync
 
 In the first 40 s after a start at full rate they took 5-14 s. The root leader dropped its plan of writers whenever any weight had changed meanwhile, and among 100 busy nodes one nearly always has. So fast teams kept too few writers.
 It now proposes the plan again (`members/leader.rs`). That cause was found by reading, and was not reproduced.
+At full size the parts then reached their steady number within 6 s, and refusals ended after 10 s. In those seconds the nodes also dial each other 6,500 times.
 
-`slow_writes_total` now says [which stage](../docs/monitoring.md#slow-writes) kept each acknowledgment of over 150 ms. On nodes that were starved of CPU it was mostly `lane`: a part holds its team's lane while it waits for the CPU, about three times, and all others wait behind it. That is not mended.
+**The goal of 150 ms is missed.** The median is 97 ms, and about a sixth take over 150 ms at their gateway. `slow_writes_total` says [which stage](../docs/monitoring.md#slow-writes) took longest: `commit` in 46% of those, `transit` in 23%, `holders` in 16% and `lane` in 9%.
+No one leader or disk stands out. Event loops were ready without a core for 0.4 s in each second that they ran, hosts took up to 1.2 of a node's two cores, and a request passes through some ten nodes.
+Beside the heaviest burst, loops waited so long that peers took them for silent, which fails their calls.
+
+Where nodes are starved, as just after the start, `lane` grows most. A part holds its team's lane while it waits for the CPU, about three times, and all others wait behind it. That is not mended.
 A late span that replaces a sealed one needs two rounds of reads, so it can't meet 150 ms on a store that takes up to 100. Those were 0.3% of requests.

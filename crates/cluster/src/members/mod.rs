@@ -59,6 +59,8 @@ use crate::{
     ledger_client::LedgerClient,
 };
 
+/// With so many members, Raft's rounds cost more than a longer wait for them does. See `journal/traffic-of-writes.md`.
+const THRIFTY_FROM: usize = 20;
 /// How often a node that is slow to answer a call looks at whether it is cut off.
 const CUT_OFF_POLL: Duration = Duration::from_millis(100);
 /// Tables wait so many times as long for a node as its votes do. Moving them takes minutes, and others cache what searches need meanwhile.
@@ -274,6 +276,7 @@ impl Members {
         self.cx.metrics.count_nodes(&roster);
         let far = roster.members.iter().filter(|(_, member)| member.profile.zone != self.cx.config.zone);
         self.cx.metrics.calls.note_far(far.map(|(node, _)| node.clone()).collect());
+        self.ledger.groups.set_thrifty(roster.members.len() >= THRIFTY_FROM);
         let next = Arc::new(Placement::new(roster, self.charter.replicas));
         if !self.is_listed_in(&next.roster) {
             *self.rule_found.lock() = Some(next.rule.clone());

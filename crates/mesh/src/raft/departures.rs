@@ -4,6 +4,7 @@
 //! they leave together, on a tick. A lone caller would gain nothing by waiting, and does not.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,8 @@ use super::types::{Command, Types};
 use super::wire::{Refusal, refuse};
 
 pub const TICK_MS: u64 = 10;
+/// The tick of a [thrifty](super::Groups::set_thrifty) leader.
+pub const LONG_TICK_MS: u64 = 2 * TICK_MS;
 /// Commands wait for the tick for this long after two of them met.
 const BUSY: Duration = Duration::from_millis(5 * TICK_MS);
 
@@ -35,6 +38,7 @@ pub async fn run<M: Machine>(
     raft: Raft<Types, State<M>>,
     quorum: Arc<Quorum>,
     epoch: Instant,
+    is_thrifty: Arc<AtomicBool>,
     mut waiting: mpsc::UnboundedReceiver<Proposal>,
 ) {
     let (mut batch, mut under_way, mut busy_until) = (Vec::new(), JoinSet::new(), epoch);
@@ -42,7 +46,8 @@ pub async fn run<M: Machine>(
         while under_way.try_join_next().is_some() {}
         let overlaps = !under_way.is_empty();
         if overlaps || Instant::now() < busy_until {
-            sleep_until(next_tick(epoch, TICK_MS)).await;
+            let tick = if is_thrifty.load(Ordering::Relaxed) { LONG_TICK_MS } else { TICK_MS };
+            sleep_until(next_tick(epoch, tick)).await;
             batch.extend(std::iter::from_fn(|| waiting.try_recv().ok()));
         }
         if overlaps || batch.len() > 1 {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
@@ -27,6 +27,7 @@ pub struct Node<M: Machine> {
     pub log_bytes: usize,
     pub witness: Option<Arc<dyn Witness>>,
     pub opened: Instant,
+    pub is_thrifty: Arc<AtomicBool>,
     pub net: Arc<dyn Network>,
     pub tenures: Arc<Tenures>,
     /// How the members of the last process stopped, until this one's take them up.
@@ -76,6 +77,7 @@ impl<M: Machine> Node<M> {
             log_bytes,
             witness,
             opened: Instant::now(),
+            is_thrifty: Arc::default(),
             net,
             tenures,
             resumable: Default::default(),

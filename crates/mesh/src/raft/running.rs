@@ -41,7 +41,7 @@ const WAITING_QUERIES: usize = 8192;
 const SLOW_LOG: (Duration, usize) = (Duration::from_secs(60), 32);
 
 const _: () = {
-    assert!(HEARTBEAT_MS.is_multiple_of(departures::TICK_MS), "one wake-up serves a heartbeat and a departure");
+    assert!(HEARTBEAT_MS.is_multiple_of(departures::LONG_TICK_MS), "one wake-up serves a heartbeat and a departure");
     assert!(HEARTBEAT_MS < ELECTION_MS.0 && 2 * ELECTION_MS.1 < IN_TOUCH.as_millis() as u64);
     assert!(super::quorum::REST.as_millis() as u64 <= HEARTBEAT_MS, "a follower is a heartbeat behind at most");
 };
@@ -108,7 +108,7 @@ impl<M: Machine> Running<M> {
         let allowance = Arc::<Mutex<Duration>>::default();
         tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), allowance.clone(), waiting));
         let (departures, waiting) = mpsc::unbounded_channel();
-        tokio::spawn(departures::run(raft.clone(), quorum.clone(), node.opened, waiting));
+        tokio::spawn(departures::run(raft.clone(), quorum.clone(), node.opened, node.is_thrifty.clone(), waiting));
         Ok(Arc::new(Running {
             raft,
             state,

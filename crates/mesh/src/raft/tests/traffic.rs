@@ -4,7 +4,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::Duration;
 
 use super::cluster::{Cluster, GROUP, addr, pass_ms};
-use crate::raft::departures::TICK_MS;
+use crate::raft::departures::{LONG_TICK_MS, TICK_MS};
 use crate::raft::quorum::{OVERDUE, REST};
 use crate::raft::wire::Request;
 use crate::sim::{Sim, Verdict};
@@ -90,8 +90,18 @@ fn a_resting_follower_soon_stands_in_for_a_frozen_one() {
 
 #[test]
 fn commands_that_overlap_leave_together_and_a_lone_caller_does_not_wait() {
+    leave_together(false, TICK_MS);
+}
+
+#[test]
+fn a_thrifty_leader_makes_half_as_many_calls() {
+    leave_together(true, LONG_TICK_MS);
+}
+
+fn leave_together(is_thrifty: bool, tick: u64) {
     Sim::run(1, async |sim| {
         let (cluster, leader, made) = watched(&sim, 3).await;
+        cluster.groups(leader).set_thrifty(is_thrifty);
         let alone = commit_steadily(&cluster, leader, 0).await;
         assert!(alone < Duration::from_millis(TICK_MS), "{alone:?}");
         let (began, _) = (sim.now(), made.try_iter().count());
@@ -100,7 +110,7 @@ fn commands_that_overlap_leave_together_and_a_lone_caller_does_not_wait() {
             cluster.add(leader, 200 + number).await.unwrap();
         };
         futures::future::join_all((0..500).map(add)).await;
-        let (calls, ticks) = (made.try_iter().count() as u64, (sim.now() - began).as_millis() as u64 / TICK_MS);
+        let (calls, ticks) = (made.try_iter().count() as u64, (sim.now() - began).as_millis() as u64 / tick);
         assert!(calls < ticks + ticks / 2, "{calls} calls in {ticks} ticks");
     });
 }
