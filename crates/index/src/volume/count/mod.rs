@@ -111,7 +111,9 @@ impl Volume {
     ) -> Result<Vec<RangeInclusive<u64>>> {
         let guide = Guide::open(io, self, Reuse::Always).await?;
         let mut counter = Counter::new(&guide, query, filter, asked).await?;
-        let stage = if counter.plan.is_one_key() { Stage::Sizes } else { Stage::Bounds };
+        // A set's size says nothing of its rows with some label.
+        let has_labels = asked.first().is_some_and(|asked| gate(filter, asked).asks_for_labels());
+        let stage = if counter.plan.is_one_key() && !has_labels { Stage::Sizes } else { Stage::Bounds };
         let located = counter.locate(stage).await?;
         if counter.price() > 0 && located.bytes() <= PASSAGE * SEGMENT * self.columns() as u64 {
             Box::pin(counter.run(stage, located)).await?;
