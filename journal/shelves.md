@@ -69,19 +69,42 @@ Counts stay scans. The scans' door has 16 places on a node of two cores, and the
 
 A page asks volumes for each segment's fewest and most matches (`read/plan/waves.rs`), in two cases.
 
-1. **Beside the directories, about the next 32 segments,** if its phrase may be rare in each or its filter is unusual. It does not wait for them. They shorten the first wave, or add to it a round sooner than its failure would.
-2. **In place of a wave, once segments have passed in vain:** about 256, and then 16 times as many. The page waits for those.
+1. **Beside the directories, about the next 24 segments,** if its phrase may be rare in each or its filter is unusual.
+2. **In place of a wave, once segments have passed in vain:** about 256, and then 16 times as many.
 
-A node that lacks a volume's index answers nothing, so no stand-in is warmed for a guess.
+Segments are searched in order as their volumes answer, so a page that the first few fill waits for no others. One that was not counted is taken to be no richer than those that were.
+A node that lacks a volume's index answers nothing, so no stand-in is warmed for a guess. With a filter on labels, a lone key's set is read, since its size would rule nothing out.
 
-The same 100 searches of each kind ran once on a rig of 700 segments of 0.5 GB, with and without. The machine was busy, so times mean little.
+The same searches ran once on a rig of 700 segments of 0.5 GB, before and after, and all answers were right. The first run was overloaded, and its figures are of each search's last try, so they may be too low and its times say nothing.
 
-| without; with | requests | KB | CPU ms | segments | most segments | four rounds or more | most rounds |
-|---|---|---|---|---|---|---|---|
-| boolean | 76; 43 | 1,547; 1,111 | 21; 16 | 28; 9 | 700; 126 | 8; 5 | 10; 9 |
-| rare phrase | 57; 68 | 1,536; 2,066 | 17; 24 | 18; 12 | 481; 119 | 19; 12 | 7; 5 |
-| passage | 39; 38 | 974; 961 | 10; 11 | 2.6; 2.5 | 12; 12 | 2; 2 | 4; 4 |
+| without; with | searches | requests | segments | over four rounds | most rounds |
+|---|---|---|---|---|---|
+| boolean | 100 | 48; 32 | 17; 4.7 | 6; 0 | 9; 4 |
+| rare phrase | 100 | 88; 54 | 41; 5.4 | 17; 0 | 10; 4 |
+| common phrase | 100 | 7.7; 9.2 | 3.4; 2.8 | 1; 0 | 5; 3 |
+| by service | 33 | 117; 77 | 102; 6.7 | | |
+| by status | 30 | 114; 96 | 84; 11 | | |
+| by `@tool` | 17 | 117; **267** | 81; 48 | | |
 
-So a rare phrase pays a fifth more requests for a shorter tail, and booleans gain in both. In that run the second case asked volumes beside the next wave, which still searched 126 segments in vain. Now it asks in its place.
-That was measured only in the planner's model, where 4,900 segments that all pass in vain took 13 rounds. Now 16 are searched, in 6 rounds. A phrase with one or two matches in every segment needed a second wave in 100 searches of 100, and now in none.
-The rule for unusual filters was not measured. A page by status had taken 6.5 rounds and 53 segments at the mean.
+- **A fifth of the rare phrases still take four rounds,** and searches in `@tool` got dearer. Neither was traced.
+- **A first version did not wait for the first 32,** and asked about vain passes beside the next wave. On another such rig a rare phrase's requests then rose from 57 to 68, and a vain boolean still searched 126 segments.
+- In the planner's model, 4,900 segments that all pass in vain took 13 rounds. Now 16 are searched, in 6.
+
+## What the run at full size showed
+
+It had volumes, but counts went to them at once, and pages did not ask them. No answer was wrong.
+
+| a count, beside ingest: means of 30 | segments | requests | MB | CPU ms | most requests |
+|---|---|---|---|---|---|
+| absent | 1,804 | 66 | 4.8 | 132 | 195 |
+| common phrase | 2,683 | 136 | 4.7 | 262 | 340 |
+| passage | 260 | 303 | 9.3 | 168 | 2,002 |
+| rare phrase | 2,550 | 1,527 | 64 | 1,141 | 20,820 |
+| boolean | 3,168 | 5,681 | 271 | 3,083 | 146,063 |
+
+So a burst's counts took about 48 CPU-s, 77,000 requests and 3.5 GB by their answers, against an aim of 15, 25,000 and 1.2. A few booleans and rare phrases had most of that ([volumes](volumes.md)).
+
+- **Counts of under 600 requests took 348 ms at the median on the idle cluster, and 960-1,470 beside ingest.** Of that, 260-450 ms were waits for the CPU and 520-880 for the store, which includes the scans' window.
+  They still pass that window. The dear counts were counts in volumes too, so letting those by would have put 146,000 reads in front of the pages.
+- **A stored count costs 50-100 µs a segment,** where the study had 3. Each column opens its segment's footer for the key, and the largest team had 62 single columns. Neither is mended.
+- **Pages by service or status walked thousands of segments,** which is why pages now ask volumes under such filters.

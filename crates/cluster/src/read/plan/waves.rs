@@ -42,7 +42,7 @@ const MOST_STRETCH: u64 = 25;
 const OVERTAKEN: usize = 64;
 /// Volumes are asked about so many segments beside the directories, if matches may be few in each. Once segments have passed in vain,
 /// they are asked in place of a wave: about so many, or so many times all before.
-const REACH: (usize, usize, usize) = (32, 256, 16);
+const REACH: (usize, usize, usize) = (24, 256, 16);
 
 /// A tail or a segment.
 #[derive(Clone, Copy)]
@@ -67,7 +67,7 @@ pub enum Matches {
     /// It has no volume, or that could not tell.
     Unknown,
     Unasked,
-    /// It is not searched until its volume has answered.
+    /// Neither it nor any after it is searched until its volume has answered.
     Awaited,
     Exactly(u64),
 }
@@ -140,6 +140,8 @@ pub struct Waves {
     /// The places of the segments whose volumes are being asked, and how many have been in all.
     bounding: BTreeMap<u32, u32>,
     bounded: usize,
+    /// The matches that they have counted, and in how many segments.
+    counted: (u64, u64),
 }
 
 impl Waves {
@@ -173,6 +175,7 @@ impl Waves {
             counts_first: (may_be_rare(search) || is_unusual) && !search.by_trace && !Lookup::is_telling(&search.query),
             bounding: BTreeMap::new(),
             bounded: 0,
+            counted: (0, 0),
         }
     }
 
@@ -268,6 +271,9 @@ impl Waves {
     /// The volumes of some segments have answered, with the fewest and the most matches of those that they know.
     pub fn bounded(&mut self, segments: &[u32], bounds: &[(u32, RangeInclusive<u64>)]) {
         let bounds = BTreeMap::from_iter(bounds.iter().map(|(id, bounds)| (id, (*bounds.start(), *bounds.end()))));
+        for &(count, _) in bounds.values().filter(|&&(fewest, most)| fewest == most && most > 0) {
+            self.counted = (self.counted.0 + count, self.counted.1 + 1);
+        }
         let judge = |source: &mut Source| {
             let (fewest, most) = bounds.get(&source.id).copied().unwrap_or((0, u64::MAX));
             source.matches = if fewest == most { Matches::Exactly(most) } else { Matches::Unknown };
@@ -312,12 +318,12 @@ impl Waves {
         if !self.is_head_start {
             if !std::mem::replace(&mut self.has_asked_directories, true) {
                 directories.extend(self.unread.directories());
-                volumes = self.ask_volumes(if self.counts_first { REACH.0 } else { 0 }, Matches::Unknown);
+                volumes = self.ask_volumes(if self.counts_first { REACH.0 } else { 0 });
             }
             let (mut width, mut blind) = self.width();
             let is_askable = |(_, source): (u32, &Source)| source.matches == Matches::Unasked;
             if self.bounding.is_empty() && self.unread.iter().take(width).any(is_askable) && self.is_disappointed() {
-                volumes = self.ask_volumes(REACH.1.max(REACH.2 * self.bounded), Matches::Awaited);
+                volumes = self.ask_volumes(REACH.1.max(REACH.2 * self.bounded));
                 (width, blind) = self.width();
             }
             let chosen =
@@ -333,13 +339,13 @@ impl Waves {
     }
 
     /// Those of the next so many segments whose volumes have not been asked.
-    fn ask_volumes(&mut self, reach: usize, meanwhile: Matches) -> Vec<u32> {
+    fn ask_volumes(&mut self, reach: usize) -> Vec<u32> {
         let next = self.unread.iter().take(reach).filter(|(_, source)| source.matches == Matches::Unasked);
         self.bounding = next.map(|(place, source)| (source.id, place)).collect();
         self.bounded += self.bounding.len();
         for &place in self.bounding.values() {
             self.unread.retain_at(place, |source| {
-                source.matches = meanwhile;
+                source.matches = Matches::Awaited;
                 true
             });
         }
@@ -349,9 +355,11 @@ impl Waves {
     /// How many of the unread segments to go through now. All that were passed are asked, and so many of the first others.
     fn width(&self) -> (usize, usize) {
         let fruitfulness = self.fruitfulness();
+        // A segment that was not counted is likely to be no richer than those that were.
+        let usual = if self.counted.1 > 0 { self.counted.0 as f64 / self.counted.1 as f64 } else { f64::INFINITY };
         let hits = |source: &Source| match source.matches {
             Matches::Exactly(count) => count as f64,
-            _ => fruitfulness * self.promise(source),
+            _ => usual.min(fruitfulness * self.promise(source)),
         };
         let mut ahead = Ahead::default();
         ahead.open.extend(self.asked.iter().map(|source| (*source, hits(source))));

@@ -26,7 +26,7 @@ impl Operator for Bounds {
     type Reply = Vec<(u32, RangeInclusive<u64>)>;
 
     fn cost(&self, _: usize) -> Cost {
-        Cost::of(Kind::Fetch)
+        Cost::of(Kind::Page)
     }
 
     fn on<'a>(&'a self, _: Visit<'a>) -> BoxFuture<'a, index::Result<Response>> {
