@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::{
-    client::{span, trace_path},
+    client::{span, trace_path, with},
     cluster::{Cluster, eventually},
 };
 
@@ -22,13 +22,20 @@ fn output(number: u64) -> String {
     text
 }
 
+/// Ten are a trace. Later seconds of 1970 would be taken for milliseconds.
+fn dated(number: u64, output: &str) -> Value {
+    let start = (1_700_000_000 + number) * 1_000_000_000;
+    let times = json!({"startTimeUnixNano": start.to_string(), "endTimeUnixNano": (start + 1).to_string()});
+    with(span(number.div_ceil(10), number, output), times)
+}
+
 #[test]
 fn counts_through_volumes_equal_a_scan_before_and_after_a_deletion_and_a_nodes_loss() {
     let cluster = Cluster::start(&["--segment-max-spans", "1000", "--shelving", "2,2,2", "--memory-limit", "2GiB"]);
     let (name, team) = cluster.named_team();
     let mut outputs = Vec::from_iter((1..=SPANS).map(|number| (number, output(number))));
     for (at, spans) in outputs.chunks(125).enumerate() {
-        team.save(spans.iter().map(|(number, output)| span(number.div_ceil(10), *number, output)));
+        team.save(spans.iter().map(|(number, output)| dated(*number, output)));
         if at % 2 == 1 {
             cluster.flush();
         }
