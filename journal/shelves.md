@@ -86,7 +86,8 @@ The same searches ran once on a rig of 700 segments of 0.5 GB, before and after,
 | by status | 30 | 114; 96 | 84; 11 | | |
 | by `@tool` | 17 | 117; **267** | 81; 48 | | |
 
-- **A fifth of the rare phrases still take four rounds,** and searches in `@tool` got dearer. Neither was traced.
+- **A fifth of the rare phrases still take four rounds.** That was not traced.
+- **Volumes can't bound a passage in a field.** One in `@tool` searched all 700 segments in both runs. The first run reported only its last try, and the second its 3,877 requests.
 - **A first version did not wait for the first 32,** and asked about vain passes beside the next wave. On another such rig a rare phrase's requests then rose from 57 to 68, and a vain boolean still searched 126 segments.
 - In the planner's model, 4,900 segments that all pass in vain took 13 rounds. Now 16 are searched, in 6.
 
