@@ -90,9 +90,10 @@ Nodes sent each other 0.70 bytes for each one ingested, and 0.43 between zones. 
 |---|---|---|---|---|
 | 11,500 | 7,300 | 5,900 | 5,700 | 2,300 |
 
-I had expected 2,500 for Raft. A leader made 300 to 540, so its followers hardly rest. The other calls are probably those of `write/standstill.rs`, which asks the root's voters for each request that has copies.
+I had expected 2,500 for Raft. A leader made 300 to 540. That includes the heartbeats that confirm its reads, which may be half. The other calls are probably those of `write/standstill.rs`, which asks the root's voters for each request that has copies.
 
-So **a cluster of 20 nodes or more has a Raft tick of 20 ms** (`mesh/src/raft/departures.rs`). By arithmetic that saves 2,600 calls and 3,000 syncs a second, or 3-4% of the CPU, and adds 5 ms to the mean acknowledgment. A test counts the calls in the simulation. It was not timed.
+So **a cluster of 20 nodes or more has a Raft tick of 20 ms** (`mesh/src/raft/departures.rs`). It should add 5 ms to the mean acknowledgment. I expected it to halve Raft's calls.
+But with one group and 50 MB/s from agents, 19 local nodes made 343 a second and 20 nodes 295, with 835 and 755 syncs (one run each). Probably commits already bunch behind the records' tick. At full size that would be 1-2% of the CPU.
 Smaller clusters keep 10 ms, since a few clients that send one request after another would be slowed to half.
 
 ## Not built

@@ -224,7 +224,7 @@ impl<M: Machine> Groups<M> {
         self.running(group).is_ok_and(|running| running.is_leading())
     }
 
-    /// Has commands that overlap leave half as often. That spares the voters half of their calls and syncs, and takes 5 ms more at the mean.
+    /// Has commands that overlap leave half as often. That spares the voters calls and syncs, and takes 5 ms more at the mean.
     pub fn set_thrifty(&self, is_thrifty: bool) {
         self.0.0.is_thrifty.store(is_thrifty, std::sync::atomic::Ordering::Relaxed);
     }
