@@ -41,6 +41,7 @@ By arithmetic the largest team has about 55 such directories.
 | **The job names one of the team's first eight writers** | Chosen (`worker/keeper.rs`). Nothing moves afterwards, and a maker fetched its directory from the store anyway |
 
 So a page calls its writers, those that still have a tail to seal, and a former keeper for each of those eight places that has lately changed hands. It waits for only the keepers before it searches new segments.
+In simulation 24 nodes had sealed, and a page called no more than eight. **A coordinator's first page after a pause called 21,** since it begins on the last view, whose writers were all gone. That is not mended.
 The ledger's record has the name from format 7 on. Until then a directory stays with its maker, and merges are still offered to writers first for that.
 
 A keeper that was late was given up once for each of its directories, and each time was paid for as a hedge. A hundred of those stop a node's second copies. Now a call is one hedge, and its late answer still counts if it is sooner than the store's.

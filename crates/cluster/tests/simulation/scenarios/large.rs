@@ -174,6 +174,10 @@ fn a_page_calls_eight_keepers_however_many_nodes_have_sealed_for_its_team() {
             let makers = world.machines().iter().filter(|machine| machine.counter("seals") > 0).count();
             let words = crate::spans::Words::Phrase("absent".into());
             let page = Question { words, limit: 20, count: false, ..Question::everything() };
+            // A page begins on its coordinator's last view, which may still have the tails.
+            for via in world.machines() {
+                world.search(TEAM, &via, page.clone()).await.unwrap();
+            }
             let via = world.any();
             let search = async move |node: tidewrack_cluster::Node, caller, work| {
                 node.search(&caller, &work, page.request()).await
