@@ -103,10 +103,16 @@ impl Lookup {
         let is_first = |(_, ranks): &&(Key, Ranks)| ranks[Purpose::Runs as usize] == 0;
         let first_keys = |plan: &Plan| plan.keys().iter().filter(is_first).count();
         let text = Plan::of(query, false, KEYS_PER_QUERY, (further, TRACES.0));
-        let has_more =
-            query.leaves().any(|leaf| matches!(leaf, Query::InTraces(Traces::Among(it)) if it.len() > TRACES.0));
-        let whole = (trace.is_none() && (has_more || first_keys(&text) >= KEYS_PER_ROUND))
-            .then(|| Plan::of(query, false, KEYS_PER_QUERY, (0, TRACES.1)));
+        let lists = query.leaves().filter_map(|leaf| match leaf {
+            Query::InTraces(Traces::Among(traces)) => Some(traces.len()).filter(|&len| len <= TRACES.1),
+            _ => None,
+        });
+        let lists = Vec::from_iter(lists);
+        let has_more = lists.iter().any(|&len| len > TRACES.0) || first_keys(&text) >= KEYS_PER_ROUND;
+        // A list that stands many times takes a plan's memory each time.
+        let fits = lists.iter().sum::<usize>() <= 2 * TRACES.1;
+        let whole =
+            (trace.is_none() && has_more && fits).then(|| Plan::of(query, false, KEYS_PER_QUERY, (0, TRACES.1)));
         let text = Some(text).filter(|plan| first_keys(plan) < KEYS_PER_ROUND);
         let of_ids = trace.map(|trace| Plan::Has(Key::trace(trace))).or(span.map(Plan::span));
         let plan = Plan::all(text.into_iter().chain(of_ids));

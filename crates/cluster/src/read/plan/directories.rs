@@ -17,6 +17,7 @@ use tidewrack_index::{
     directory::{Directory, Lookup},
 };
 use tidewrack_mesh::Addr;
+use tidewrack_spans::query::{Query, Traces};
 use tokio::{
     sync::OnceCell,
     time::{Instant, timeout_at},
@@ -40,6 +41,8 @@ use crate::{
 
 /// A keeper answers from its caches. After this long the store is likely to be quicker.
 const KEEPER_PATIENCE: Duration = Duration::from_millis(45);
+/// A call to a keeper has a list of traces for each place where it stands in the query. With more in all, the store is asked.
+const MOST_TRACES_SENT: usize = 8_192;
 
 pub struct Directories<'a> {
     attempt: &'a Attempt,
@@ -47,6 +50,7 @@ pub struct Directories<'a> {
     started: Arc<Started>,
     /// If the query has a phrase of several words: how much beyond a directory's words a node like this one would cache.
     room_for_runs: Option<u64>,
+    asks_keepers: bool,
     pub lookup: Arc<Lookup>,
     /// For each of the catalog's directories, which columns may match.
     answers: Vec<OnceCell<Vec<bool>>>,
@@ -63,7 +67,12 @@ impl<'a> Directories<'a> {
     pub fn new(attempt: &'a Attempt, search: &Arc<Search>, started: &Arc<Started>) -> Option<Self> {
         let lookup = started.lookup.get_or_init(|| Lookup::new(&search.query, &search.filter).map(Arc::new));
         let has_runs = search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1);
+        let listed = |leaf: &Query| match leaf {
+            Query::InTraces(Traces::Among(traces)) => traces.len(),
+            _ => 0,
+        };
         Some(Self {
+            asks_keepers: search.query.leaves().map(listed).sum::<usize>() <= MOST_TRACES_SENT,
             lookup: lookup.clone()?,
             attempt,
             search: search.clone(),
@@ -119,7 +128,8 @@ impl<'a> Directories<'a> {
     fn keeper(&self, at: usize) -> Option<(&'a Addr, &'a Arc<[Directory]>)> {
         let Attempt { reading, placement, snapshot, .. } = self.attempt;
         let (node, directories) = &snapshot.current.catalog().keepers[at];
-        (*node == reading.cx.me || reading.members.fit(placement, node)).then_some((node, directories))
+        (*node == reading.cx.me || (self.asks_keepers && reading.members.fit(placement, node)))
+            .then_some((node, directories))
     }
 
     /// Groups directories by the calls to their keepers, and leaves out those without one. A team that is sending has about a
