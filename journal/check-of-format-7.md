@@ -24,3 +24,8 @@ Five runs of the history check on six or nine nodes in three zones had 62 faults
 - Nodes of 1 GiB build no volume, and don't say so. The manual now does.
 - A volume's vocabulary keeps hashes of frequent words and phrases, as directories do, so a guessed one can be confirmed after erasure.
 - Not tried: volumes of over six columns, full segments, a corrupt input to a transposing, and ingest on few nodes.
+
+## What CI found afterwards
+
+A count with one `TRACE` that stood 500 times took its coordinator to 1.3 GB of a limit of 1. Long lists of ids now ask the directories, so the search called their keepers, and that call has a list of traces for each place where it stands.
+It showed in two runs of three, depending on whether a keeper was another node. Keepers are now left out above 8,192 traces. Our first guess, the directories' plan for such lists, was wrong, though that is now bounded too.

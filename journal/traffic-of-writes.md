@@ -68,7 +68,7 @@ At 70 MB/s, in better optimized builds before and after all steps but `near`, `l
 
 With the hidden `--ingest-on-few` on every node, a writer takes twice as much of a team, and the root leader lists only as many nodes for writing and holding as the rate needs (`members/homes/ingesters.rs`). That is about half at full size. Gateways and searchers stay as they are.
 
-In the run above it cut messages from 88 to 78, packets from 180 to 165 and syncs from 29 to 25. The busiest node did a fifth more. It is off, since a page waits for its busiest node.
+In the run above it cut messages from 88 to 78, packets from 180 to 165 and syncs from 29 to 25. The busiest node did a fifth more. It is off: [at full size](full-size-7.md#ingest-on-few-nodes) the p99 was the same, and its first half minute was worse.
 
 ## At full size
 

@@ -562,3 +562,4 @@ What a file says is left before format 6 ended with [that format's writing](../r
 | [702](bug-702-agents-under-logfire-have-no-messages.md) | A transcript of OpenAI's Agents SDK under Logfire has no messages |
 | [703](bug-703-count-reads-every-call-of-a-client.md) | A count of `@call` read every call of Bedrock's, Anthropic's or Gemini's client |
 | [704](bug-704-answer-that-three-spans-record.md) | A transcript doubled an answer that three spans record |
+| [705](bug-705-slow-count-after-a-restart.md) | A count in volumes is slow just after a restart beside a slow store |
