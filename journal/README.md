@@ -102,6 +102,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait | Current |
 | [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Replaced by [traffic-of-writes](traffic-of-writes.md) |
 | [traffic-of-writes](traffic-of-writes.md) | Compress parts, relay records inside a zone, and ingest on all nodes | Current |
+| [ingest-7](ingest-7.md) | In format 7 ingest takes 1.08-1.17 times the CPU of 0.4.0, against a goal of 0.85 | Current |
 | [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer | Current |
 | [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly | Partly replaced by [scheduler](scheduler.md) |
 | [retention](retention.md) | Expire by the time that most clocks agree on | Current |
