@@ -382,3 +382,4 @@ The tests of `reservations` wait until no request holds memory. Kept results wer
 | The bound on what a large segment caches, in `essentials.rs` | Slots add two tables | The cap of 0.25% leaves those out, and they have one of 4 bytes a row |
 | `an_imported_span_stays_in_the_bucket_until_it_is_sealed` | Its import raced the leader's replay | It tries two delays, of which one is ahead. It is still expected to fail for its bug |
 | `building_volumes_goes_on_through_restarts_and_deletions` | It failed on [bug 705](bugs/bug-705-slow-count-after-a-restart.md) | That scenario is kept unchanged as an expected failure, and also runs with the store at 30-100 ms. Nobody else has checked this change |
+| `a span opens at its match in the field that was searched` | It could click while the hits of the query before were still shown | It waits until those are gone. Its checks are the same, and nobody else has checked this change |

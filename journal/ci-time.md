@@ -154,3 +154,10 @@ In those runs `erasure` and `limits` were beside the timed tests. After [a timed
 It took 22:35 on a quiet machine, with the old releases already built: 10 minutes to build, and 11-12 for the rest. **The aim of 15 is missed,** and the build is what to cut.
 
 Four tests of `contract` count for 50 s alone, and failed at their limit of 60 while a build shared their cores. So the steps with real clocks now wait for all builds, and the simulation waits for `tests`. That should add about four minutes.
+
+## With format 7
+
+A clean clone took 18:29 on 32 cores, with the earlier releases cached. The builds are 7:44 of that, so the goal of 15 minutes is still missed. The scripts now wait for the fault tests, whose cores they share.
+
+`log_sums_up_answered_searches` failed in one of three whole runs: 56 of 5,801 searches lost their query. It sends 9 MB/s into a buffer of 4 MiB, so one write that takes half a second fails it.
+It passed 24 times of 24 by itself, with 8,600-11,000 searches each. It is among the last of `apart`, and the simulation had just begun on all cores, so that now waits for `apart`. That cause is inferred, and the test is unchanged.

@@ -108,6 +108,8 @@ pageTest("a span opens at its match in the field that was searched", async (page
     "@event.name:egret": "event egret",
   })) {
     await page.goto(`${demo.url}#q=${q}`);
+    // The hits of the empty query stay until this one is answered.
+    await page.locator(".hit a").nth(1).waitFor({ state: "detached" });
     await page.locator(".hit a").click();
     assert.deepEqual(await marksInSight(page), [around]);
   }
