@@ -185,7 +185,8 @@ impl Keys {
     }
 
     /// Notes that the segment holds a value of this field.
-    pub fn add_field(&mut self, name: &str) {
+    pub fn add_field(&mut self, stored: &str) {
+        let name = tidewrack_spans::query::Role::key_of(stored, false).unwrap_or(stored);
         self.words.insert(&mut [Key::field(name).hash]);
     }
 

@@ -32,9 +32,9 @@ pub(crate) async fn fields<R: Reader>(reader: &R, gate: &Gate<'_>, first: &str, 
     }
     let (mut names, mut claim) = (Counter::new(first.to_owned(), room), Claim::empty(reader.io()));
     let list = |number: u32, name: &str| {
-        if unused.get(number as usize) == Some(&true) || Role::of_field(name).is_some() {
+        let Some(name) = Role::key_of(name, true).filter(|_| unused.get(number as usize) != Some(&true)) else {
             return Ok(10);
-        }
+        };
         claim.cover(names.memory() + name.len())?;
         Ok(names.count(name))
     };

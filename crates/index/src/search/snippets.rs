@@ -131,7 +131,7 @@ async fn names<R: Reader>(reader: &R, fields: Vec<u32>, claim: &mut Claim<'_, R:
     let keep = |number, name: &str| {
         if let Some(kept) = names.get_mut(&number) {
             claim.grow(name.len())?;
-            Role::of_field(name).map_or(name, |(_, own)| own).clone_into(kept);
+            Role::key_of(name, true).or_else(|| Some(Role::of_field(name)?.1)).unwrap_or(name).clone_into(kept);
         }
         Ok(20)
     };

@@ -2,6 +2,7 @@
 //!
 //! What an alias takes is indexed a second time, as a value of a field that no span has. That is a whole value, which has the same pieces
 //! again, or a member of a call in its JSON. Such a field's name is a mark, a letter for the role, and the name of the value's own field.
+//! A key that is sent with that mark is stored [escaped](Role::escaped).
 
 use std::borrow::Cow;
 use std::sync::LazyLock;
@@ -16,6 +17,8 @@ use crate::text::{Mode, Number, Reading, Tokenizer};
 
 /// Unicode keeps the first of these for a program's own use, and no text has it.
 const MARK: &str = "\u{ffff}\0";
+/// What stands before a key that starts with it.
+const ESCAPE: &str = "\u{ffff}\0=";
 /// The calls in longer JSON are left to searches, so that they are checked in one step.
 const LONGEST_JSON: usize = 256 << 10;
 
@@ -31,14 +34,26 @@ pub enum Role {
     Tool = b't',
     /// `@tool`, as a whole value.
     ToolName = b'n',
+    /// `@said` and `@seen`. No value is added for them, and a span is unkept if it has structured messages.
+    Messages = b'm',
 }
 
-const ROLES: [Role; 4] = [Role::Input, Role::Output, Role::Tool, Role::ToolName];
+const ROLES: [Role; 5] = [Role::Input, Role::Output, Role::Tool, Role::ToolName, Role::Messages];
 
 /// What selects each.
 static ALIASES: LazyLock<[Fields; ROLES.len()]> = LazyLock::new(|| {
-    [Fields::new("input"), Fields::new("output"), Fields::new("tool"), Fields::new("tool").into_whole()]
+    [
+        Fields::new("input"),
+        Fields::new("output"),
+        Fields::new("tool"),
+        Fields::new("tool").into_whole(),
+        Fields::all().blank(),
+    ]
 });
+
+/// What selects the [mark](Role::unkept_field) of each, and no key of that name.
+static UNKEPT: LazyLock<[Fields; ROLES.len()]> =
+    LazyLock::new(|| ROLES.map(|it| Fields::new(it.unkept_field()).blank()));
 
 impl Role {
     /// The version of the rules, which is stored with what they gave. It must change with what any alias takes.
@@ -51,6 +66,7 @@ impl Role {
             Role::Output => "\u{ffff}\0?o",
             Role::Tool => "\u{ffff}\0?t",
             Role::ToolName => "\u{ffff}\0?n",
+            Role::Messages => "\u{ffff}\0?m",
         }
     }
 
@@ -67,13 +83,31 @@ impl Role {
     /// If a stored field is none that a span has, its role and the field that its values are from. An [unkept one](Self::unkept_field) has no role.
     #[inline]
     pub fn of_field(stored: &str) -> Option<(Option<Role>, &str)> {
-        let (letter, own) = stored.strip_prefix(MARK)?.split_at_checked(1)?;
+        let (letter, own) = stored.strip_prefix(MARK).filter(|_| !stored.starts_with(ESCAPE))?.split_at_checked(1)?;
         Some((ROLES.into_iter().find(|&role| letter.as_bytes() == [role as u8]), own))
+    }
+
+    /// The name under which a span with roles stores a key.
+    #[inline]
+    pub fn escaped(key: &str) -> Cow<'_, str> {
+        if key.starts_with(MARK) { format!("{ESCAPE}{key}").into() } else { key.into() }
+    }
+
+    /// The key that a stored field was sent with, unless it is a role's. Without roles a source may have any key as it was sent.
+    #[inline]
+    pub fn key_of(stored: &str, has_roles: bool) -> Option<&str> {
+        let escaped = || stored.strip_prefix(ESCAPE).filter(|key| key.starts_with(MARK));
+        if stored.starts_with(MARK) { escaped().or((!has_roles).then_some(stored)) } else { Some(stored) }
+    }
+
+    /// What selects its [`unkept_field`](Self::unkept_field).
+    pub fn unkept_fields(self) -> &'static Fields {
+        &UNKEPT[ROLES.iter().position(|&role| role == self).expect("all are listed")]
     }
 
     /// What the spans with that field match.
     pub fn unkept(self) -> Query {
-        Query::Phrase(Phrase::new(Some(Fields::new(self.unkept_field())), vec![Number::UNLISTED.to_owned()]))
+        Query::Phrase(Phrase::new(Some(self.unkept_fields().clone()), vec![Number::UNLISTED.to_owned()]))
     }
 }
 
