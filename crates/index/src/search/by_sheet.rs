@@ -11,11 +11,18 @@ use crate::budget::{Claim, together};
 use crate::codec::Cursor;
 use crate::sheet::entry::{self, Stored};
 use crate::sheet::{Extent, FIRST_ENTRY, Heading, LONG, UNKNOWN};
+use crate::term::Term;
 use crate::threshold::Threshold;
-use crate::{Io, Result};
+use crate::{Io, Order, Result, Search};
 
 /// A longer column has ids, whose words find a value sooner.
 const LONGEST_FOR_EQUALITY: Threshold<u64> = Threshold::new(1 << 20, 100);
+/// Trying a pattern on the entries of a block takes about so many times as long as reading it.
+const PATTERN_COST: u64 = 16;
+/// A position of a rare word is held by about so many rows.
+const HOLDERS: u64 = 4;
+/// A page has enough of a long column if so many rows of one block pass for each of its hits.
+const PASSED_FOR_HIT: Threshold = Threshold::new(64, 1);
 /// So many fields have their columns read in one round.
 const AT_ONCE: Threshold = Threshold::new(8, 1);
 
@@ -53,12 +60,12 @@ pub(super) fn whole(fields: &Fields, selections: &Selections) -> Option<Selectio
 /// The rows that pass, and those that must be read to tell, for each leaf whose columns are worth reading. They are added to `claim`.
 pub(super) async fn sift<'q, R: Reader>(
     reader: &R,
-    (query, selections): (&'q Query, &Selections<'_>),
+    (search, selections): (&'q Search, &Selections<'_>),
     gate: &Gate<'_>,
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<(&'q Query, Sifted)>> {
     let mut leaves = Vec::new();
-    conditions(query, &mut leaves);
+    conditions(&search.query, &mut leaves);
     if leaves.is_empty() {
         return Ok(Vec::new());
     }
@@ -66,24 +73,24 @@ pub(super) async fn sift<'q, R: Reader>(
     if headings.is_empty() {
         return Ok(Vec::new());
     }
-    Box::pin(sift_leaves(reader, (leaves, selections), (&headings, gate), claim)).await
+    Box::pin(sift_leaves(reader, (leaves, selections), (&headings, search, gate), claim)).await
 }
 
 async fn sift_leaves<'q, R: Reader>(
     reader: &R,
     (leaves, selections): (Vec<&'q Query>, &Selections<'_>),
-    (headings, gate): (&[Heading], &Gate<'_>),
+    (headings, search, gate): (&[Heading], &Search, &Gate<'_>),
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<(&'q Query, Sifted)>> {
     let _claim = Claim::new(reader.io(), reader.rows() as usize / 8)?;
     let scope = &Bits::of_ranges(&reader.scope(gate).await?, reader.rows());
     // Leaves about the same fields share the reading of them.
     let mut alike = Vec::<(Sheet, Vec<(&Query, Test)>)>::new();
-    let mut slices = Slices::new(reader.io());
+    let (mut slices, left) = (Slices::new(reader.io()), most_matches(reader, &search.query));
     for (_, &leaf) in leaves.iter().enumerate().filter(|&(at, leaf)| !leaves[..at].contains(leaf)) {
         let Some((fields, test)) = asked(leaf, selections).filter(|(fields, _)| !fields.is_empty()) else { continue };
         slices.spent(2000 + 10 * leaves.len() + reader.rows() as usize / 32, 0).await?;
-        let Some(sheet) = Sheet::of(reader, headings, &fields, scope)?.filter(|it| is_worth(it, &test)) else {
+        let Some(sheet) = Sheet::of(reader, headings, &fields, scope)?.filter(|it| is_worth(it, &test, left)) else {
             continue;
         };
         claim.grow(reader.rows() as usize / 4)?;
@@ -95,7 +102,7 @@ async fn sift_leaves<'q, R: Reader>(
     }
     let mut told = Vec::new();
     for alike in alike.chunks(AT_ONCE.get()) {
-        let each = (0..alike.len()).map(|at| sift_alike(reader, &alike[at].0, &alike[at].1, scope));
+        let each = (0..alike.len()).map(|at| sift_alike(reader, &alike[at].0, &alike[at].1, (search, scope)));
         let leaves = alike.iter().flat_map(|(_, tests)| tests).map(|&(leaf, _)| leaf);
         let sifted = together(reader.io(), each).await?;
         told.extend(leaves.zip(sifted.into_iter().flatten()));
@@ -103,20 +110,38 @@ async fn sift_leaves<'q, R: Reader>(
     Ok(told)
 }
 
-fn is_worth(sheet: &Sheet, test: &Test) -> bool {
+/// About how many rows the rarest word that a query needs leaves for its other conditions.
+fn most_matches(reader: &impl Reader, query: &Query) -> u64 {
+    let holders = |token: &String| reader.list(Term::of_token(token.as_bytes())).map_or(0, |it| it.count.into());
+    match query {
+        Query::Phrase(phrase) => phrase.whole_tokens().iter().map(holders).min().map_or(u64::MAX, |it| HOLDERS * it),
+        Query::And(parts) => parts.iter().map(|part| most_matches(reader, part)).min().unwrap_or(u64::MAX),
+        Query::Or(parts) => parts.iter().map(|part| most_matches(reader, part)).fold(0, u64::saturating_add),
+        _ => u64::MAX,
+    }
+}
+
+fn has_ids(sheet: &Sheet) -> bool {
+    sheet.sum(|extent| extent.bytes) > LONGEST_FOR_EQUALITY.get()
+}
+
+/// Otherwise up to so many `rows` are read.
+fn is_worth(sheet: &Sheet, test: &Test, rows: u64) -> bool {
     let is_mostly_told = 2 * sheet.sum(|it| it.untold.into()) <= sheet.sum(|it| it.filled.into());
     match test {
-        Test::Exists => true,
-        Test::Equals(_) => is_mostly_told && sheet.sum(|extent| extent.bytes) <= LONGEST_FOR_EQUALITY.get(),
+        Test::Exists => !has_ids(sheet) || sheet.cost_in_rows() <= rows,
+        Test::Equals(_) => is_mostly_told && !has_ids(sheet),
+        Test::Pattern(_) => is_mostly_told && (!has_ids(sheet) || PATTERN_COST * sheet.cost_in_rows() <= rows),
         _ => is_mostly_told,
     }
 }
 
+/// A page leaves all but the first block of a long column in doubt, if enough rows pass there. It reads those rows if it comes to them.
 async fn sift_alike<R: Reader>(
     reader: &R,
     sheet: &Sheet,
     tests: &[(&Query, Test)],
-    scope: &Bits,
+    (search, scope): (&Search, &Bits),
 ) -> Result<Vec<Sifted>> {
     let none = || Bits::with_size(reader.rows());
     let mut trials = Vec::from_iter(tests.iter().map(|(_, test)| Trial::new(test)));
@@ -126,10 +151,43 @@ async fn sift_alike<R: Reader>(
         let may_pass = trials.iter().any(|trial| trial.may_pass(heading));
         extents.extend(own.iter().filter(|extent| may_pass || extent.untold > 0).cloned());
     }
-    let (mut blocks, mut slices, mut passes) = (Blocks::new(reader, &extents), Slices::new(reader.io()), Vec::new());
+    let is_page = !search.count && search.facets.is_none() && tests.iter().all(|(leaf, _)| needs(&search.query, leaf));
+    let tried = usize::from(is_page && has_ids(sheet)).min(extents.len());
+    let (first, mut rest) = match search.order {
+        Order::Oldest => extents.split_at(tried),
+        Order::Newest => (&extents[extents.len() - tried..], &extents[..extents.len() - tried]),
+    };
+    try_blocks(reader, first, &mut trials, &mut found).await?;
+    let enough = search.limit.saturating_mul(PASSED_FOR_HIT.get());
+    if tried > 0 && found.iter().all(|it| it.admitted.count() >= enough) {
+        for extent in std::mem::take(&mut rest) {
+            found.iter_mut().for_each(|it| it.unknown.fill(extent.rows.clone()));
+        }
+    }
+    try_blocks(reader, rest, &mut trials, &mut found).await?;
+    for Sifted { admitted, unknown } in &mut found {
+        admitted.keep(scope);
+        unknown.keep(scope);
+        unknown.subtract(admitted);
+    }
+    Ok(found)
+}
+
+/// Whether every match of a query plainly meets one of its leaves.
+fn needs(query: &Query, leaf: &Query) -> bool {
+    query == leaf || matches!(query, Query::And(parts) if parts.iter().any(|part| needs(part, leaf)))
+}
+
+async fn try_blocks(
+    reader: &impl Reader,
+    extents: &[Extent],
+    trials: &mut [Trial<'_>],
+    found: &mut [Sifted],
+) -> Result<()> {
+    let (mut blocks, mut slices, mut passes) = (Blocks::new(reader, extents), Slices::new(reader.io()), Vec::new());
     while let Some((extent, mut block, stored)) = blocks.next().await? {
         let _claim = Claim::new(reader.io(), 2 * block.kinds())?;
-        for (trial, Sifted { admitted, unknown }) in trials.iter_mut().zip(&mut found) {
+        for (trial, Sifted { admitted, unknown }) in trials.iter_mut().zip(&mut *found) {
             let is_any = *trial.test == Test::Exists;
             passes.clear();
             passes.extend((0..FIRST_ENTRY).map(|cell| is_any && cell == LONG));
@@ -150,12 +208,7 @@ async fn sift_alike<R: Reader>(
             slices.spent(2 * rows.len() + 10 * passes.len(), 0).await?;
         }
     }
-    for Sifted { admitted, unknown } in &mut found {
-        admitted.keep(scope);
-        unknown.keep(scope);
-        unknown.subtract(admitted);
-    }
-    Ok(found)
+    Ok(())
 }
 
 /// Tries a test on entries. It leaves to a [`Tester`] only what takes more than comparing two texts or two doubles.

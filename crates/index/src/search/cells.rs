@@ -31,7 +31,12 @@ impl Sheet {
         }
         let sheet = Sheet { columns };
         let is_whole = sheet.columns.len() == fields.len();
-        Ok((is_whole && sheet.sum(|extent| extent.bytes) <= ROW_BYTES.get() * rows.count() as u64).then_some(sheet))
+        Ok((is_whole && sheet.cost_in_rows() <= rows.count() as u64).then_some(sheet))
+    }
+
+    /// How many rows can be read one by one for the cost of its blocks.
+    pub fn cost_in_rows(&self) -> u64 {
+        self.sum(|extent| extent.bytes).div_ceil(ROW_BYTES.get())
     }
 
     pub fn sum(&self, of: impl Fn(&Extent) -> u64) -> u64 {

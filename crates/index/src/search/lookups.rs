@@ -11,7 +11,7 @@ use crate::budget::{Claim, Pace, together};
 use crate::column::Intrinsic;
 use crate::term::TermRange;
 use crate::threshold::Threshold;
-use crate::{Error, Io, Result};
+use crate::{Error, Io, Result, Search};
 
 /// How many ranges of terms are read in one round.
 const RANGES: Threshold = Threshold::new(64, 1);
@@ -27,12 +27,12 @@ pub(super) struct Lookups<'a, I: Io> {
 impl<'a, I: Io> Lookups<'a, I> {
     pub async fn new<R: Reader<Io = I>>(
         reader: &'a R,
-        query: &'a Query,
+        search: &'a Search,
         gate: &Gate<'_>,
         selections: &Selections<'_>,
     ) -> Result<Self> {
-        let mut claim = Claim::empty(reader.io());
-        let told = by_sheet::sift(reader, (query, selections), gate, &mut claim).await?;
+        let (query, mut claim) = (&search.query, Claim::empty(reader.io()));
+        let told = by_sheet::sift(reader, (search, selections), gate, &mut claim).await?;
         let claims = Vec::from_iter(Some(claim).filter(|claim| claim.bytes() > 0));
         let mut lookups = Lookups { unions: Vec::new(), rows: Vec::new(), sifted: Vec::new(), told, claims };
         let (mut ranges, is_here) = (Vec::new(), |fields: &Fields| !selections.of(fields).is_empty());

@@ -97,7 +97,7 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
         return Ok(Found::default());
     }
     let selections = Selections::new(reader, &search.query, &mut claim).await?;
-    let lookups = Lookups::new(reader, &search.query, gate, &selections).await?;
+    let lookups = Lookups::new(reader, search, gate, &selections).await?;
     let mut plan = Plan::new(reader, search, (&selections, &lookups));
     if scout::may_improve(reader, &plan) {
         Box::pin(scout::improve(reader, gate, &mut plan)).await?;

@@ -162,6 +162,29 @@ fn conditions_and_measures_take_one_round_and_leave_text_rows_and_recipes_unread
 }
 
 #[test]
+fn a_page_or_a_rare_word_spares_most_of_a_column_of_ids() {
+    let (shelf, rng) = (Shelf::default(), &mut Rng::with_seed(1));
+    let span = |start: u64| {
+        let word = if start == 777 { "zebra" } else { "ant" };
+        draft(start / 10, start, vec![text("request", format!("req_{:032x}", rng.u128(..))), text("word", word)])
+    };
+    let segment = sealed(&shelf, spans((0..100_000).map(span).collect()), 1);
+    let segment = merged(&shelf, &[segment], &Keep::default());
+    let cost = |text: &str, limit: usize, expected: usize| {
+        let search =
+            Search { count: limit == 0, ..Search::new(Query::parse(text).unwrap().with_mixed_fields(), limit) };
+        shelf.cache_essentials(&segment);
+        let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
+        assert_eq!(found.map(|found| found.total as usize + found.hits.len()), Ok(expected), "{text}");
+        cost.bytes
+    };
+    let all = cost(r#"@request:REGEX("^req_[0-9a-f]+$")"#, 0, 100_000);
+    assert!(cost(r#"@request:REGEX("_[0-9a-f]+$")"#, 20, 20) < all / 2);
+    assert!(cost("@request:*", 20, 20) < all / 2);
+    assert!(cost(r#"zebra @request:REGEX("_[0-9a-f]+$")"#, 0, 1) < all / 4);
+}
+
+#[test]
 fn sightings_have_each_traces_first_start_in_either_order() {
     let shelf = Shelf::default();
     let segment = sealed(&shelf, conversations(0..300), 1);
