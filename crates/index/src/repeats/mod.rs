@@ -28,8 +28,8 @@ pub struct CallSummary {
     pub models: Option<[u64; 2]>,
     /// Whether it has a tool's call,
     pub has_tools: bool,
-    /// and a span of MCP whose parent may be that of another source.
-    pub has_open_mcp: bool,
+    /// and a span of MCP with a parent, which may be in another source.
+    pub has_mcp: bool,
     /// Whether it has a repeat, taken alone,
     pub has_repeats: bool,
     /// and two spans that are [in doubt](Verdict::is_in_doubt).
@@ -61,7 +61,7 @@ impl CallWindow {
             }
             reached = reached.max(Some(last));
         }
-        let tools = each().filter(|it| it.has_tools).count() > 1 && each().any(|it| it.has_open_mcp);
+        let tools = each().filter(|it| it.has_tools).count() > 1 && each().any(|it| it.has_mcp);
         let trace = summaries.first()?.0.trace;
         (tools || models.is_some()).then_some(CallWindow { trace, models, tools })
     }

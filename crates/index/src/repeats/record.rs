@@ -106,6 +106,7 @@ impl<'a> About<'a> {
             trace: key.trace,
             start: key.start.saturating_sub(u64::from(end == key.start) * LATEST_RECORD),
             span: key.span,
+            own_start: key.start,
             // A span that is still running has no end.
             end: if end < key.start { u64::MAX } else { end },
             parent,
@@ -135,8 +136,9 @@ pub struct CallRecord {
     pub trace: TraceId,
     pub(crate) is_of_tool: bool,
     pub(super) start: u64,
-    /// The span's id.
-    pub span: SpanId,
+    pub(super) span: SpanId,
+    /// The span's start, which that of an instant's record is before.
+    own_start: u64,
     pub(super) end: u64,
     pub(crate) parent: Option<SpanId>,
     name: u64,
@@ -201,6 +203,11 @@ impl CallRecord {
         any_of(sides, models, [format!("@{MCP_METHOD}:*")])
     }
 
+    /// Its span's.
+    pub fn key(&self) -> SpanKey {
+        SpanKey { start: self.own_start, trace: self.trace, span: self.span }
+    }
+
     /// A bit for each value that it has of a model's call.
     pub(super) fn values(&self) -> u8 {
         let [input, output] = self.tokens.map(|tokens| u8::from(tokens.is_some()));
@@ -220,7 +227,7 @@ impl CallRecord {
         self.model.as_ref().zip(other.model.as_ref()).is_some_and(|(a, b)| a.contains(b) || b.contains(a))
     }
 
-    fn overlaps(&self, other: &CallRecord) -> bool {
+    pub(super) fn overlaps(&self, other: &CallRecord) -> bool {
         let is_near = self.start.abs_diff(other.start) < Self::NEAR - LATEST_RECORD;
         self.span != other.span && is_near && self.start <= other.end && other.start <= self.end
     }

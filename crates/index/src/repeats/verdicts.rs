@@ -2,8 +2,6 @@
 
 use std::cmp::Reverse;
 
-use foldhash::HashMap;
-
 use super::CallRecord;
 use crate::budget::Pace;
 
@@ -21,18 +19,14 @@ pub struct Verdict {
     pub is_repeat: bool,
     /// Whether it counts beside another that may be the same call.
     pub is_in_doubt: bool,
-    /// Whether it is of MCP, and has a parent that is not among the records.
-    pub(crate) is_open_mcp: bool,
 }
 
 /// Judges each of some records, which are in order.
 pub async fn verdicts(records: &[CallRecord]) -> Vec<Verdict> {
-    let (mut verdicts, mut pace, mut places) = (Vec::with_capacity(records.len()), Pace::default(), HashMap::default());
+    let (mut verdicts, mut pace) = (Vec::with_capacity(records.len()), Pace::default());
     for own in records.chunk_by(|a, b| (a.trace, a.is_of_tool) == (b.trace, b.is_of_tool)) {
-        places.clear();
-        places.extend(own.iter().enumerate().map(|(at, it)| (it.span, at)));
-        let parents = Vec::from_iter(own.iter().map(|it| places.get(&it.parent?).copied()));
-        pace.spent(200 + 40 * own.len()).await;
+        let parents = parents(own);
+        pace.spent(200 + 80 * own.len()).await;
         verdicts.extend(if own[0].is_of_tool {
             of_tools(own, &parents)
         } else {
@@ -40,6 +34,24 @@ pub async fn verdicts(records: &[CallRecord]) -> Vec<Verdict> {
         });
     }
     verdicts
+}
+
+/// The place of each one's parent among the records of one trace and side.
+///
+/// Several spans may have its id. A tool's is then the last to start no later than it, or else the first. A model's is the nearest that
+/// overlaps it, so that spans which it can't pair with have no say.
+fn parents(records: &[CallRecord]) -> Vec<Option<usize>> {
+    let mut by_id = Vec::from_iter(records.iter().enumerate().map(|(at, it)| (it.span, at)));
+    by_id.sort_unstable();
+    let parent = |child: &CallRecord| {
+        let parent = child.parent?;
+        let from = &by_id[by_id.partition_point(|&(id, _)| id < parent)..];
+        let alike = &from[..from.partition_point(|&(id, _)| id == parent)];
+        let (earlier, later) = alike.split_at(alike.partition_point(|&(_, at)| records[at].start <= child.start));
+        let mut near = earlier.iter().rev().take(NEIGHBOURS).chain(later.iter().take(NEIGHBOURS)).map(|&(_, at)| at);
+        near.find(|&at| child.is_of_tool || records[at].overlaps(child))
+    };
+    records.iter().map(parent).collect()
 }
 
 fn of_tools(records: &[CallRecord], parents: &[Option<usize>]) -> Vec<Verdict> {
@@ -52,12 +64,7 @@ fn of_tools(records: &[CallRecord], parents: &[Option<usize>]) -> Vec<Verdict> {
         let original = same.filter(|&it| !is_repeated[it] && originals[it] != Some(at));
         originals[at] = original.inspect(|&it| is_repeated[it] = true);
     }
-    let verdict = |(at, record): (usize, &CallRecord)| Verdict {
-        is_repeat: originals[at].is_some(),
-        is_in_doubt: false,
-        is_open_mcp: record.is_mcp && record.parent.is_some() && parents[at].is_none(),
-    };
-    records.iter().enumerate().map(verdict).collect()
+    originals.iter().map(|original| Verdict { is_repeat: original.is_some(), is_in_doubt: false }).collect()
 }
 
 /// The records of each response.

@@ -226,11 +226,11 @@ impl Calls {
                 reach.map(|[first, last]| [summary.models.map_or(first, |it| it[0]), last]).or(summary.models);
         }
         let note = |judged: Vec<Judged>| {
-            for Judged { verdict, trace, .. } in judged {
+            for Judged { record, verdict, trace, .. } in judged {
                 let (summary, _) = &mut summaries[trace as usize];
                 summary.has_repeats |= verdict.is_repeat;
                 summary.has_doubts |= verdict.is_in_doubt;
-                summary.has_open_mcp |= verdict.is_open_mcp;
+                summary.has_mcp |= record.is_mcp && record.parent.is_some();
             }
             Ok(())
         };

@@ -1,5 +1,7 @@
 //! Works on the traces of many rows by their numbers, so that each id is looked at once.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 use tidewrack_spans::query::Traces;
 use tidewrack_spans::{SpanKey, TraceId};
@@ -78,6 +80,7 @@ pub(super) async fn rows_of(
     let listed = match traces {
         Traces::Among(traces) => Some(traces.clone()),
         Traces::Spans(spans) => Some(spans.chunk_by(|a, b| a.0 == b.0).map(|own| own[0].0).collect()),
+        Traces::Keys(keys) => Some(BTreeSet::from_iter(keys.iter().map(|key| key.trace)).into_iter().collect()),
         _ => None,
     };
     if let Some(listed) = &listed
@@ -98,7 +101,7 @@ pub(super) async fn rows_of(
         let (passes, mut numbers) = (Vec::from_iter(ids.iter().map(has)), numbers.into_iter());
         pace.spent(3 * rows.len() + 40 * ids.len()).await;
         rows.retain(|_| numbers.next().is_some_and(|number| passes[number as usize]));
-        if let Traces::Spans(_) = traces {
+        if let Traces::Spans(_) | Traces::Keys(_) = traces {
             for rows in rows.chunks(STEP.get()) {
                 reader.visit_keys(rows, |row, key| _ = traces.contains(key) && found.insert(row)).await?;
                 pace.spent(100 * rows.len()).await;

@@ -10,9 +10,9 @@ use tidewrack_index::{
     Breakdown, CallFacets, CallListing, CallRecord, CallSummary, CallWindow, Facets, Keep, Search, Source, Visible,
     merge, seal, verdicts, with_shrunk_thresholds,
 };
+use tidewrack_spans::SpanKey;
 use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Pairing, Query, Sides, Traces};
-use tidewrack_spans::{SpanId, TraceId};
 
 use crate::corpus::{attribute, draft, sealed, spans, tail_of, text};
 use crate::exact::seeds;
@@ -22,13 +22,13 @@ use crate::shelf::Shelf;
 const SECOND: u64 = 1_000_000_000;
 const BOTH: Sides = Sides { models: true, tools: true };
 
-type Ids = BTreeSet<(TraceId, SpanId)>;
+type Ids = BTreeSet<SpanKey>;
 
 fn any<T: Clone>(rng: &mut Rng, items: &[T]) -> T {
     items[rng.usize(..items.len())].clone()
 }
 
-/// Calls of models and tools, many of them inside one of the last few.
+/// Calls of models and tools, many of them inside one of the last few, and some with the id of an earlier one.
 fn trace(rng: &mut Rng, trace: u64) -> Vec<proto::Span> {
     let (mut drafts, mut start) = (Vec::<proto::Span>::new(), 1000 * SECOND + trace);
     for _ in 0..rng.usize(1..40) {
@@ -38,6 +38,9 @@ fn trace(rng: &mut Rng, trace: u64) -> Vec<proto::Span> {
             any(rng, &[start, 0, start + SECOND, start + SECOND, start + 2 * SECOND, start + 5 * SECOND]);
         span.end_time_unix_nano =
             if rng.u8(..4) > 0 { span.end_time_unix_nano.max(start + SECOND) } else { span.end_time_unix_nano };
+        if let Some(namesake) = drafts.get(rng.usize(..4 * drafts.len().max(1))) {
+            span.span_id = namesake.span_id.clone();
+        }
         let parent = drafts.iter().rev().nth(rng.usize(..3));
         span.parent_span_id = parent.map(|parent| parent.span_id.clone()).unwrap_or_default();
         let mut add = |one_in: u8, rng: &mut Rng, key: &str, values: &[&str]| {
@@ -78,12 +81,12 @@ fn records(shelf: &Shelf, source: Source, visible: &Visible) -> Vec<CallRecord> 
 fn repeats_among(shelf: &Shelf, mut records: Vec<CallRecord>) -> Ids {
     records.sort();
     let judged = records.iter().zip(shelf.run(verdicts(&records)));
-    judged.filter(|(_, verdict)| verdict.is_repeat).map(|(it, _)| (it.trace, it.span)).collect()
+    judged.filter(|(_, verdict)| verdict.is_repeat).map(|(it, _)| it.key()).collect()
 }
 
 fn repeats_in(shelf: &Shelf, source: Source, visible: &Visible) -> Ids {
     let query = Query::InTraces(Traces::Repeats(Box::new(Pairing { sides: BOTH, from: 0, among: None })));
-    search(shelf, source, query, visible).iter().map(|hit| (hit.key.trace, hit.key.span)).collect()
+    search(shelf, source, query, visible).iter().map(|hit| hit.key).collect()
 }
 
 fn list(shelf: &Shelf, sources: &[Source], listing: CallListing, visible: &Visible) -> CallFacets {
@@ -131,12 +134,12 @@ fn sources_and_their_windows_find_the_repeats_of_whole_traces() {
             let summaries = list(&shelf, &sources, CallListing::Summaries(BOTH, CallSummary::default()), &visible);
             let summaries = summaries.summaries.into_page().0;
             let with_repeats = summaries.iter().filter(|(it, _)| it.has_repeats).map(|(it, _)| it.trace);
-            assert_eq!(BTreeSet::from_iter(with_repeats), found.iter().map(|&(trace, _)| trace).collect());
+            assert_eq!(BTreeSet::from_iter(with_repeats), found.iter().map(|key| key.trace).collect());
 
             let windows = summaries.chunk_by(|a, b| a.0.trace == b.0.trace).filter_map(CallWindow::of).collect();
             let listed = list(&shelf, &sources, CallListing::Records(windows, CallRecord::default()), &visible);
             let listed = Vec::from_iter(listed.records.into_page().0.into_iter().map(|(record, _)| record));
-            let ids = BTreeMap::from_iter(listed.iter().map(|it| ((it.trace, it.span), it.is_repeat_in_source)));
+            let ids = BTreeMap::from_iter(listed.iter().map(|it| (it.key(), it.is_repeat_in_source)));
             let repeats = repeats_among(&shelf, listed);
             for (id, is_repeat_in_source) in ids {
                 assert_eq!(found.remove(&id), is_repeat_in_source);

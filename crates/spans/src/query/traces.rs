@@ -49,6 +49,8 @@ pub enum Traces {
     Spans(Arc<[(TraceId, SpanId)]>),
     /// The spans that record a call which another span of their source records too. No span's key tells that. Format 7 added it.
     Repeats(Box<Pairing>),
+    /// Just these spans, of which some may share their id with others. They are sorted. Format 7 added it.
+    Keys(Arc<[SpanKey]>),
 }
 
 /// Which kinds of call are meant.
@@ -74,12 +76,13 @@ pub struct Pairing {
 impl Traces {
     /// Whether they have the span.
     #[inline]
-    pub fn contains(&self, SpanKey { trace, span, .. }: &SpanKey) -> bool {
+    pub fn contains(&self, key @ SpanKey { trace, span, .. }: &SpanKey) -> bool {
         match self {
             Traces::Among(traces) => traces.get(trace.place_in(traces, |id| *id)) == Some(trace),
             Traces::Between(first, end) => trace >= first && end.is_none_or(|end| *trace < end),
             Traces::At(positions) => positions.contains(&note::position(trace)),
             Traces::Spans(spans) => spans.binary_search(&(*trace, *span)).is_ok(),
+            Traces::Keys(keys) => keys.binary_search(key).is_ok(),
             Traces::Repeats(_) => unreachable!("only a source can tell"),
         }
     }

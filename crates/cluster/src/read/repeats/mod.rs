@@ -23,12 +23,12 @@ use std::{
 use futures::FutureExt;
 use tidewrack_index::{Breakdown, CallRecord, Filter, Search, Values, verdicts};
 use tidewrack_spans::{
-    SpanId, SpanKey, TraceId,
+    SpanKey, TraceId,
     query::{CallField, Condition, Fields, Pairing, Query, Sides, Traces},
 };
 
 pub use self::rewriting::is_of_call;
-use self::rewriting::{blanked, in_traces, names_calls, not, only_loses, replaced, with_ids, without};
+use self::rewriting::{blanked, in_traces, names_calls, not, only_loses, replaced, with_keys, without};
 use super::{
     attempt::Attempt,
     keys::Matches,
@@ -43,7 +43,7 @@ const MOST_LISTED: usize = 50_000;
 /// The first page of spans that is read, and each later one.
 const PAGES: (usize, usize) = (2_000, 8_000);
 /// What a span adds to a query.
-const SPAN_BYTES: usize = 40;
+const SPAN_BYTES: usize = 48;
 
 /// Some traces, which are sorted, or else all.
 type Among = Option<Vec<TraceId>>;
@@ -61,7 +61,7 @@ pub struct Repeats<'a> {
     /// The traces in which a source has a repeat of its own. `None` once they are too many to list.
     paired: Option<BTreeSet<TraceId>>,
     /// The spans that their sources alone judge wrongly, each with whether it is a repeat.
-    corrected: BTreeMap<(TraceId, SpanId), bool>,
+    corrected: BTreeMap<SpanKey, bool>,
     /// Those among the hits of a page.
     on_page: BTreeSet<SpanKey>,
     /// Whether a call may still count twice: two spans are in doubt, or there were more than could be judged or corrected.
@@ -220,8 +220,7 @@ impl<'a> Repeats<'a> {
             }
             if verdict.is_repeat != record.is_repeat_in_source {
                 self.may_remain |= self.corrected.len() >= most;
-                self.corrected
-                    .extend((self.corrected.len() < most).then_some(((record.trace, record.span), verdict.is_repeat)));
+                self.corrected.extend((self.corrected.len() < most).then_some((record.key(), verdict.is_repeat)));
             }
         }
     }
@@ -270,7 +269,7 @@ impl<'a> Repeats<'a> {
     fn query(&self) -> Query {
         let corrected = |is_repeat: bool| {
             let ids = self.corrected.iter().filter(move |(_, verdict)| **verdict == is_repeat).map(|(&id, _)| id);
-            ids.clone().next().map(|_| with_ids(ids))
+            ids.clone().next().map(|_| with_keys(ids))
         };
         let among = self.paired.as_ref().map(|paired| Vec::from_iter(paired.iter().copied()));
         let own = among.as_ref().is_none_or(|among| !among.is_empty()).then(|| {
@@ -323,10 +322,9 @@ impl<'a> Repeats<'a> {
             self.find(traces, &around).await?;
         }
         if !self.are_none() {
-            let query =
-                Query::And(vec![with_ids(hits.iter().map(|(_, hit)| (hit.key.trace, hit.key.span))), self.query()]);
+            let query = Query::And(vec![with_keys(hits.iter().map(|(_, hit)| hit.key)), self.query()]);
             let filter = Filter { start: first, end: last.checked_add(1), ..Filter::default() };
-            // Two spans may share an id.
+            // In format 6 the query has all the spans that share an id.
             let search = Search { filter, ..Search::new(query, 2 * hits.len()) };
             self.cover(search.limit * HIT_MEMORY)?;
             let (repeats, _) = self.read(&search, &[]).await?;

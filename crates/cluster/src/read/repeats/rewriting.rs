@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewrack_index::{Dimension, Grouping};
 use tidewrack_spans::{
-    SpanId, TraceId,
+    SpanKey, TraceId,
     query::{Condition, Fields, Query, Traces},
 };
 
@@ -72,11 +72,15 @@ pub fn without(query: &Query, repeats: &impl Fn() -> Query) -> Query {
     }
 }
 
-/// A query for the spans with some ids.
-pub fn with_ids(ids: impl Iterator<Item = (TraceId, SpanId)> + Clone) -> Query {
+/// A query for some spans. Format 6 can only name their ids.
+pub fn with_keys(keys: impl Iterator<Item = SpanKey> + Clone) -> Query {
     // Only a set of traces can rule segments out.
-    let traces = in_traces(ids.clone().map(|(trace, _)| trace));
-    Query::And(vec![traces, Query::InTraces(Traces::Spans(BTreeSet::from_iter(ids).into_iter().collect()))])
+    let traces = in_traces(keys.clone().map(|key| key.trace));
+    let spans = match tidewrack_format::current() {
+        ..7 => Traces::Spans(BTreeSet::from_iter(keys.map(|key| (key.trace, key.span))).into_iter().collect()),
+        _ => Traces::Keys(BTreeSet::from_iter(keys).into_iter().collect()),
+    };
+    Query::And(vec![traces, Query::InTraces(spans)])
 }
 
 pub fn in_traces(traces: impl IntoIterator<Item = TraceId>) -> Query {
