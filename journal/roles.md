@@ -17,7 +17,7 @@ Such values are only searched, as second readings are. An alias's selection gain
 - **A member must add no match to a plain search.** So the writer checks that its tokens are in its value's, in each reading, and that it decodes alone as it does there.
 - **A span whose roles are not all added gets a mark for each such role,** and only marked spans are read. That is for a member that fails the check, calls in over 256 KiB of JSON, or more values than a span's or a tail's share.
 - **A source has roles only if all its spans do,** by the same version of the rules. A merge with an older segment has none, and is searched as before.
-- The fields' names start with U+FFFF and U+0000. A key that was sent with that start would be hidden from the list of fields, and could be taken for a role. Escaping it would have touched every reader of names.
+- The fields' names start with U+FFFF and U+0000. A key that is sent with that start is stored after a further mark, so it is never taken for a role.
 
 ## What it gains and costs
 

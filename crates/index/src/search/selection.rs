@@ -112,11 +112,16 @@ impl<'q> Selections<'q> {
         }
         let Selections { exact, aliases, has_roles } = &mut self;
         let roles = Vec::from_iter(aliases.iter().map(|(alias, _)| Role::of(alias).filter(|_| *has_roles)));
-        let select = |number, name: &str| {
-            exact.get_mut(name).into_iter().for_each(|field| *field = Some(number));
-            let given = Role::of_field(name).map(|(role, _)| role);
-            for ((alias, selection), role) in aliases.iter_mut().zip(&roles) {
-                if given.map_or_else(|| alias.contains(name), |given| given.is_some() && given == *role) {
+        let marked = |alias: &Fields| roles.iter().flatten().find(|role| role.unkept_fields() == alias);
+        let marks = Vec::from_iter(aliases.iter().map(|(alias, _)| marked(alias).map(|role| role.unkept_field())));
+        let is_escaped = reader.has_roles();
+        let select = |number, stored: &str| {
+            let (key, given) = (Role::key_of(stored, is_escaped), Role::of_field(stored).map(|(role, _)| role));
+            key.and_then(|key| exact.get_mut(key)).into_iter().for_each(|field| *field = Some(number));
+            let name = key.unwrap_or(stored);
+            for (((alias, selection), role), mark) in aliases.iter_mut().zip(&roles).zip(&marks) {
+                let is_given = |given: Option<Role>| given.is_some() && given == *role || *mark == Some(stored);
+                if given.map_or_else(|| alias.contains(name), is_given) {
                     selection.push(number, Tag::of(name), claim)?;
                 }
             }
@@ -144,9 +149,10 @@ impl<'q> Selections<'q> {
 
     fn note_fields(&mut self, fields: &'q Fields) {
         self.exact.insert(fields.name(), None);
-        self.exact.extend(self.role_of(fields).map(|role| (role.unkept_field(), None)));
+        let unkept = self.role_of(fields).map(|role| role.unkept_fields().clone());
         let context = fields.is_computed().then(Fields::context);
-        for alias in fields.is_alias().then(|| fields.clone()).into_iter().chain(fields.mixed_fields()).chain(context) {
+        let own = fields.is_alias().then(|| fields.clone());
+        for alias in own.into_iter().chain(fields.mixed_fields()).chain(context).chain(unkept) {
             if self.aliases.iter().all(|(known, _)| *known != alias) {
                 self.aliases.push((alias, Selection::default()));
             }
@@ -167,7 +173,7 @@ impl<'q> Selections<'q> {
     /// The fields without which a span need not be read to tell what some others take from it. If [roles](Self::role_of) tell the rest, that is one.
     pub fn mixed(&self, fields: &Fields) -> Selection {
         match self.role_of(fields) {
-            Some(role) => self.only(role.unkept_field()),
+            Some(role) => self.of(role.unkept_fields()),
             None => fields.mixed_fields().map(|mixed| self.of(&mixed)).unwrap_or_default(),
         }
     }

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use tidewrack_spans::query::{Fields, Phrase};
+use tidewrack_spans::query::{Fields, Phrase, Role};
 
 use super::direct::MOST_WORK;
 use super::grains::Grains;
@@ -201,7 +201,7 @@ impl<'a> Finder<'a> {
         self.fields.is_none_or(|fields| {
             let name = self.tail.fields.get(run.field);
             *work += MISS / 2 + name.len();
-            fields.contains(name)
+            Role::key_of(name, !self.tail.lacks_roles).is_some_and(|key| fields.contains(key))
         })
     }
 

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use hashbrown::HashTable;
 use tidewrack_spans::otlp::{self, Origin, Span, Value};
-use tidewrack_spans::query::CallReader;
+use tidewrack_spans::query::{self, CallReader};
 use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tag, Tokenizer, cut, push_string};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -231,7 +231,8 @@ impl<'a> Preparer<'a> {
         while let Some(value) = values.next_value() {
             let part = values.part();
             if let Some(name) = values.new_field() {
-                (field, tag, doubles) = (self.known.fields.id(name), Tag::of(name), 0);
+                let stored = if self.batch.has_roles { query::Role::escaped(name) } else { name.into() };
+                (field, tag, doubles) = (self.known.fields.id(&stored), Tag::of(name), 0);
                 if let Some(call) = call.as_mut().filter(|_| self.known.tells_call(field, name)) {
                     call.add(part, name, value);
                     while let Some(nanos) = call.step() {

@@ -185,6 +185,34 @@ fn a_page_or_a_rare_word_spares_most_of_a_column_of_ids() {
 }
 
 #[test]
+fn a_key_that_starts_like_a_roles_field_is_a_key_like_any_other() {
+    let (shelf, keys) = (Shelf::default(), ["\u{ffff}\0icontent", "\u{ffff}\0?i", "\u{ffff}\0=\u{ffff}\0x"]);
+    let mut asked = draft(9, 9, vec![text("content", "fox")]);
+    asked.name = "gen_ai.user.message".into();
+    let odd =
+        |at: usize| draft(1, at as u64, vec![text(keys[at], "fox"), attribute(keys[at], Value::DoubleValue(0.5))]);
+    let batch = spans((0..3).map(odd).chain([asked]).collect());
+    let tail = tail_of(&shelf, &[batch]).0;
+    let segment = shelf.run(seal(&tail, &[1], &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+    assert!(segment.parts.has(Part::Roles));
+    for source in [Source::Tail { tail: &tail, saved: &[1] }, Source::Segment(&segment)] {
+        let starts = |text: &str| {
+            let search = Search::new(Query::parse(text).unwrap().with_mixed_fields(), 9);
+            let hits = shelf.run(source.search(&shelf, &search, &everything())).unwrap().hits;
+            Vec::from_iter(hits.iter().map(|hit| hit.key.start))
+        };
+        assert_eq!(starts("@input:fox"), [9]);
+        let names = shelf.run(source.fields(&shelf, &everything(), 0, "", usize::MAX)).unwrap().into_page().0;
+        for (key, start) in keys.into_iter().zip(0..) {
+            assert!(names.iter().any(|(name, _)| name == key));
+            for condition in ["fox", "*", "=fox", ">0.25"] {
+                assert_eq!(starts(&format!("@\"{key}\":{condition}")), [start], "{condition}");
+            }
+        }
+    }
+}
+
+#[test]
 fn sightings_have_each_traces_first_start_in_either_order() {
     let shelf = Shelf::default();
     let segment = sealed(&shelf, conversations(0..300), 1);
