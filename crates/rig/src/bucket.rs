@@ -13,7 +13,7 @@ use futures::executor::block_on;
 use tidewrack_cluster::stock::{MadeUp, Stock};
 use tidewrack_engine::{Credentials, PAGE, STORED_PAGE, Store, StoreConfig, checksum};
 use tidewrack_harness::bench::team_name;
-use tidewrack_harness::cluster::{Cluster, Setup};
+use tidewrack_harness::cluster::{Certificates, Cluster, Setup};
 use tidewrack_index::Object;
 use tidewrack_store::{Args, Content, Contents, Faults, Server};
 use tokio::task::block_in_place;
@@ -106,9 +106,9 @@ pub fn shelve(store: &Path, objects: impl IntoIterator<Item = (Object, Content)>
 }
 
 /// Has the nodes' own program restore a bucket.
-pub async fn restore(program: &Path, store_url: &str, secret: &str) -> anyhow::Result<()> {
+pub async fn restore(program: &Path, store_url: &str, environment: Vec<(String, String)>) -> anyhow::Result<()> {
     let mut restore = tokio::process::Command::new(program);
-    restore.args(["restore", "--yes", "--quick", "--store-url", store_url]).envs(environment(secret));
+    restore.args(["restore", "--yes", "--quick", "--store-url", store_url]).envs(environment);
     let output = restore.kill_on_drop(true).output().await?;
     ensure!(output.status.success(), "`tidewrack restore` failed: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())
@@ -145,18 +145,27 @@ impl Running {
         let layouts = options.shape.lay_out(&rig.originals, shelving(&given.up_arg)?, rig.originals.end)?;
         let parent = given.dir.clone().unwrap_or_else(std::env::temp_dir);
         let data = fs::create_dir_all(&parent).and_then(|()| tempfile::TempDir::with_prefix_in("rig-", &parent))?;
-        let server = serve(options, &rig, &layouts, &data.path().join("store")).await?;
+        let certificates = given.like_s3.then(|| Certificates::issue(vec!["127.0.0.1".into()])).transpose()?;
+        let tls = certificates.as_ref().map(|it| it.for_store(data.path())).transpose()?;
+        let server = serve(options, &rig, &layouts, Args { tls, ..Args::local(data.path().join("store")) }).await?;
+        let store_url = if given.like_s3 { url(&server).replacen("http", "https", 1) } else { url(&server) };
         let planned = began.elapsed();
 
-        let mut setup = Setup { dir: Some(data.path().into()), store_url: Some(url(&server)), ..given.clone() };
+        let mut setup = Setup { dir: Some(data.path().into()), store_url: Some(store_url.clone()), ..given.clone() };
+        setup.up_env.extend(certificates.map(|it| it.for_node(data.path())).transpose()?);
         setup.segment_max_spans.get_or_insert(rig.segment_max_spans());
         if !setup.up_arg.iter().any(|argument| argument.starts_with("--cores")) {
             setup.up_arg.push("--cores=2".into());
         }
-        found(&mut setup, data.path(), &server).await?;
+        found(&mut setup, data.path(), &store_url).await?;
         let restored = began.elapsed();
         let latency_ms = setup.latency_ms.parse().map_err(|cause| anyhow!("--latency-ms: {cause}"))?;
-        server.set_faults(Faults { latency_ms, fail_rate: setup.fail_rate, ..Faults::default() });
+        server.set_faults(Faults {
+            latency_ms,
+            like_s3: setup.like_s3,
+            fail_rate: setup.fail_rate,
+            ..Faults::default()
+        });
         let cluster = Cluster::open(&setup).await?;
         let status = cluster.status().await?;
         let due = status.compactions_pending;
@@ -174,7 +183,8 @@ impl Running {
 }
 
 /// Starts a store without faults, whose bucket can be restored.
-async fn serve(options: &Options, rig: &Arc<Rig>, layouts: &[Layout], store: &Path) -> anyhow::Result<Server> {
+async fn serve(options: &Options, rig: &Arc<Rig>, layouts: &[Layout], args: Args) -> anyhow::Result<Server> {
+    let store = &args.dir.clone();
     fs::create_dir_all(store.join(BUCKET))?;
     if options.shape.real {
         // The store replaces or removes a file, and never writes into one.
@@ -183,10 +193,10 @@ async fn serve(options: &Options, rig: &Arc<Rig>, layouts: &[Layout], store: &Pa
             let link = store.join(BUCKET).join(file.file_name());
             std::os::unix::fs::symlink(file.path(), link)?;
         }
-        return Server::start(Args::local(store)).await;
+        return Server::start(args).await;
     }
     let (backup, objects) = block_in_place(|| rig.backup(layouts, options.ledger_groups))?;
-    let server = Server::start_with(Args::local(store), shelve(store, objects)?).await?;
+    let server = Server::start_with(args, shelve(store, objects)?).await?;
     backup.write(&client(&server)?).await?;
     Ok(server)
 }
@@ -265,17 +275,17 @@ fn paged(
 }
 
 /// Restores the bucket, and readies the folder and the setup for `tidewrack up` on it.
-async fn found(setup: &mut Setup, dir: &Path, server: &Server) -> anyhow::Result<()> {
+async fn found(setup: &mut Setup, dir: &Path, store_url: &str) -> anyhow::Result<()> {
     let secret = new_secret()?;
     setup.up_env.extend(environment(&secret));
-    restore(&setup.program()?, &url(server), &secret).await?;
+    restore(&setup.program()?, store_url, setup.up_env.clone()).await?;
     let founding = serde_json::json!({
         "secret": secret,
         "admin_token": secret,
         "base_port": setup.base_port,
         "seeds": setup.nodes.clamp(1, 5).saturating_sub(1) | 1,
         "nodes": setup.nodes,
-        "store_url": url(server),
+        "store_url": store_url,
     });
     Ok(fs::write(dir.join("founding.json"), founding.to_string())?)
 }

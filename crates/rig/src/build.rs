@@ -39,7 +39,7 @@ pub struct Options {
     /// How many of them a team has only once. The searches are drawn from these.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..))]
     needles: u8,
-    /// How many searches to draw. No run can make more.
+    /// How many searches to draw. A `burst` can make no more, and a `job` about four times as many.
     #[arg(long, default_value_t = 2400)]
     searches: usize,
     #[command(flatten)]
@@ -88,6 +88,7 @@ fn print(originals: &Originals, Columns(columns): &Columns) {
             segment.spans
         );
     }
+    println!("the gaps between their last starts, as shares of the mean: {:.2?}", originals.rhythm());
     if originals.used().any(|original| !columns.contains_key(&original)) {
         println!(
             "aliases of an original without a column are in no volume; a generated one needs about 450 MB of input"

@@ -120,20 +120,23 @@ impl Shape {
         if levels.is_empty() {
             levels.extend([64, 16, 4, 1].map(|times| times * FIRST_LEVEL.div_ceil(column_bytes(originals)) as usize));
         }
+        let (rhythm, mean_gap) = (originals.rhythm(), originals.time_for(mean as u64) as f64);
         let team = |rank: u32| {
             let segments = ((largest / f64::from(rank)).round() as usize).max(1);
             let (directories, within) =
                 (directories(segments, &levels), self.needles_within.unwrap_or(segments).min(segments));
             let mut last_start = end;
-            let alias = |original| {
+            let alias = |(original, share): (usize, &f64)| {
                 let shift = last_start.wrapping_sub(segment(original).last_start) as i64;
-                last_start = last_start.saturating_sub(originals.time_for(segment(original).input_bytes));
+                // With the same shift, two aliases of one original would have the same spans.
+                last_start = last_start.saturating_sub((share * mean_gap) as u64 + 1);
                 Alias { original, shift }
             };
             let order = order(&directories, (&originals.needles, within), haystack);
             let suited =
                 order.iter().copied().enumerate().filter(|&(_, original)| originals.all[original].has_column());
-            let (volumes, aliases) = (volumes(suited.collect(), shelving), order.into_iter().map(alias).collect());
+            let volumes = volumes(suited.collect(), shelving);
+            let aliases = order.into_iter().zip(rhythm.iter().cycle()).map(alias).collect();
             ensure!(last_start >> 57 > 0, "so many aliases reach back too far; build the rig with more --agents");
             Ok(Layout { aliases, directories, volumes, end })
         };

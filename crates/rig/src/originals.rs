@@ -89,6 +89,17 @@ impl Originals {
         ((newer[0].segment.last_start - oldest.segment.last_start) as f64 * bytes as f64 / input as f64) as u64 + 1
     }
 
+    /// The nanoseconds from each full segment's last start back to the next one's, as shares of their mean. Merges end several
+    /// together, and a page must look at all of those. After the oldest comes what is left of the time of their bytes.
+    pub fn rhythm(&self) -> Vec<f64> {
+        let segments = Vec::from_iter(self.used().map(|original| &self.all[original].segment));
+        let mut gaps = Vec::from_iter(segments.windows(2).map(|pair| pair[0].last_start - pair[1].last_start));
+        let whole = self.time_for(segments.iter().map(|segment| segment.input_bytes).sum());
+        gaps.push(whole.saturating_sub(gaps.iter().sum()));
+        let mean = gaps.iter().sum::<u64>().max(1) as f64 / gaps.len() as f64;
+        gaps.into_iter().map(|gap| gap as f64 / mean).collect()
+    }
+
     pub fn filters(&self) -> Vec<&Directory> {
         self.all.iter().map(|original| &original.filter).collect()
     }

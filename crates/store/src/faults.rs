@@ -4,7 +4,7 @@ use std::{fmt, str::FromStr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::error::Error;
+use crate::{amazon, error::Error};
 
 /// How long a stalled request gets no answer before its connection is closed.
 pub const STALL: Duration = Duration::from_secs(3);
@@ -16,6 +16,12 @@ pub struct Faults {
     /// Delay of every request: a number, or a range such as 30-100 to draw from
     #[arg(long, default_value = "0")]
     pub latency_ms: Latency,
+    /// Instead, take as long as Amazon S3, with its heavy tail, and have its limit on reads and its ways of closing connections
+    #[arg(long)]
+    pub like_s3: bool,
+    /// Further delay of every request and of each step of a handshake, as if the store were far away
+    #[arg(long, default_value = "0")]
+    pub round_trip_ms: u32,
     /// Share of requests that fail, from 0 to 1
     #[arg(long, default_value = "0", value_parser = parse_rate)]
     pub fail_rate: f64,
@@ -49,7 +55,7 @@ pub struct Faults {
     /// Send objects in chunks, without a length
     #[arg(long)]
     pub chunked: bool,
-    /// Reads a second that each partition takes; further ones get a 503 SlowDown. 0 is no limit
+    /// Reads a second that each partition takes; further ones get a 503 SlowDown. 0 is no limit, or with --like-s3 5,500
     #[arg(long, default_value = "0")]
     pub read_limit: u32,
     /// Keys that start with the same so many bytes are one partition; with 0, each bucket is one
@@ -97,6 +103,8 @@ const USUAL_MIX: [Fault; 8] = {
 /// What happens to one request.
 pub struct Fate {
     pub delay: Duration,
+    /// What its bytes add to that, if they take any time.
+    pub pace: Option<&'static amazon::Pace>,
     pub fault: Option<Fault>,
     pub outage: bool,
     /// Added if it is a listing, or a completion.
@@ -111,10 +119,24 @@ pub struct Fate {
 }
 
 impl Faults {
-    pub(crate) fn draw(&self, random: &mut fastrand::Rng) -> Fate {
+    pub(crate) fn round_trip(&self) -> Duration {
+        Duration::from_millis(self.round_trip_ms.into())
+    }
+
+    pub(crate) fn reads_a_second(&self) -> u32 {
+        if self.like_s3 && self.read_limit == 0 { amazon::READ_LIMIT } else { self.read_limit }
+    }
+
+    pub(crate) fn draw(&self, reads: bool, random: &mut fastrand::Rng) -> Fate {
+        let pace = self.like_s3.then_some(if reads { &amazon::READ } else { &amazon::WRITE });
+        let latency = match pace {
+            Some(pace) => pace.first_byte(random),
+            None => self.latency_ms.draw(random),
+        };
         let mix = if self.fail_with.is_empty() { &USUAL_MIX[..] } else { &self.fail_with };
         Fate {
-            delay: self.latency_ms.draw(random),
+            delay: latency + self.round_trip(),
+            pace,
             fault: (random.f64() < self.fail_rate).then(|| mix[random.usize(..mix.len())]),
             outage: self.outage,
             listing: self.list_ms.draw(random),

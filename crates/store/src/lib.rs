@@ -4,6 +4,7 @@
 //! bucket exists. It sits directly on hyper because benchmarks send it tens of thousands of requests a second from the
 //! machine that they measure, so its cost per request has to stay small beside the client's.
 
+mod amazon;
 mod error;
 mod faults;
 mod files;
@@ -12,6 +13,7 @@ mod read;
 mod request;
 mod server;
 mod signature;
+mod tls;
 mod versions;
 mod write;
 mod xml;
@@ -35,6 +37,9 @@ pub struct Args {
     /// Address to listen on
     #[arg(long, default_value = "127.0.0.1:9000")]
     pub listen: SocketAddr,
+    /// Also serve TLS on that address, with the private key and the certificates in this PEM file
+    #[arg(long, value_name = "FILE")]
+    pub tls: Option<PathBuf>,
     /// What it injects.
     #[command(flatten)]
     pub faults: Faults,
@@ -53,7 +58,8 @@ impl Args {
     /// A store in `dir` on a free loopback port, with no keys, latency or failures.
     pub fn local(dir: impl Into<PathBuf>) -> Args {
         let listen = SocketAddr::from(([127, 0, 0, 1], 0));
-        Args { dir: dir.into(), listen, faults: Faults::default(), seed: 0, access_key: None, secret_key: None }
+        let (tls, faults, seed, access_key, secret_key) = Default::default();
+        Args { dir: dir.into(), listen, tls, faults, seed, access_key, secret_key }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -14,24 +14,26 @@ use anyhow::Context;
 use futures::{StreamExt, stream};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::{
-    Method, Request, StatusCode,
+    HeaderMap, Method, Request, StatusCode,
     body::{Frame, Incoming},
-    header::CONTENT_TYPE,
+    header::{CONNECTION, CONTENT_LENGTH, CONTENT_TYPE},
     server::conn::http1,
     service::service_fn,
 };
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::{TcpListener, TcpSocket, TcpStream},
     task::{JoinHandle, JoinSet},
     time::{Instant, sleep, sleep_until},
 };
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 
 use crate::{
-    Args,
+    Args, amazon,
     error::{Error, Result},
     faults::{Call, Fate, Fault, Faults, STALL},
     files::Files,
@@ -39,6 +41,7 @@ use crate::{
     read::{self, Contents},
     request::{Head, Payload, Reply, reply, with_header},
     signature::Account,
+    tls,
     write::{Change, copy},
     xml,
 };
@@ -59,6 +62,7 @@ struct Store {
     files: Arc<Files>,
     contents: Contents,
     account: Option<Account>,
+    tls: Option<TlsAcceptor>,
     faults: Mutex<(Faults, fastrand::Rng)>,
     partitions: Mutex<Partitions>,
     stats: Stats,
@@ -89,6 +93,7 @@ impl Server {
             files: Arc::new(files),
             contents,
             account: args.access_key.zip(args.secret_key).map(|(access, secret)| Account::new(access, secret)),
+            tls: args.tls.as_deref().map(tls::acceptor).transpose()?,
             faults: Mutex::new((args.faults, fastrand::Rng::with_seed(args.seed))),
             partitions: Mutex::default(),
             stats: Stats::default(),
@@ -135,11 +140,7 @@ async fn accept(listener: TcpListener, store: Arc<Store>) {
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
-            Ok((socket, _)) => {
-                let store = store.clone();
-                let service = service_fn(move |request| store.clone().serve(request));
-                connections.spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service));
-            }
+            Ok((socket, _)) => _ = connections.spawn(store.clone().converse(socket)),
             Err(error) => {
                 tracing::warn!(%error, "can't accept a connection");
                 sleep(Duration::from_millis(50)).await;
@@ -149,6 +150,37 @@ async fn accept(listener: TcpListener, store: Arc<Store>) {
 }
 
 impl Store {
+    /// Serves one connection until it ends.
+    async fn converse(self: Arc<Self>, socket: TcpStream) -> anyhow::Result<()> {
+        let (like_s3, round_trip) = {
+            let (faults, _) = &*self.faults.lock();
+            (faults.like_s3, faults.round_trip() + amazon::ROUND_TRIP * u32::from(faults.like_s3))
+        };
+        let (mut first, mut http, requests) = ([0], http1::Builder::new(), AtomicU32::new(0));
+        if !round_trip.is_zero() {
+            sleep(round_trip).await;
+        }
+        let stream = match &self.tls {
+            Some(tls) if socket.peek(&mut first).await? == 1 && first == [tls::HANDSHAKE] => {
+                sleep(round_trip).await;
+                Either::Left(Box::new(tls.accept(socket).await?))
+            }
+            _ => Either::Right(socket),
+        };
+        if like_s3 {
+            http.timer(TokioTimer::new()).header_read_timeout(amazon::IDLE_LIMIT);
+        }
+        let serve = |request| {
+            let (store, number) = (self.clone(), requests.fetch_add(1, Relaxed) + 1);
+            async move {
+                let reply = store.serve(request).await?;
+                let is_last = number >= amazon::MOST_REQUESTS || reply.status().is_server_error();
+                io::Result::Ok(if like_s3 && is_last { with_header(reply, CONNECTION, "close") } else { reply })
+            }
+        };
+        Ok(http.serve_connection(TokioIo::new(stream), service_fn(serve)).await?)
+    }
+
     /// An error closes the connection without a reply.
     async fn serve(self: Arc<Self>, request: Request<Incoming>) -> io::Result<Reply> {
         let (parts, body) = request.into_parts();
@@ -160,7 +192,7 @@ impl Store {
         (if reads { &self.stats.get } else { &self.stats.put }).fetch_add(1, Relaxed);
         let (mut fate, limit) = {
             let (faults, random) = &mut *self.faults.lock();
-            (faults.draw(random), (faults.read_limit, faults.partition_prefix))
+            (faults.draw(reads, random), (faults.reads_a_second(), faults.partition_prefix))
         };
         if reads && limit.0 > 0 && !self.partitions.lock().takes(head.parts.uri.path(), limit, Instant::now()) {
             self.stats.throttled.fetch_add(1, Relaxed);
@@ -182,6 +214,11 @@ impl Store {
             let reply = self.route(&head, body, &fate).await;
             reply.and_then(|reply| copy::with_checksum(reply, &self.files, &head)).unwrap_or_else(refusal)
         };
+        let moved = match head.parts.method {
+            Method::GET => length(answer.headers()),
+            _ => length(&head.parts.headers),
+        };
+        let due = due + fate.pace.map_or(Duration::ZERO, |pace| pace.transfer(moved));
         if Instant::now() < due {
             sleep_until(due).await;
         }
@@ -275,6 +312,11 @@ impl Store {
         };
         Ok(with_header(reply(StatusCode::OK, json.map_err(io::Error::from)?), CONTENT_TYPE, "application/json"))
     }
+}
+
+/// That of a body, if it is stated.
+fn length(headers: &HeaderMap) -> u64 {
+    headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0)
 }
 
 fn refusal(error: Error) -> Reply {

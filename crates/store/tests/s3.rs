@@ -241,3 +241,22 @@ async fn faults_change_while_it_runs_and_failed_requests_are_counted() {
     assert!((200..300).contains(&reads.iter().filter(|read| read.is_err()).count()));
     assert_eq!(read(&client(&server, "access", "secret", 20), "key").await.unwrap(), "text");
 }
+
+#[tokio::test]
+async fn like_s3_it_closes_a_connection_after_a_refusal_and_after_a_hundred_requests() {
+    let (_dir, server, _) = start().await;
+    let replies_to_many = async |faults| {
+        server.set_faults(faults);
+        let mut socket = TcpStream::connect(server.url().trim_start_matches("http://")).await.unwrap();
+        let request = "GET /bucket/key HTTP/1.1\r\n\r\n";
+        let requests = request.repeat(100) + "GET /bucket/key HTTP/1.1\r\nconnection: close\r\n\r\n";
+        socket.write_all(requests.as_bytes()).await.unwrap();
+        let mut replies = String::new();
+        socket.read_to_string(&mut replies).await.unwrap();
+        replies.matches("HTTP/1.1 ").count()
+    };
+    let refusing = Faults { fail_rate: 1.0, fail_with: vec![Fault::SlowDown], ..Faults::default() };
+    assert_eq!(replies_to_many(refusing.clone()).await, 101);
+    assert_eq!(replies_to_many(Faults { like_s3: true, ..refusing }).await, 1);
+    assert_eq!(replies_to_many(Faults { like_s3: true, ..Faults::default() }).await, 100);
+}

@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -38,19 +37,15 @@ impl Cluster {
             dir.display()
         );
         let (program, port) = (setup.program()?, |node: usize| usize::from(setup.base_port) + 4 * node);
-        let store = match setup.store_url.clone() {
-            Some(url) => Store { url, pid: None },
-            None => {
-                let (address, mut store) = (format!("127.0.0.1:{}", port(0) + 3), Command::new(&program));
-                store.args(["store", "--listen", &address, "--dir"]).arg(dir.join("store")).args(setup.store_args());
-                Store { url: format!("http://{address}/tidewrack"), pid: Some(self.spawn(store)?) }
-            }
+        let (store, trust) = match setup.store_url.clone() {
+            Some(url) => (Store { url, pid: None }, None),
+            None => self.spawn_store()?,
         };
 
         let token = fs::read_to_string("/proc/sys/kernel/random/uuid")?.trim().to_owned();
         let secrets = ["TIDEWRACK_SECRET", "TIDEWRACK_ADMIN_TOKEN", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
         let mut env = BTreeMap::from(secrets.map(|name| (name.to_owned(), token.clone())));
-        env.extend(setup.up_env.clone());
+        env.extend(setup.up_env.iter().cloned().chain(trust));
         let founders = [5, 3].into_iter().find(|&founders| founders <= setup.nodes).unwrap_or(1);
         let host = if setup.real_links { "localhost" } else { "127.0.0.1" };
         let seeds = Vec::from_iter((0..founders).map(|seed| format!("{host}:{}", port(seed) + 2))).join(",");

@@ -11,7 +11,10 @@ use crate::figures::{ms, percentile};
 
 /// Enough requests for 40 failures at the usual rate, so that none at all can't be chance.
 const MOST_PROBES: f64 = 8000.0;
-const IN_FLIGHT: usize = 400;
+/// Fewer with `--like-s3`, to keep under its limit.
+const IN_FLIGHT: [usize; 2] = [400, 100];
+/// The least time of a read with `--like-s3`, and what its median and its p99 are sure to reach.
+const LIKE_S3: [f64; 3] = [10.0, 25.0, 100.0];
 
 /// What a store did with some requests.
 struct Observed {
@@ -42,28 +45,31 @@ pub async fn measure(store: &Client, stated: &Setup) -> anyhow::Result<String> {
         served.then(|| ms(sent.elapsed()))
     };
     let probes = if stated.fail_rate > 0.0 { (40.0 / stated.fail_rate).clamp(400.0, MOST_PROBES) } else { 400.0 };
-    let outcomes: Vec<_> = stream::iter(0..probes as usize).map(probe).buffer_unordered(IN_FLIGHT).collect().await;
+    let in_flight = IN_FLIGHT[usize::from(stated.like_s3)];
+    let outcomes: Vec<_> = stream::iter(0..probes as usize).map(probe).buffer_unordered(in_flight).collect().await;
     let times: Vec<f64> = outcomes.iter().flatten().copied().collect();
     Observed { failures: outcomes.len() - times.len(), times }.compare(stated)
 }
 
 impl Observed {
     fn compare(&self, stated: &Setup) -> anyhow::Result<String> {
-        let Setup { latency_ms, fail_rate, .. } = stated;
+        let Setup { latency_ms, fail_rate, like_s3, .. } = stated;
         let (least, most) = latency_ms.split_once('-').unwrap_or((latency_ms, latency_ms));
         let [least, most] = [least, most].map(|ms| ms.parse::<f64>().context("reading --latency-ms"));
         let (least, most) = (least?, most?);
-        let [quickest, median] = [0.0, 0.5].map(|p| percentile(self.times.iter().copied(), p));
+        let times @ [quickest, median, p99] = [0.0, 0.5, 0.99].map(|p| percentile(self.times.iter().copied(), p));
         let probes = (self.times.len() + self.failures) as f64;
         let seen = format!(
-            "the store took {quickest:.0} ms at least and {median:.0} at the median, and failed {:.2}% of {probes} reads",
+            "the store took {quickest:.0} ms at least, {median:.0} at the median and {p99:.0} at the p99, and failed \
+             {:.2}% of {probes} reads",
             100.0 * self.failures as f64 / probes
         );
         // A busy machine can only add to the times, so they have no upper limit.
-        let slow_enough = quickest >= least && median >= least + 0.35 * (most - least);
+        let floors = if *like_s3 { LIKE_S3 } else { [least, least + 0.35 * (most - least), least] };
+        let slow_enough = times.iter().zip(floors).all(|(&time, floor)| time >= floor);
         let expected = probes * fail_rate;
         let fails_enough = (self.failures as f64 - expected).abs() <= 5.0 * expected.sqrt();
-        ensure!(slow_enough && fails_enough, "{seen}, not --latency-ms {latency_ms} and --fail-rate {fail_rate}");
+        ensure!(slow_enough && fails_enough, "{seen}, which is not {}", stated.store_args().join(" "));
         Ok(seen)
     }
 }

@@ -1,10 +1,11 @@
 //! The searches of each burst, and what became of them.
 
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use flate2::{Compression, write::GzEncoder};
 use serde_json::Value;
 use tidewrack_harness::client::{Client, Team};
@@ -15,6 +16,7 @@ use tidewrack_harness::queries::{self, Ask, Kind};
 use tidewrack_harness::rng::{Rng, zipf_shares};
 use tidewrack_harness::volley::{self, Shot};
 
+use super::faults::Spell;
 use super::options::{Burst, Job, SECOND};
 use crate::answers::Answers;
 
@@ -23,20 +25,31 @@ pub fn searching_teams(job: &Job) -> usize {
     job.options.traffic.teams.min(SEARCHING_TEAMS)
 }
 
-/// Each burst's searches, of which no two are the same. They are the rig's, or else are drawn from the spans with this
+/// Gives a team the search at this place, or else the next of its kind that the team has not had. Teams share no object and
+/// no cache, so another team's having made it saves nothing.
+fn unasked(all: &[Ask], (place, team): (usize, usize), asked: &mut HashSet<(usize, usize)>) -> Option<Ask> {
+    let kind = |at: usize| (all[at].label, all[at].search.count);
+    let mut places = (place..place + all.len()).map(|at| at % all.len());
+    let found = places.find(|&at| kind(at) == kind(place % all.len()) && asked.insert((team, at)))?;
+    Some(Ask { team, ..all[found].clone() })
+}
+
+/// Each burst's searches, of which no team makes one twice. They are the rig's, or else are drawn from the spans with this
 /// seed that are sent before the first.
 pub fn draw(job: &Job, answers: Option<&Answers>, seed: u64) -> anyhow::Result<Vec<Vec<Ask>>> {
     let (needed, traffic) = (job.bursts().map(|burst| burst.searches).sum(), &job.options.traffic);
     let (activity, mut rng) = (zipf_shares(searching_teams(job)), Rng::new(&[]));
     let lanes = traffic.lanes(1).into_iter().take(activity.len());
     let spans = Vec::from_iter(lanes.map(|lane| traffic.sent_by(seed, &lane, job.options.quiet)));
-    let (spans, mut drawn) = (Vec::from_iter(&spans), 0);
+    let (spans, mut drawn, mut asked) = (Vec::from_iter(&spans), 0, HashSet::new());
     let on_top = if answers.is_none() { queries::incident(&spans, &Kind::ALL, needed, seed)? } else { Vec::new() };
     let draw = |burst: Burst| {
         let mut asks = match answers {
             Some(answers) => {
-                let asks = answers.searches(burst.is_narrowed).skip(drawn).take(burst.searches);
-                Vec::from_iter(asks.map(|ask| Ask { team: rng.weighted(&activity), ..ask }))
+                let all = Vec::from_iter(answers.searches(burst.is_narrowed));
+                let ask = |place| unasked(&all, (place, rng.weighted(&activity)), &mut asked);
+                let asks: Option<_> = (drawn..drawn + burst.searches).map(ask).collect();
+                asks.with_context(|| format!("the rig's {} searches are too few; build it with more", all.len()))?
             }
             None => Vec::from_iter(on_top.iter().skip(drawn).take(burst.searches).cloned()),
         };
@@ -44,10 +57,7 @@ pub fn draw(job: &Job, answers: Option<&Answers>, seed: u64) -> anyhow::Result<V
             narrowing::narrow(&mut asks, &spans, seed + drawn as u64)?;
         }
         drawn += asks.len();
-        ensure!(
-            asks.len() == burst.searches,
-            "this takes {needed} searches, and the rig has {drawn}; build it with more"
-        );
+        ensure!(asks.len() == burst.searches, "this takes {needed} searches, and only {drawn} could be drawn");
         asks.iter_mut().for_each(|ask| ask.search.count &= burst.has_counts);
         Ok(asks)
     };
@@ -60,6 +70,8 @@ pub struct Fired {
     pub index: usize,
     pub at: u64,
     pub is_beside_ingest: bool,
+    /// The titles of its own faults, and of those that still went on.
+    faults: Vec<String>,
     pub shots: Vec<Shot>,
     pub samples: Vec<Sample>,
     /// The node that each was first sent to.
@@ -85,12 +97,19 @@ impl Fired {
             index,
             at,
             is_beside_ingest: index >= job.options.idle_bursts.len() && !job.options.loads.is_empty(),
+            faults: Vec::new(),
             samples: shots.iter().map(Shot::sample).collect(),
             first_nodes: nodes.iter().copied().cycle().skip(first).take(shots.len()).collect(),
             ends: shots.iter().map(|shot| job.clock.at(shot.received).saturating_sub(at) as f64 / 1e9).collect(),
             are_whole: vec![false; shots.len()],
             shots,
         })
+    }
+
+    pub fn note_faults(&mut self, job: &Job, spells: &[Spell]) {
+        let met = |number| spells.iter().any(|spell| spell.fault == number && spell.overlaps(&self.window()));
+        let own = job.options.faults.iter().enumerate().filter(|(at, fault)| fault.burst == self.index || met(*at));
+        self.faults = own.map(|(_, fault)| fault.title()).collect();
     }
 
     pub fn has_counts(&self) -> bool {
@@ -107,8 +126,7 @@ impl Fired {
         parts.extend((!self.has_counts()).then(|| "no counts".into()));
         parts.extend(job.bursts().nth(self.index).filter(|it| it.is_narrowed).map(|_| "narrowed".into()));
         parts.extend((!self.is_beside_ingest).then(|| "no ingest".into()));
-        let faults = job.options.faults.iter().filter(|fault| fault.burst == self.index);
-        parts.extend(faults.map(|fault| format!("{:?} {}", fault.harm, fault.who).to_lowercase()));
+        parts.extend(self.faults.iter().cloned());
         parts.join(", ")
     }
 
@@ -160,17 +178,30 @@ fn shorten(value: &mut Value) {
 /// Writes a line of JSON for each search, in the order of the rig's.
 pub fn write(job: &Job, bursts: &[Fired]) -> anyhow::Result<()> {
     let file = File::create(job.options.out.join("searches.jsonl.gz"))?;
-    let mut file = BufWriter::new(GzEncoder::new(file, Compression::best()));
+    let mut file = BufWriter::new(GzEncoder::new(file, Compression::default()));
     for burst in bursts {
-        for (sample, &node) in burst.samples.iter().zip(&burst.first_nodes) {
+        for ((sample, &node), shot) in burst.samples.iter().zip(&burst.first_nodes).zip(&burst.shots) {
             let cause = |text: &String| text.split("; the search was").next().unwrap_or(text).to_owned();
             let (first_refusal, failed) = (sample.first_refusal.as_ref().map(cause), sample.failed.as_ref().map(cause));
             let mut line = serde_json::to_value(Sample { first_refusal, failed, ..sample.clone() })?;
             (line["burst"], line["first_node"]) = ((burst.index + 1).into(), job.places[node].name.as_str().into());
             shorten(&mut line);
+            line["search"] = serde_json::to_value(&shot.ask.search)?;
             writeln!(file, "{line}")?;
         }
     }
     file.into_inner().map_err(|error| error.into_error())?.finish()?;
     Ok(())
+}
+
+#[test]
+fn a_team_makes_no_search_twice_and_keeps_to_the_mix() {
+    use tidewrack_harness::client::Search;
+
+    let all =
+        ["a", "b", "c", "d"].map(|q| Ask { team: 0, label: "", search: Search { count: q == "c", ..Search::new(q) } });
+    let mut asked = HashSet::new();
+    let turns = [(0, 0), (1, 0), (2, 0), (3, 1), (4, 1), (5, 0), (6, 1), (6, 0)];
+    let made = turns.map(|turn| unasked(&all, turn, &mut asked).map_or("-".into(), |ask| ask.search.q));
+    assert_eq!(made.concat(), "abcdadc-");
 }

@@ -5,6 +5,7 @@
 //! acknowledged. An answer is right if every share is, if every hit is in some piece, and if its total lies between the sums of
 //! what had to count and what could.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,12 +64,12 @@ struct Asked {
     received: u64,
 }
 
-/// Every so many of a lane's traces, and its team's answers.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Piece {
-    lane: Arc<Lane>,
-    part: (u64, u64),
-    answers: Arc<Vec<Asked>>,
+/// A lane and its team's answers. Each of its pieces is every so many of its traces.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Asking {
+    lane: Lane,
+    pieces: u64,
+    answers: Vec<Asked>,
 }
 
 /// What some pieces have for one answer.
@@ -81,16 +82,16 @@ pub struct Finding {
     wrong: Option<String>,
 }
 
-impl Piece {
-    pub fn scan(&self) -> anyhow::Result<Vec<Finding>> {
+impl Asking {
+    pub fn scan(&self, part: u64) -> anyhow::Result<Vec<Finding>> {
         // Only the order of the instants matters.
-        let (Lane { model, team, lane, requests, deleted, .. }, base) = (&*self.lane, Instant::now());
+        let (Lane { model, team, lane, requests, deleted, .. }, base) = (&self.lane, Instant::now());
         let instant = |time| base + Duration::from_nanos(time);
         let last = self.answers.iter().map(|answer| answer.received).max().unwrap_or(0);
         let end = requests.iter().filter(|request| request.2 <= last).map(|request| request.1).max().unwrap_or(FROM);
         let deletion = |&(trace, sent, done)| (trace, Deletion { sent: instant(sent), acknowledged: instant(done) });
         let spans = Spans {
-            lane: (lane.0 + self.part.0 * lane.1, lane.1 * self.part.1),
+            lane: (lane.0 + part * lane.1, lane.1 * self.pieces),
             ends: FROM..end,
             deleted: deleted.iter().map(deletion).collect(),
             ..Spans::new(*model, *team)
@@ -102,7 +103,7 @@ impl Piece {
         let exchanges = Vec::from_iter(self.answers.iter().map(|Asked { question, count, hits, total, .. }| {
             (question.search(*count), Reply { hits: hits.clone(), total: *total, ..Reply::default() })
         }));
-        let answers = Vec::from_iter(exchanges.iter().zip(&*self.answers).map(|((search, reply), asked)| Answered {
+        let answers = Vec::from_iter(exchanges.iter().zip(&self.answers).map(|((search, reply), asked)| Answered {
             search,
             reply,
             sent: instant(asked.sent),
@@ -137,7 +138,9 @@ impl Finding {
 #[derive(Default)]
 pub struct Scan {
     /// Each with the indexes of its answers among the shots.
-    pieces: Vec<(Piece, Arc<Vec<usize>>)>,
+    lanes: Vec<(Arc<Asking>, Vec<usize>)>,
+    /// The index of each one's lane, and its part of that.
+    pieces: Vec<(usize, u64)>,
     /// By shot: what has been found, and the share of its team's lanes and pieces that this is from.
     findings: Vec<(Finding, f64)>,
 }
@@ -156,9 +159,8 @@ impl Scan {
             };
             let (indexes, answers): (Vec<_>, Vec<_>) = shots.iter().enumerate().filter_map(asked).unzip();
             let parts = if answers.is_empty() { 0 } else { lane.bytes.div_ceil(piece).max(1) };
-            let (lane, answers, indexes) = (Arc::new(lane), Arc::new(answers), Arc::new(indexes));
-            let piece = |part| Piece { lane: lane.clone(), part: (part, parts), answers: answers.clone() };
-            scan.pieces.extend((0..parts).map(|part| (piece(part), indexes.clone())));
+            scan.pieces.extend((0..parts).map(|part| (scan.lanes.len(), part)));
+            scan.lanes.push((Arc::new(Asking { lane, pieces: parts, answers }), indexes));
         }
         scan
     }
@@ -169,10 +171,10 @@ impl Scan {
     }
 
     fn add(&mut self, piece: usize, findings: &[Finding]) {
-        let (Piece { lane, part, .. }, indexes) = &self.pieces[piece];
+        let (asking, indexes) = &self.lanes[self.pieces[piece].0];
         for (&index, finding) in indexes.iter().zip(findings) {
             self.findings[index].0.add(finding);
-            self.findings[index].1 += 1.0 / (lane.lane.1 * part.1) as f64;
+            self.findings[index].1 += 1.0 / (asking.lane.lane.1 * asking.pieces) as f64;
         }
     }
 
@@ -187,26 +189,36 @@ impl Scan {
         // When each piece was last dealt out, for those that are not done.
         let mut open = std::collections::BTreeMap::from_iter((0..count).map(|piece| (piece, None::<Instant>)));
         let mut are_busy = vec![false; members.job.places.len()];
+        // The lane that each machine has. One is megabytes long, so a machine keeps to it, and then helps where most is left.
+        let mut held = vec![None; are_busy.len()];
         while !open.is_empty() && began.elapsed() < patience {
             let now = members.job.now();
-            for (member, is_busy) in members.lock().iter_mut().zip(&mut are_busy) {
+            for (at, (member, is_busy)) in members.lock().iter_mut().zip(&mut are_busy).enumerate() {
                 for (piece, findings) in member.scanned.drain(..) {
                     *is_busy = false;
                     if open.remove(&piece).is_some() {
                         self.add(piece, &findings);
                     }
                 }
+                if *is_busy || member.absence(now).is_some() {
+                    continue;
+                }
+                let (mut left, mut helpers) = (vec![0; self.lanes.len()], vec![1; self.lanes.len()]);
+                open.keys().for_each(|&piece| left[self.pieces[piece].0] += 1000);
+                held.iter().flatten().for_each(|&lane: &usize| helpers[lane] += 1);
                 let due = open.iter_mut().filter(|(_, dealt)| dealt.is_none_or(|at| at.elapsed() > OVERDUE));
-                if let Some((&piece, dealt)) =
-                    due.min_by_key(|it| *it.1).filter(|_| !*is_busy && member.absence(now).is_none())
-                {
-                    member.cue(Cue::Scan(piece, Box::new(self.pieces[piece].0.clone())));
+                let best = due.map(|(&piece, dealt)| (piece, self.pieces[piece], dealt)).min_by_key(
+                    |(_, (lane, _), dealt)| (**dealt, held[at] != Some(*lane), Reverse(left[*lane] / helpers[*lane])),
+                );
+                if let Some((piece, (lane, part), dealt)) = best {
+                    let is_new = held[at].replace(lane) != Some(lane);
+                    member.cue(Cue::Scan(piece, part, is_new.then(|| self.lanes[lane].0.clone())));
                     (*dealt, *is_busy) = (Some(Instant::now()), true);
                 }
             }
             sleep(GLANCE).await;
         }
-        let bytes: u64 = self.pieces.iter().map(|(piece, _)| piece.lane.bytes / piece.part.1).sum();
+        let bytes: u64 = self.lanes.iter().filter(|(it, _)| it.pieces > 0).map(|(it, _)| it.lane.bytes).sum();
         format!("{} of {count} pieces of {:.1} GB were scanned", count - open.len(), bytes as f64 / 1e9)
     }
 }
@@ -221,7 +233,7 @@ fn the_pieces_of_two_lanes_together_find_a_lost_hit_a_stray_one_and_a_wrong_tota
     let lane = |lane| Spans { lane: (lane, 2), ends: FROM..FROM, ..Spans::new(Model::typical(1), 0) };
     let batches = [0, 1].map(|at| lane(at).rest().batch(2_000_000, u64::MAX));
     let mut all = Vec::from_iter(batches.iter().flat_map(|batch| &batch.spans).map(hit_of));
-    all.sort_by_key(|hit| std::cmp::Reverse(key_of(hit)));
+    all.sort_by_key(|hit| Reverse(key_of(hit)));
     let stray = Hit { start_time_unix_nano: u64::MAX, ..all[0].clone() };
     let (page, total) = (&all[..20], all.len() as u64);
     let answers = [
@@ -249,7 +261,8 @@ fn the_pieces_of_two_lanes_together_find_a_lost_hit_a_stray_one_and_a_wrong_tota
             (Lane::new(&lane(at), &log, 3, clock), clock_error.as_nanos() as u64)
         });
         let mut scan = Scan::new(&shots, clock, lanes, 1);
-        (0..scan.pieces.len()).for_each(|piece| scan.add(piece, &scan.pieces[piece].0.scan().unwrap()));
+        (0..scan.pieces.len())
+            .for_each(|piece| scan.add(piece, &scan.lanes[scan.pieces[piece].0].0.scan(scan.pieces[piece].1).unwrap()));
         let passes = |at: usize| {
             scan.finding(at).0.judge(shots[at].tried.result.as_ref().unwrap(), scan.finding(at).1).is_none()
         };

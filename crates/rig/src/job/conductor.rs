@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tidewrack_cluster::stock::MadeUp;
 use tidewrack_harness::bench::team_name;
 use tidewrack_harness::client::{Client, Team};
-use tidewrack_harness::cluster::store;
+use tidewrack_harness::cluster::{Certificates, store};
 use tidewrack_harness::commands::fleet::PERIOD;
 use tidewrack_harness::queries::Ask;
 use tidewrack_harness::volley::Shot;
@@ -22,6 +22,7 @@ use tokio::time::{sleep, timeout};
 use super::bursts::{self, Fired};
 use super::chain::Inventory;
 use super::check::{Finding, Scan};
+use super::faults::{Harm, Saboteur, Spell};
 use super::link::{Cue, Founding, Step};
 use super::members::{Members, Phase};
 use super::options::{Job, Port, Role, SECOND};
@@ -49,6 +50,9 @@ pub struct Record {
     pub loads: Vec<usize>,
     pub ingest: Option<Range<u64>>,
     pub bursts: Vec<Fired>,
+    pub spells: Arc<Mutex<Vec<Spell>>>,
+    /// When the last burst and its faults had had their gap.
+    pub watched_until: Option<u64>,
     /// By the second of ingest: the unsealed bytes, the merges due and the segments.
     pub backlog: Arc<Mutex<BTreeMap<u64, [u64; 3]>>>,
     /// The widest range that a total was allowed.
@@ -255,20 +259,25 @@ impl Conductor {
     /// Starts the stores and the nodes: empty, or with this cap on segments and this backup.
     async fn start(&mut self, history: Option<(u64, MadeUp)>) -> anyhow::Result<Cluster> {
         let (job, secret, (segment_max_spans, backup)) = (self.job.clone(), bucket::new_secret()?, history.unzip());
-        self.members.cue_all(&Cue::Serve);
+        let hosts = || job.all(Role::Store).map(|at| job.places[at].host.clone()).collect();
+        let certificates = job.options.like_s3.then(|| Certificates::issue(hosts())).transpose()?;
+        self.members.cue_all(&Cue::Serve(certificates.clone()));
         self.step("the stores' start", Step::Serving, &Vec::from_iter(job.all(Role::Store))).await?;
         if let Some(backup) = backup {
             let restore = async {
                 backup.write(&bucket::client_of(job.buckets())?).await.context("writing the backup")?;
-                bucket::restore(&job.setup.program()?, &job.buckets().join(","), &secret).await
+                let trust = certificates.as_ref().map(|it| it.for_node(&job.options.out)).transpose()?;
+                let environment = bucket::environment(&secret).chain(trust).collect();
+                bucket::restore(&job.setup.program()?, &job.store_url(), environment).await
             };
             timeout(2 * PATIENCE, restore).await.context("the restore")??;
             self.end_phase("the restore", Vec::new());
         }
-        let nodes = self.members.present(Role::Node);
+        let mut nodes = self.members.present(Role::Node);
+        nodes.retain(|&node| !job.is_held_back(node));
         let founders = [5, 3, 1].into_iter().find(|&count| count <= nodes.len()).context("no node is left")?;
         let seeds = nodes[..founders].to_vec();
-        self.members.cue_all(&Cue::Start(Founding { secret: secret.clone(), seeds, segment_max_spans }));
+        self.members.cue_all(&Cue::Start(Founding { secret: secret.clone(), seeds, segment_max_spans, certificates }));
         let nodes = self.step("the nodes' start", Step::Ready, &nodes).await?;
         let client = Client::new(nodes.iter().map(|&node| job.places[node].url(Port::Clients)));
         let cluster = Cluster { nodes, client, secret };
@@ -329,6 +338,9 @@ impl Conductor {
         mut next: u64,
     ) -> anyhow::Result<()> {
         let (job, idle) = (self.job.clone(), self.job.options.idle_bursts.len());
+        let (members, spells) = (self.members.clone(), self.record.spells.clone());
+        let saboteur = Saboteur { members, client: cluster.client.clone(), secret: cluster.secret.clone(), spells };
+        let (mut brief, mut restarts, gap) = (JoinSet::new(), JoinSet::new(), job.options.gap.max(2) * SECOND);
         for index in 0..=asks.len() {
             if index == idle && !self.record.loads.is_empty() {
                 if idle > 0 {
@@ -345,20 +357,32 @@ impl Conductor {
                 }
             }
             let Some(asks) = asks.get(index) else { break };
-            let faults = || job.options.faults.iter().filter(|fault| fault.burst == index);
-            let lead = faults().map(|fault| -fault.from).fold(0, i64::max) as u64;
-            let at = next.max(job.now() + lead * SECOND + SECOND / 2).next_multiple_of(SECOND);
-            self.members.cue_all(&Cue::Burst(index, at));
-            let burst = Fired::fire(&job, (index, at), (&cluster.client, &cluster.nodes), (teams, asks)).await?;
+            let faults = || job.options.faults.iter().enumerate().filter(|(_, fault)| fault.burst == index);
+            if faults().next().is_some() && finish(&mut restarts).await? {
+                next = next.max(job.now() + gap);
+            }
+            let at = (next.max(job.now() + SECOND / 2) + job.lead(index) * SECOND).next_multiple_of(SECOND);
+            for (number, fault) in faults() {
+                let tasks = if fault.harm == Harm::Restart { &mut restarts } else { &mut brief };
+                tasks.spawn(saboteur.clone().inflict(number, at));
+            }
+            let mut burst = Fired::fire(&job, (index, at), (&cluster.client, &cluster.nodes), (teams, asks)).await?;
+            burst.note_faults(&job, &saboteur.spells.lock());
             self.members.say(burst.headline(&job));
-            let (window, harmed) = (burst.window(), faults().map(|fault| fault.until).fold(0, i64::max) as u64);
+            let window = burst.window();
             self.record.bursts.push(burst);
             job.sleep_until(window.end + SECOND / 2).await;
             let read = self.members.view().bytes_read(&window) / 1e9;
             self.members.say(format_args!("the stores gave {read:.2} GB in that time"));
             self.write()?;
-            job.sleep_until(at + harmed * SECOND).await;
-            next = window.end.max(at + harmed * SECOND) + job.options.gap.max(2) * SECOND;
+            next = if finish(&mut brief).await? { job.now() } else { window.end } + gap;
+        }
+        if finish(&mut restarts).await? {
+            next = next.max(job.now() + gap);
+        }
+        if !job.options.faults.is_empty() {
+            job.sleep_until(next).await;
+            self.record.watched_until = Some(next);
         }
         self.end_phase(if self.record.ingest.is_some() { "ingest and its bursts" } else { "the bursts" }, Vec::new());
         Ok(())
@@ -406,6 +430,13 @@ impl Conductor {
         self.end_phase("checking the answers", Vec::new());
         Ok(())
     }
+}
+
+/// Waits for some faults to end, and says whether there were any.
+async fn finish(faults: &mut JoinSet<()>) -> anyhow::Result<bool> {
+    let were_any = !faults.is_empty();
+    while faults.join_next().await.transpose()?.is_some() {}
+    Ok(were_any)
 }
 
 /// Says of each store what latency and failures it has, or how they differ from what was stated.

@@ -1,8 +1,10 @@
 //! What the conductor and a machine say to each other, as lines of JSON. Times are Unix nanoseconds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewrack_harness::cluster::Certificates;
 use tidewrack_harness::commands::fleet::Report;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::TcpStream;
@@ -11,7 +13,8 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinHandle;
 
 use super::chain::Inventory;
-use super::check::{Finding, Piece};
+use super::check::{Asking, Finding};
+use super::faults::Harm;
 use super::load::Account;
 use super::readings::Reading;
 
@@ -27,7 +30,8 @@ pub enum Cue {
     Offer(Inventory),
     /// A store receives the files with these indexes, and passes them to the next store, if there is one.
     Pass(Vec<usize>, Option<usize>),
-    Serve,
+    /// Stores with TLS get their certificates.
+    Serve(Option<Certificates>),
     /// The bucket is ready, so the stores begin to inject their faults, and the nodes start.
     Start(Founding),
     /// These load machines make their teams on these nodes.
@@ -40,14 +44,16 @@ pub enum Cue {
     /// Readings are taken every second from now on.
     Attend,
     Ingest(u64),
-    /// The burst with this index begins at this time.
-    Burst(usize, u64),
+    /// A fault befalls this machine, which says that it is ready once that is over.
+    Harm(Harm),
+    /// That fault ends, if it is not of a kind that ends by itself.
+    Heal,
     /// Load machines stop, and count what they have sent.
     Count,
-    /// Nodes stop.
+    /// Nodes stop, and stores have no more faults.
     Stop,
-    /// The piece has this index.
-    Scan(usize, Box<Piece>),
+    /// The piece has this index, and is this part of a lane: of the one before, unless it comes with another.
+    Scan(usize, u64, Option<Arc<Asking>>),
     /// With the reason, if the run has failed.
     End(Option<String>),
 }
@@ -57,6 +63,7 @@ pub struct Founding {
     pub secret: String,
     pub seeds: Vec<usize>,
     pub segment_max_spans: Option<u64>,
+    pub certificates: Option<Certificates>,
 }
 
 /// What the conductor waits for.

@@ -139,7 +139,10 @@ async fn listen(machine: &Machine, incoming: &mut Incoming, cues: UnboundedSende
     loop {
         match timeout(SILENCE, incoming.next()).await.unwrap_or_else(|it| Err(it.into())).context("the conductor")? {
             Cue::Ping(sent) => machine.tell(Note::Pong(sent, machine.job.now())),
-            Cue::Attend => machine.attends.store(true, Relaxed),
+            Cue::Attend => {
+                machine.attends.store(true, Relaxed);
+                _ = cues.send(Cue::Attend);
+            }
             Cue::End(failure) => return failure.map_or(Ok(()), |why| Err(anyhow!("the run has failed: {why}"))),
             cue => _ = cues.send(cue),
         }
@@ -155,8 +158,12 @@ async fn part(machine: Arc<Machine>, mut cues: Cues) -> anyhow::Result<()> {
         Role::Load => load::play(&machine, &mut cues).await?,
         Role::Apart => {}
     }
+    let mut last = None;
     loop {
-        let (index, piece) = cues.until(|cue| if let Cue::Scan(at, it) = cue { Some((at, it)) } else { None }).await;
-        machine.tell(Note::Scanned(index, spawn_blocking(move || piece.scan()).await??));
+        let wanted = |cue| if let Cue::Scan(index, part, lane) = cue { Some((index, part, lane)) } else { None };
+        let (index, part, lane) = cues.until(wanted).await;
+        last = lane.or(last);
+        let lane = last.clone().context("a piece came without its lane")?;
+        machine.tell(Note::Scanned(index, spawn_blocking(move || lane.scan(part)).await??));
     }
 }

@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
 use super::check::Finding;
+use super::faults::Harm;
 use super::link::{self, Cue, Note, Step};
 use super::load::Account;
 use super::options::{Job, Port, Role, SECOND};
@@ -63,6 +64,15 @@ impl Member {
         let open = (1..).map(|number| last + number * SECOND).take_while(|&sent| sent + SECOND < now.min(window.end));
         let all = self.trips.iter().copied().chain(open.map(|sent| (sent, (now - sent) as f64 / 1e6)));
         percentile(all.filter(|trip| window.contains(&trip.0)).map(|trip| trip.1), p)
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.done.contains_key(&Step::Ready)
+    }
+
+    pub fn harm(&mut self, harm: Harm) {
+        self.done.remove(&Step::Ready);
+        self.cue(Cue::Harm(harm));
     }
 
     pub fn cue(&self, cue: Cue) {

@@ -9,6 +9,7 @@ mod bursts;
 mod chain;
 mod check;
 mod conductor;
+mod faults;
 mod link;
 mod load;
 mod machine;

@@ -1,4 +1,4 @@
-//! The part of a node: it runs `tidewrack node`, and has the faults that the command line gives it.
+//! The part of a node: it runs `tidewrack node`, and has the faults that the conductor gives it.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -7,7 +7,7 @@ use std::process::Stdio;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use flate2::{Compression, write::GzEncoder};
 use rustix::process::Signal;
 use tidewrack_harness::client::{Call, Client};
@@ -15,13 +15,17 @@ use tidewrack_harness::cluster::{self, Evictor, process};
 use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
+use super::faults::{Harm, RETURN};
 use super::link::{Cue, Founding, Note, Step};
 use super::machine::{Cues, Machine};
-use super::options::{Fault, Harm, Port, SECOND};
+use super::options::Port;
 use crate::bucket;
 
 /// The results have so many bytes from each end of the log, which makes about a tenth of that.
 const KEPT_LOG: usize = 300_000;
+/// For how long a starved node is stopped at a time, and then runs, as under a container's quota.
+const STARVED: [(Signal, Duration); 2] =
+    [(Signal::STOP, Duration::from_millis(90)), (Signal::CONT, Duration::from_millis(10))];
 
 /// The node's process. When it is dropped, that is killed and its log is kept.
 struct Node<'a> {
@@ -34,7 +38,8 @@ fn log_path(machine: &Machine) -> PathBuf {
     machine.data.join("node.log")
 }
 
-fn spawn(machine: &Machine, Founding { secret, seeds, segment_max_spans }: &Founding) -> anyhow::Result<Child> {
+fn spawn(machine: &Machine, founding: &Founding) -> anyhow::Result<Child> {
+    let Founding { secret, seeds, segment_max_spans, certificates } = founding;
     let (job, place) = (&machine.job, machine.place());
     let seeds = Vec::from_iter(seeds.iter().map(|&seed| job.places[seed].address(Port::Peers)));
     let mut command = Command::new(job.setup.program()?);
@@ -45,7 +50,7 @@ fn spawn(machine: &Machine, Founding { secret, seeds, segment_max_spans }: &Foun
         format!("--peer-port={}", place.port(Port::Peers)),
         format!("--zone={}", job.zone(machine.at)),
         format!("--seeds={}", seeds.join(",")),
-        format!("--store-url={}", job.buckets().join(",")),
+        format!("--store-url={}", job.store_url()),
         format!("--ledger-groups={}", job.options.ledger_groups),
         "--peer-tls=true".into(),
         "--allow-plaintext=true".into(),
@@ -55,6 +60,7 @@ fn spawn(machine: &Machine, Founding { secret, seeds, segment_max_spans }: &Foun
     command.args(job.options.disk_cache.map(|bytes| format!("--disk-cache={bytes}B"))).args(&job.options.node_arg);
     let log = File::options().create(true).append(true).open(log_path(machine))?;
     command.envs(bucket::environment(secret)).env("TIDEWRACK_ADMIN_TOKEN", secret).kill_on_drop(true);
+    command.envs(certificates.as_ref().map(|it| it.for_node(&machine.data)).transpose()?);
     let child =
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn().context("starting the node")?;
     machine.node.store(child.id().unwrap_or(0), Relaxed);
@@ -73,21 +79,38 @@ impl Node<'_> {
         Err(anyhow!("its node has ended ({status}), and the log ends with: {}", end.trim()))
     }
 
-    async fn suffer(&mut self, fault: &Fault, burst_at: u64) -> anyhow::Result<()> {
+    /// Returns once the fault is over, though the node may not be ready yet.
+    async fn suffer(&mut self, harm: Harm, cues: &mut Cues) -> anyhow::Result<()> {
         let (machine, pid) = (self.machine, self.machine.node.load(Relaxed));
-        let [from, until] = [fault.from, fault.until].map(|it| burst_at.saturating_add_signed(it * SECOND as i64));
-        self.during(machine.job.sleep_until(from)).await?;
-        if fault.harm == Harm::Freeze {
-            process::signal(pid, Signal::STOP)?;
-            machine.job.sleep_until(until).await;
-            return process::signal(pid, Signal::CONT);
+        let healed = cues.until(|cue| matches!(cue, Cue::Heal).then_some(()));
+        match harm {
+            Harm::Freeze => {
+                process::signal(pid, Signal::STOP)?;
+                healed.await;
+                return process::signal(pid, Signal::CONT);
+            }
+            Harm::Starve => {
+                tokio::select! {
+                    failed = starve(pid) => failed?,
+                    () = healed => {}
+                }
+                return process::signal(pid, Signal::CONT);
+            }
+            Harm::Kill | Harm::Cold => {
+                machine.node.store(0, Relaxed);
+                self.child.kill().await?;
+                if harm == Harm::Cold {
+                    _ = fs::remove_dir_all(machine.data.join("node/cache"));
+                }
+                healed.await;
+            }
+            Harm::Restart => {
+                process::signal(pid, Signal::TERM)?;
+                let status = timeout(RETURN, self.child.wait()).await.context("its node has not stopped")??;
+                ensure!(status.success(), "its node has not stopped cleanly ({status})");
+            }
+            Harm::Add | Harm::Slow => return Ok(()),
         }
-        machine.node.store(0, Relaxed);
-        self.child.kill().await?;
-        if fault.harm == Harm::Cold {
-            _ = fs::remove_dir_all(machine.data.join("node/cache"));
-        }
-        machine.job.sleep_until(until).await;
         self.child = spawn(machine, &self.founding)?;
         Ok(())
     }
@@ -113,6 +136,16 @@ impl Drop for Node<'_> {
     }
 }
 
+/// It ends only if it fails.
+async fn starve(pid: u32) -> anyhow::Result<()> {
+    loop {
+        for (signal, length) in STARVED {
+            process::signal(pid, signal)?;
+            sleep(length).await;
+        }
+    }
+}
+
 async fn become_ready(machine: &Machine) {
     let client = Client::new([machine.place().url(Port::Clients)]);
     loop {
@@ -128,21 +161,22 @@ async fn become_ready(machine: &Machine) {
 /// Returns once the node has been stopped.
 pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<()> {
     let founding = cues.until(|cue| if let Cue::Start(it) = cue { Some(it) } else { None }).await;
+    let next = |cue| match cue {
+        Cue::Harm(harm) => Some(Some(harm)),
+        Cue::Stop => Some(None),
+        _ => None,
+    };
+    if machine.job.is_held_back(machine.at) && cues.until(next).await.is_none() {
+        return Ok(());
+    }
     let mut node = Node { machine, child: spawn(machine, &founding)?, founding };
     node.during(become_ready(machine)).await?;
     let _evictor = Evictor::start(&[cluster::Node { data_dir: machine.data.join("node"), ..Default::default() }])?;
     machine.tell(Note::Done(Step::Ready));
-    let next = |cue| match cue {
-        Cue::Burst(index, at) => Some(Some((index, at))),
-        Cue::Stop => Some(None),
-        _ => None,
-    };
-    while let Some((index, at)) = node.during(cues.until(next)).await? {
-        for fault in
-            machine.job.options.faults.iter().filter(|it| it.burst == index && machine.job.hits(it, machine.at))
-        {
-            node.suffer(fault, at).await?;
-        }
+    while let Some(harm) = node.during(cues.until(next)).await? {
+        node.suffer(harm, cues).await?;
+        node.during(timeout(RETURN, become_ready(machine))).await?.context("its node is not ready after a fault")?;
+        machine.tell(Note::Done(Step::Ready));
     }
     Ok(())
 }

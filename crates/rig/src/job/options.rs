@@ -15,6 +15,7 @@ use tidewrack_harness::generate::EPOCH;
 use tidewrack_harness::units::parse_bytes;
 use tidewrack_store::Latency;
 
+use super::faults::{Fault, Harm};
 use crate::files::BUCKET;
 use crate::layout::{Layout, Shape, shelving};
 use crate::originals::Originals;
@@ -79,11 +80,21 @@ pub struct Options {
     /// The seconds from the end of a burst and of its faults to the start of the next.
     #[arg(long, default_value_t = 8, help_heading = "Course")]
     pub gap: u64,
-    /// BURST+SECONDS:WHAT:WHO:FOR, or with a minus, stops WHO for FOR seconds, so long after or before the start of the burst
-    /// with this number, from 1. WHO is a node, zone0, zone1, ... or all. WHAT is freeze, kill, or cold: a kill that also
-    /// empties the disk cache. May be repeated.
+    /// BURST+SECONDS:WHAT:WHO:FOR, or with a minus, harms WHO for FOR seconds, so long after or before the start of the burst
+    /// with this number, from 1. May be repeated.
+    ///
+    /// WHO is a machine's name, its number from 0 or a range of those, zone0, zone1, ... or all. WHAT is one of:
+    /// freeze; kill; cold, which is a kill that also empties the disk cache; starve, which leaves a tenth of the time;
+    /// add, which starts nodes that were held back; slow, which gives a store a round trip of --slow-ms; and restart, which
+    /// stops and starts nodes in turn, beside later bursts that have no faults, for at most FOR seconds.
     #[arg(long = "fault", help_heading = "Course")]
     pub faults: Vec<Fault>,
+    /// How many nodes of one zone a restart takes at once.
+    #[arg(long, default_value = "1", help_heading = "Course")]
+    pub restart_at_once: NonZero<usize>,
+    /// The round trip of a store that is slow.
+    #[arg(long, default_value_t = 2000, help_heading = "Course")]
+    pub slow_ms: u32,
     /// The most seconds that all machines scan to check the answers.
     #[arg(long, default_value_t = 90, help_heading = "Course")]
     pub scan_for: u64,
@@ -109,6 +120,12 @@ pub struct Options {
     /// The stores' added latency.
     #[arg(long, default_value = "30-100", help_heading = "Cluster")]
     pub latency_ms: Latency,
+    /// Instead, have them behave like Amazon S3: TLS, its latencies with their tail, and 5,500 reads a second for each.
+    #[arg(long, help_heading = "Cluster")]
+    pub like_s3: bool,
+    /// The reads a second that each takes in the timed phases, if that is another number.
+    #[arg(long, help_heading = "Cluster")]
+    pub read_limit: Option<u32>,
     /// The share of their requests that fail.
     #[arg(long, default_value_t = 0.005, help_heading = "Cluster")]
     pub fail_rate: f64,
@@ -136,39 +153,6 @@ impl FromStr for Burst {
         let searches =
             searches.map_err(|_| "expected a burst such as 600, 600:narrowed or 600:no-counts:narrowed")?.get();
         Ok(Burst { searches, has_counts: !lacks_counts, is_narrowed })
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, clap::ValueEnum)]
-pub enum Harm {
-    Freeze,
-    Kill,
-    Cold,
-}
-
-#[derive(Debug, Clone)]
-pub struct Fault {
-    /// Its burst's place among all, from 0.
-    pub burst: usize,
-    /// The seconds from that burst's start to its own, and to its end.
-    pub from: i64,
-    pub until: i64,
-    pub harm: Harm,
-    pub who: String,
-}
-
-impl FromStr for Fault {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Fault, Self::Err> {
-        let parse = || {
-            let ((when, rest), length) = text.rsplit_once(':').and_then(|it| Some((it.0.split_once(':')?, it.1)))?;
-            let ((burst, from), (harm, who)) = (when.split_at(when.find(['+', '-'])?), rest.split_once(':')?);
-            let (burst, from) = (burst.parse::<usize>().ok()?.checked_sub(1)?, from.parse::<i32>().ok()?.into());
-            let (until, harm) = (from + i64::from(length.parse::<u32>().ok()?), clap::ValueEnum::from_str(harm, false));
-            Some(Fault { burst, from, until, harm: harm.ok()?, who: who.into() })
-        };
-        parse().ok_or("expected a fault such as 3+1:kill:n4:20 or 4-5:freeze:zone1:20")
     }
 }
 
@@ -269,8 +253,8 @@ impl Job {
         add(Role::Load, &options.loads)?;
         add(Role::Apart, options.conductor.as_slice())?;
         let conductor = places.iter().position(|place| Some(&place.name) == options.conductor.as_ref()).unwrap_or(0);
-        let (latency_ms, fail_rate) = (options.latency_ms.to_string(), options.fail_rate);
-        let setup = Setup { binary: options.binary.clone(), latency_ms, fail_rate, ..Setup::new("", 0) };
+        let (latency_ms, like_s3, fail_rate) = (options.latency_ms.to_string(), options.like_s3, options.fail_rate);
+        let setup = Setup { binary: options.binary.clone(), latency_ms, like_s3, fail_rate, ..Setup::new("", 0) };
         let job = Job { options, places, conductor, clock: Clock::start()?, setup };
         job.validate().map(|()| job)
     }
@@ -283,7 +267,7 @@ impl Job {
         ensure!(rig.is_some() || has_spans, "without --rig, searches need --loads, and can't come before ingest");
         for fault @ Fault { burst, who, .. } in faults {
             ensure!(*burst < self.bursts().count(), "a fault is for burst {}, and there are fewer", burst + 1);
-            ensure!(self.all(Role::Node).any(|node| self.hits(fault, node)), "{who} is neither a node nor a zone");
+            ensure!(!fault.victims(self).is_empty(), "{who} names no machine that can have this fault");
         }
         Ok(())
     }
@@ -325,8 +309,15 @@ impl Job {
         format!("zone{}", self.places[node].rank % self.options.zones)
     }
 
-    pub fn hits(&self, fault: &Fault, node: usize) -> bool {
-        [&self.places[node].name, &self.zone(node), "all"].contains(&fault.who.as_str())
+    /// Whether a node starts only when a fault adds it.
+    pub fn is_held_back(&self, node: usize) -> bool {
+        self.options.faults.iter().any(|fault| fault.harm == Harm::Add && fault.victims(self).contains(&node))
+    }
+
+    /// By how many seconds a burst's first fault comes before it.
+    pub fn lead(&self, burst: usize) -> u64 {
+        self.options.faults.iter().filter(|fault| fault.burst == burst).map(|fault| -fault.from).fold(0, i64::max)
+            as u64
     }
 
     /// Its teams' history.
@@ -337,6 +328,12 @@ impl Job {
 
     pub fn buckets(&self) -> Vec<String> {
         self.all(Role::Store).map(|at| format!("{}/{BUCKET}", self.places[at].url(Port::Store))).collect()
+    }
+
+    /// The same as nodes reach them.
+    pub fn store_url(&self) -> String {
+        let urls = self.buckets().join(",");
+        if self.options.like_s3 { urls.replace("http://", "https://") } else { urls }
     }
 
     /// The time by this machine's clock, in Unix nanoseconds.
@@ -351,11 +348,3 @@ impl Job {
 
 /// In the unit of all times.
 pub const SECOND: u64 = 1_000_000_000;
-
-#[test]
-fn a_fault_is_tied_to_its_burst() {
-    let parse = |text: &str| text.parse().map(|it: Fault| (it.burst, it.from, it.until, it.harm, it.who)).ok();
-    assert_eq!(parse("4-5:freeze:zone1:20"), Some((3, -5, 15, Harm::Freeze, "zone1".into())));
-    assert_eq!(parse("1+2:cold:localhost:15005:3"), Some((0, 2, 5, Harm::Cold, "localhost:15005".into())));
-    assert_eq!(["0+1:kill:a:1", "1:kill:a:1", "1+1:burn:a:1", "1+1:kill:a"].map(parse), [None, None, None, None]);
-}

@@ -4,12 +4,13 @@ use anyhow::Context;
 use tidewrack_store::{Args, Faults, Server};
 use tokio::task::spawn_blocking;
 
+use super::faults::Harm;
 use super::link::{Cue, Note, Step};
 use super::machine::{Cues, Machine};
-use super::options::Port;
+use super::options::{Options, Port};
 use crate::bucket::{self, Rig};
 
-/// Returns once the store serves with its faults.
+/// Returns once the nodes have been stopped.
 pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<Server> {
     let (job, place, dir) = (machine.job.clone(), machine.place(), machine.data.clone());
     if let Some(folder) = job.options.rig.clone() {
@@ -29,9 +30,10 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<Server> 
         machine.tell(Note::Done(Step::Received));
     }
 
-    cues.until(|cue| matches!(cue, Cue::Serve).then_some(())).await;
+    let certificates = cues.until(|cue| if let Cue::Serve(it) = cue { Some(it) } else { None }).await;
+    let tls = certificates.map(|it| it.for_store(&dir)).transpose()?;
     let (all, rank) = (bucket::client_of(job.buckets())?, place.rank);
-    let args = Args { listen: place.listen(Port::Store), seed: rank as u64, ..Args::local(&dir) };
+    let args = Args { listen: place.listen(Port::Store), tls, seed: rank as u64, ..Args::local(&dir) };
     let shelve = move || {
         let Some(rig) = job.options.rig.as_deref().map(Rig::open).transpose()? else { return Ok(Default::default()) };
         let (_, objects) = rig.backup(&job.lay_out(&rig.originals)?, job.options.ledger_groups)?;
@@ -41,7 +43,19 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<Server> 
     machine.tell(Note::Done(Step::Serving));
 
     cues.until(|cue| matches!(cue, Cue::Start(_)).then_some(())).await;
-    let options = &machine.job.options;
-    server.set_faults(Faults { latency_ms: options.latency_ms, fail_rate: options.fail_rate, ..Faults::default() });
-    Ok(server)
+    let Options { latency_ms, like_s3, fail_rate, read_limit, slow_ms, .. } = machine.job.options;
+    let mut faults = Faults { latency_ms, like_s3, fail_rate, ..Faults::default() };
+    loop {
+        server.set_faults(faults.clone());
+        match cues.until(Some).await {
+            Cue::Attend => faults.read_limit = read_limit.unwrap_or(0),
+            Cue::Harm(Harm::Slow) => faults.round_trip_ms = slow_ms,
+            Cue::Heal => {
+                faults.round_trip_ms = 0;
+                machine.tell(Note::Done(Step::Ready));
+            }
+            Cue::Stop => return Ok(server),
+            _ => {}
+        }
+    }
 }

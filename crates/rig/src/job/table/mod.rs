@@ -2,6 +2,7 @@
 
 mod added;
 mod costs;
+mod faults;
 mod kinds;
 mod machines;
 mod searches;
@@ -210,6 +211,7 @@ pub fn verdict(view: &View, record: &Record) -> Vec<String> {
 pub fn render(view: &View, record: &Record) -> (String, Vec<String>) {
     let (mut body, mut problems, mut remarks) = (Page::default(), record.problems.clone(), Vec::new());
     searches::times(&mut body, view, record);
+    faults::table(&mut body, view, record);
     machines::time_spent(&mut body, view, record);
     searches::slowest(&mut body, view, record);
     added::table(&mut body, view, record);

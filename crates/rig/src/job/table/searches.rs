@@ -12,20 +12,20 @@ use crate::job::conductor::Record;
 use crate::job::members::View;
 use crate::job::options::SECOND;
 
-/// Whether a node was there while a burst was sent, and no fault had stopped it.
-fn was_running(view: &View, burst: &Fired, node: usize) -> bool {
-    let sending = burst.at..burst.at + BURST_WINDOW.as_secs() * SECOND;
-    let mut faults = view.job.options.faults.iter().filter(|it| it.burst == burst.index && view.job.hits(it, node));
-    view.all[node].machine.covers(&sending) && !faults.any(|it| it.from < BURST_WINDOW.as_secs() as i64 && it.until > 0)
+/// The top 20s of a burst that were first sent to a node which was there, and had no fault, while that was sent.
+pub fn sent_to_live_nodes<'a>(view: &View, record: &Record, burst: &'a Fired) -> Vec<&'a Sample> {
+    let (sending, spells) = (burst.at..burst.at + BURST_WINDOW.as_secs() * SECOND, record.spells.lock());
+    let is_live = |node: usize| {
+        view.all[node].machine.covers(&sending) && !spells.iter().any(|it| it.machine == node && it.overlaps(&sending))
+    };
+    let asked = burst.samples.iter().zip(&burst.first_nodes);
+    asked.filter(|(sample, node)| !sample.count && is_live(**node)).map(|it| it.0).collect()
 }
 
-fn row(view: &View, name: &str, bursts: &[&Fired]) -> String {
+fn row(view: &View, record: &Record, name: &str, bursts: &[&Fired]) -> String {
     let all = || bursts.iter().flat_map(|burst| &burst.samples);
     let of = |count: bool, p| latency(all().filter(|sample| sample.count == count), p);
-    let live = bursts.iter().flat_map(|burst| {
-        let asked = burst.samples.iter().zip(&burst.first_nodes);
-        asked.filter(|(sample, node)| !sample.count && was_running(view, burst, **node)).map(|it| it.0)
-    });
+    let live = bursts.iter().flat_map(|burst| sent_to_live_nodes(view, record, burst));
     let number = |has: fn(&Sample) -> bool| all().filter(|sample| has(sample)).count() as f64;
     let whole = bursts.iter().flat_map(|burst| &burst.are_whole).filter(|&&is_whole| is_whole).count() as f64;
     let wrong = if number(|it| it.matches.is_some()) > 0.0 { number(|it| it.wrong.is_some()) } else { f64::NAN };
@@ -46,10 +46,10 @@ pub fn alike<'a>(view: &View, record: &'a Record) -> BTreeMap<String, Vec<&'a Fi
 pub fn times(page: &mut Page, view: &View, record: &Record) {
     let mut rows = Vec::new();
     for burst in &record.bursts {
-        rows.push(row(view, &format!("{}: {}", burst.name(), burst.title(view.job)), &[burst]));
+        rows.push(row(view, record, &format!("{}: {}", burst.name(), burst.title(view.job)), &[burst]));
     }
     for (title, bursts) in alike(view, record).iter().filter(|(_, bursts)| bursts.len() > 1) {
-        rows.push(row(view, &format!("**{} bursts of {title}**", bursts.len()), bursts));
+        rows.push(row(view, record, &format!("**{} bursts of {title}**", bursts.len()), bursts));
     }
     let late = record.bursts.iter().flat_map(|burst| &burst.samples).map(|it| it.late_ms).fold(0.0, f64::max);
     let legend = format!(
