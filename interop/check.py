@@ -5,10 +5,12 @@ Usage: python check.py BINARY FIRST_PORT
 
 import asyncio
 import base64
+import importlib.resources
 import json
 import os
 import random
 import secrets
+import socket
 import subprocess
 import sys
 import tempfile
@@ -96,13 +98,39 @@ def check_health(url: str) -> None:
     print("ok: gRPC's health check says SERVING")
 
 
+def check_vendors(nodes: list[Any], key: str) -> None:
+    for vendor in ["langfuse", "braintrust"]:
+        subprocess.run([sys.executable, "vendors.py", vendor, nodes[0]["url"], key], env=PATH, check=True)
+        (hit,) = request(f"{nodes[1]['url']}/v1/search", key, {"q": f'@input:"sent by {vendor}"'})["hits"]
+        assert hit["name"] == "ask"
+        print(f"ok: the SDK of {vendor} needs only a host and a key")
+
+
+def check_collector(nodes: list[Any], key: str, port: int) -> None:
+    for protocol, url in [("http", "url"), ("grpc", "grpc_url")]:
+        rotel = [str(importlib.resources.files("rotel") / "rotel-agent"), "start", "--exporter", "otlp"]
+        rotel += ["--otlp-http-endpoint", f"127.0.0.1:{port}", "--otlp-grpc-endpoint", f"127.0.0.1:{port + 1}"]
+        rotel += ["--otlp-exporter-protocol", protocol, "--otlp-exporter-endpoint", nodes[0][url]]
+        rotel += ["--otlp-exporter-custom-headers", f"authorization=Bearer {key}"]
+        span = {"traceId": secrets.token_hex(16), "spanId": "ef" * 8, "name": f"collected by {protocol}"}
+        with running(rotel, {}, lambda: socket.create_connection(("127.0.0.1", port)).close()):
+            request(
+                f"http://127.0.0.1:{port}/v1/traces", "none", {"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]}
+            )
+            deadline = time.monotonic() + 60
+            while not request(f"{nodes[1]['url']}/v1/search", key, {"q": f'"{span["name"]}"'})["hits"]:
+                assert time.monotonic() < deadline, span
+                time.sleep(0.1)
+        print(f"ok: Rotel passes a span on by {protocol}")
+
+
 def noise() -> dict[str, Any]:
     """A span that doesn't compress, so that its segment is uploaded in parts."""
     value = {"bytesValue": base64.b64encode(random.Random(1).randbytes(40 << 20)).decode()}
     return {"traceId": "ab" * 16, "spanId": "cd" * 8, "name": "noise", "attributes": [{"key": "k", "value": value}]}
 
 
-def fill(cluster: Any) -> str:
+def fill(cluster: Any, spare_port: int) -> str:
     """Returns the key of a team that every sender has written to."""
     nodes, admin = cluster["nodes"], cluster["admin_token"]
     key: str = request(f"{nodes[0]['url']}/v1/admin/teams", admin, {"name": "interop"})["api_key"]
@@ -126,6 +154,8 @@ def fill(cluster: Any) -> str:
         subprocess.run([sys.executable, "chat.py", marker, transport], env=PATH | env, check=True)
         check_chat(nodes[1]["url"], key, marker)
         print(f"ok: {marker}: the question and the answer are found under the model's span")
+    check_vendors(nodes, key)
+    check_collector(nodes, key, spare_port)
     check_health(nodes[0]["grpc_url"])
     for mode in ["legacy", "auto"]:
         asyncio.run(investigate(nodes[2]["url"], key, "pythongrpc", mode))
@@ -167,7 +197,7 @@ def main(binary: str, port: int, scratch: Path) -> None:
         [*minio, str(scratch / "minio")], minio_env, lambda: request(f"http://{address}/minio/health/cluster")
     ):
         with running(up, keys, lambda: json.loads(file.read_text())) as cluster:
-            key = fill(cluster)
+            key = fill(cluster, port + 32)
         file.unlink(missing_ok=True)
         with running(up, keys, lambda: json.loads(file.read_text())) as cluster:
             check_sealed(cluster, key)

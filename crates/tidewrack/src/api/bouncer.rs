@@ -61,6 +61,8 @@ impl Bouncer {
         exchange: BoxFuture<'static, T>,
     ) -> BoxFuture<'static, T> {
         let class = if ingest::is_path(path) { Class::Ingest } else { Class::Search };
+        let bearer = authorization.and_then(|value| ingest::sdks::bearer(path, value));
+        let authorization = bearer.as_ref().map(HeaderValue::as_bytes).or(authorization);
         let authorization = authorization.and_then(|value| str::from_utf8(value).ok());
         let team = authorization.and_then(|value| known_team(&self.api.node, value, class));
         if team.is_none() && authorization.and_then(token).is_some_and(|token| self.api.is_admin(token)) {

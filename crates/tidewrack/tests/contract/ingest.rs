@@ -38,6 +38,25 @@ fn a_20_mb_value_of_unstated_length_is_stored_whole_and_found() {
 }
 
 #[test]
+fn the_paths_of_other_sdks_take_spans_and_a_key_as_a_password() {
+    let (team, mut saved) = (SHARED.team(), 0);
+    let bearer = team.request(Method::GET, "/").build().unwrap().headers()["authorization"].clone();
+    let key = bearer.to_str().unwrap().strip_prefix("Bearer ").unwrap();
+    let mut send = |path: &str, password: Option<&str>| {
+        let request = http().post(team.request(Method::POST, path).build().unwrap().url().clone());
+        let request = if password.is_some() { request.basic_auth("pk-1", password) } else { request.bearer_auth(key) };
+        let status = Reply::of(request.json(&document("agent", [span(1, saved + 1, "sent")]))).status;
+        saved += u64::from(status == 200);
+        status
+    };
+    for path in ["/api/public/otel/v1/traces", "/otel/v1/traces"] {
+        assert_eq!([None, Some(key), Some("wrong")].map(|password| send(path, password)), [200, 200, 401]);
+    }
+    assert_eq!(send("/v1/traces", Some(key)), 401);
+    assert_eq!(team.count("sent"), 4);
+}
+
+#[test]
 fn empty_requests_succeed() {
     let team = SHARED.team();
     assert_eq!(team.export(JSON, "identity", "{}").ok(), json!({}));

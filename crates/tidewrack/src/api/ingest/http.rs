@@ -35,6 +35,7 @@ use crate::api::{
 /// Saves spans (OTLP/HTTP). Success means that they are durable and searchable.
 ///
 /// The body is an ExportTraceServiceRequest, plain or with a `Content-Encoding` of gzip, deflate or zstd.
+/// `/api/public/otel/v1/traces` and `/otel/v1/traces` do the same, and also take the key as the password of Basic authentication.
 #[utoipa::path(
     post,
     path = super::TRACES_PATH,

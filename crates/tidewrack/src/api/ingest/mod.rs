@@ -8,6 +8,7 @@ mod grpc;
 mod http;
 mod messages;
 mod receive;
+pub mod sdks;
 
 use std::sync::Arc;
 
@@ -46,7 +47,8 @@ pub fn routes() -> OpenApiRouter<Api> {
 
 /// Whether requests to this path are writes.
 pub fn is_path(path: &str) -> bool {
-    [TRACES_PATH, LOGS_PATH].contains(&path) || grpc::PATHS.iter().any(|(own, _)| *own == path)
+    [[TRACES_PATH, LOGS_PATH], sdks::PATHS].as_flattened().contains(&path)
+        || grpc::PATHS.iter().any(|(own, _)| *own == path)
 }
 
 /// The same routes, which give every request this error in the form of its transport.

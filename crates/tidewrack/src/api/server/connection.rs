@@ -274,6 +274,7 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Send + 'static> Service<Requ
     type Future = BoxFuture<'static, Result<Response<Download>, Infallible>>;
 
     fn call(&self, mut request: Request<B>) -> Self::Future {
+        crate::api::ingest::sdks::redirect(&mut request);
         request.extensions_mut().insert(self.writes.clone());
         let busy = self.client.busy();
         let at = self.first_arrived.lock().take().unwrap_or_else(Instant::now);
