@@ -251,3 +251,13 @@ fn a_count_of_roots_tells_of_the_runs_that_have_none() {
     let is_told = || call(&team, "count", json!({"q": "@span.root:=true"}))["hint"].to_string().contains("a root");
     eventually("the hint", || is_told().then_some(()));
 }
+
+#[test]
+fn an_operator_that_the_language_lacks_is_named() {
+    let team = team_with([step(1, 0, json!({"note": "session password near secret"}))]);
+    hinted(&team, json!({"q": "SESSION(password) secret"}), "SESSION is no operator");
+    hinted(&team, json!({"q": r#""password" NEAR "secret""#}), "For words close together");
+    for q in [r#""password NEAR secret""#, "password near secret", "TRACE(password) AND(secret) NOT(absent)"] {
+        assert_eq!(team.search(json!({"q": q}))["hint"], Value::Null, "{q}");
+    }
+}

@@ -9,7 +9,7 @@ use tidewrack_spans::{
     query::{Fields, Phrase, Query, rewording},
 };
 
-use super::{Answered, hint, replaced, suggestion, wanted};
+use super::{Answered, guessed, hint, replaced, suggestion, wanted};
 use crate::api::{search::SHORT_QUERY, types::Hint};
 
 pub const SCOPES: &str = "Instrumentation scopes are stored but not searched: their names, versions and attributes \
@@ -19,7 +19,7 @@ pub const STAR: &str = "In quotes a star is no wildcard.";
 pub const DOUBLES: &str = "A double has no words, so only := or a comparison finds it.";
 
 /// A text in quotes.
-const QUOTED: &str = r#""(?:[^"\\]|\\.)*""#;
+pub(super) const QUOTED: &str = r#""(?:[^"\\]|\\.)*""#;
 /// A shorter word is not taken for a trace's id. One of 64 bits may have lost some zeros too.
 const SHORTEST_ID: usize = 12;
 
@@ -68,6 +68,9 @@ impl Answered<'_> {
         }
         if let Some(q) = with_colons(self.text) {
             return Some(suggestion("An equality needs a colon, so that was searched as words.", &q));
+        }
+        if let Some(advice) = guessed::advice(self.text) {
+            return Some(hint(advice, self.text));
         }
         if let Some(q) = self.text.contains("@span.trace_id:").then(|| with_whole_ids(self.text)).flatten() {
             return Some(suggestion("@span.trace_id is 32 hex digits in lower case, with their leading zeros.", &q));

@@ -10,6 +10,7 @@
 
 mod empty;
 mod evident;
+mod guessed;
 mod roots;
 mod shadowed;
 mod totals;
