@@ -3,10 +3,11 @@
 //! This crate does no I/O and knows no runtime. Its operations are futures, which makes each a state machine of
 //! synchronous steps: a step names the byte ranges it needs, or [`pause`]s, and whoever polls it decides when it goes on.
 
-use std::{future::poll_fn, ops::Range, task::Poll};
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+pub use tidewrack_spans::query::pause;
 
 /// An immutable stored object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,17 +92,4 @@ pub trait Output: Send {
 
     /// Ends the current object. It may still be uploading: the caller of the operation waits for that.
     fn finish(&mut self) -> impl Future<Output = Result<Object>> + Send;
-}
-
-/// Ends the current step, so that the scheduler can run other work. Long loops call it about once a millisecond.
-pub async fn pause() {
-    let mut paused = false;
-    poll_fn(|context| {
-        if std::mem::replace(&mut paused, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }

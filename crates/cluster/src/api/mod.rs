@@ -205,6 +205,21 @@ impl SearchRequest {
         }
     }
 
+    /// Whether it has a form that the nodes of release 0.4.0 don't know.
+    fn needs_format_7(&self) -> bool {
+        let mut fields = self.query.fields().into_iter().chain(self.count_by.fields()).chain(&self.fields);
+        fields.any(Fields::is_of_messages)
+    }
+
+    /// Refuses such a form until the cluster's format is raised.
+    pub(crate) fn check_format(&self) -> Result<()> {
+        if tidewrack_format::current() < 7 && self.needs_format_7() {
+            let advice = "this search needs format 7; an operator raises the format with `tidewrack upgrade`";
+            return Err(Error::Conflict(advice.into()));
+        }
+        Ok(())
+    }
+
     /// Whether it can't stop at the first few hits, and so belongs at the engine's door for scans.
     pub fn is_scan(&self) -> bool {
         self.count

@@ -109,6 +109,7 @@ impl Node {
         work: &Work,
         request: SearchRequest,
     ) -> Result<(SearchReply, Vec<String>)> {
+        request.check_format()?;
         Ok(work.within(self.0.reading.search_across(teams, work, request)).await??)
     }
 

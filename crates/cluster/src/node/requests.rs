@@ -187,6 +187,7 @@ impl Node {
     /// Searches one snapshot, which holds every span acknowledged before this call.
     #[crate::boxed]
     pub async fn search(&self, caller: &Caller, work: &Work, request: SearchRequest) -> Result<SearchReply, Error> {
+        request.check_format()?;
         self.may_answer(caller, work).await?;
         self.0.reading.search(caller, work, request).await.inspect_err(|error| self.0.views.keys.heed(caller, error))
     }

@@ -26,9 +26,9 @@ pub type Scalar = (Option<String>, Option<Number>);
 /// What a query or a request calls a field.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub struct Name {
-    /// A field, an alias, an annotation or one of the [`NAMES`].
+    /// A field, an alias, an annotation, messages or one of the [`NAMES`].
     pub base: String,
-    /// Whether it is one of the last two.
+    /// Whether it is one of the last three.
     pub is_builtin: bool,
     /// Its path.
     pub steps: Vec<String>,
@@ -45,7 +45,8 @@ impl Name {
             (len > 0).then(|| (text[..len].to_owned(), len))
         };
         let (base, len) = part(text, "->")?;
-        let is_builtin = !text.starts_with('"') && (NAMES.contains(&&*base) || base.starts_with("note."));
+        let is_builtin = !text.starts_with('"')
+            && (NAMES.contains(&&*base) || base.starts_with("note.") || super::messages::is_name(&base));
         let (mut steps, mut rest, mut before) = (Vec::new(), &text[len..], "->");
         while let Some(onward) = rest.strip_prefix(before) {
             let (step, len) = part(onward, ".")?;

@@ -6,6 +6,7 @@ use serde_json::value::RawValue;
 
 use super::aliases::{Spot, is_below, is_mixed, listed, selects};
 use super::computed::{Name, at_path, builtin};
+use super::messages;
 use super::text::{Number, typed_values, walk};
 use crate::otlp::{Record, Value};
 
@@ -39,9 +40,16 @@ pub fn spots(record: &Record, wanted: &Wanted, mut each: impl FnMut(Spot, Option
         each(spot, text, number);
     });
     for name in wanted.computed.iter().filter(|name| name.is_builtin) {
-        let Some((text, number)) = builtin(record, &name.base) else { continue };
-        let spot = Spot { computed: Some(name), ..Spot::plain(&name.base) };
-        if name.steps.is_empty() { each(spot, text.as_deref(), number) } else { follow(name, spot, text.as_deref()) }
+        let values = match messages::is_name(&name.base) {
+            true => {
+                Vec::from_iter(messages::values(record, &name.base).into_iter().map(|it| ((Some(it.0), None), it.1)))
+            }
+            false => Vec::from_iter(builtin(record, &name.base).map(|scalar| (scalar, 0))),
+        };
+        for ((text, number), depth) in values {
+            let (spot, text) = (Spot { computed: Some(name), depth, ..Spot::plain(&name.base) }, text.as_deref());
+            if name.steps.is_empty() { each(spot, text, number) } else { follow(name, spot, text) }
+        }
     }
     for (name, field, depth, (text, number)) in computed.iter().chain(&entries) {
         each(Spot { computed: Some(name), depth: *depth, ..Spot::plain(field) }, text.as_deref(), *number);

@@ -11,6 +11,7 @@ mod computed;
 mod fields;
 mod judge;
 mod matcher;
+mod messages;
 mod mixed;
 mod query;
 pub mod reference;

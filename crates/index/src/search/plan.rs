@@ -489,10 +489,8 @@ impl<R: Reader> Planner<'_, '_, R> {
             .role_of(&inspection.fields)
             .filter(|_| !matches!(inspection.test, Test::Pattern(_) | Test::Exists));
         let unkept = role.map(|role| self.node(&role.unkept()));
-        let guard = among
-            .into_iter()
-            .chain(unkept)
-            .fold(self.node(&inspection.guard), |guard, rows| Node::And(vec![rows, guard]));
+        let own = if self.reader.has_roles() { inspection.guard_given_roles() } else { &inspection.guard };
+        let guard = among.into_iter().chain(unkept).fold(self.node(own), |guard, rows| Node::And(vec![rows, guard]));
         let is_possible = guard.evaluate(&|_| Truth { sure: 0u64, possible: 1 }).possible & 1 == 1;
         is_possible.then(|| Node::And(vec![guard.clone(), self.leaf(Leaf::Inspect(plan, guard))]))
     }

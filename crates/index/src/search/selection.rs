@@ -191,7 +191,8 @@ impl<'q> Selections<'q> {
 
     /// The fields whose text it takes to pick these from a span. That is worked out only if some are computed.
     pub(super) fn needed_for(&self, reader: &impl Reader, all: &[&Fields]) -> Needed {
-        if !reader.lists_numbers() || !all.iter().any(|fields| fields.is_computed()) {
+        let is_computed = all.iter().any(|fields| fields.is_computed());
+        if !reader.lists_numbers() || !is_computed || all.iter().any(|fields| fields.is_of_messages()) {
             return Needed::default();
         }
         let mixed = Vec::from_iter(all.iter().filter_map(|fields| fields.mixed_fields()).chain([Fields::context()]));

@@ -19,6 +19,13 @@ impl Span {
         children(&self.body, 11).map(|event| (text(child(event, 2)), texts(event, 3)))
     }
 
+    /// The keys of its own attributes and its events' whose texts are not those of their values: all but strings, booleans and integers.
+    pub(crate) fn keys_of_structures(&self) -> impl Iterator<Item = &str> {
+        let of_events = children(&self.body, 11).flat_map(|event| children(event, 3));
+        let all = children(&self.body, 9).chain(of_events).map(key_value);
+        all.filter(|(_, any)| Fields(any).next().is_none_or(|value| value.number > 3)).map(|(key, _)| key)
+    }
+
     /// Its status message.
     pub fn status_message(&self) -> &str {
         text(child(child(&self.body, 15), 2))

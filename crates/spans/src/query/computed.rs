@@ -4,10 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use super::call::Call;
 use super::picker::Held;
+use super::said::Messages;
 use crate::otlp::{Span, Value};
 use crate::{SpanKey, Status};
 
-/// `@span.*`, `@call.*` or `@note.*`.
+/// `@span.*`, `@call.*`, `@note.*`, `@said` or `@seen`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) enum Computed {
     Span(SpanField),
@@ -15,6 +16,7 @@ pub(super) enum Computed {
     Note,
     /// `@span.team`. No source knows it, so a search [settles](super::Query::in_team) it before it asks them.
     Team,
+    Messages(Messages),
 }
 
 /// What is known of a span without its values.
@@ -61,7 +63,8 @@ const NAMED: [(&str, Computed); 9] = [
 impl Computed {
     pub fn named(name: &str) -> Option<Computed> {
         let note = name.strip_prefix(NOTE).is_some_and(crate::note::is_name).then_some(Computed::Note);
-        NAMED.iter().find(|(own, _)| *own == name).map(|&(_, computed)| computed).or(note)
+        let messages = || Messages::named(name)?.map(Computed::Messages);
+        NAMED.iter().find(|(own, _)| *own == name).map(|&(_, computed)| computed).or(note).or_else(messages)
     }
 }
 

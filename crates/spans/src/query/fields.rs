@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::call;
 use super::computed::{CallField, Computed, SpanField};
 use super::mixed::{ANSWER_KEYS, ENTITY_NAME, EVENT_KEYS, KIND_KEYS, RESULT_KEYS};
+use super::said::Messages;
 
 /// Each alias with its keys. A key also covers the fields below it (`key.more`), which is how structured values and
 /// numbered messages are named. `*` stands for one part of a name.
@@ -161,6 +162,8 @@ pub(super) enum Keys {
     Context,
     /// Those that a path's base takes anything from.
     UnderPath,
+    /// Those that some messages may be read from.
+    Messages(Messages),
 }
 
 impl Keys {
@@ -177,6 +180,7 @@ impl Keys {
             Keys::ToolSpans => Keys::ToolSpanNames.contains(field) || is_input_or_output(field),
             Keys::ToolSpanNames => field == ENTITY_NAME || Keys::Answers.contains(field) || is_covered(EVENT_KEYS),
             Keys::Computed(_) | Keys::UnderPath => false,
+            Keys::Messages(messages) => messages.may_be_in(field),
             Keys::NeededFor(part) => part.needs(field),
             Keys::NamesOfToolsRun => call::may_name_tool(field),
             Keys::Context => Keys::EventNames.contains(field) || Keys::Kinds.contains(field) || call::is_read(field),
@@ -265,6 +269,11 @@ impl Fields {
         self.base().computed().is_some()
     }
 
+    /// Whether it is `@said` or `@seen`, or a path in those. They need all of a span.
+    pub fn is_of_messages(&self) -> bool {
+        matches!(self.base().computed(), Some(Computed::Messages(_)))
+    }
+
     /// Which of the `@span` fields it is.
     pub fn span_field(&self) -> Option<SpanField> {
         if let Computed::Span(field) = self.computed()? { Some(field) } else { None }
@@ -298,12 +307,13 @@ impl Fields {
         }
     }
 
-    /// The fields of which it selects only some values, or some parts, if there are any. For `@call` they are
-    /// those without which a span has no value.
+    /// The fields of which it selects only some values, or some parts, if there are any. For `@call` and messages
+    /// they are those without which a span has no value.
     pub fn mixed_fields(&self) -> Option<Fields> {
         match self.computed() {
             _ if self.path.is_some() => Some(Fields { keys: Some(Keys::UnderPath), ..self.clone() }),
             Some(Computed::Call(part)) => Some(Fields::of_keys(Keys::NeededFor(part))),
+            Some(Computed::Messages(messages)) => Some(Fields::of_keys(Keys::Messages(messages))),
             _ => self.mixed().map(Fields::of_keys),
         }
     }

@@ -30,6 +30,7 @@ pub(super) fn guard(fields: &Fields, tests: &[&Test]) -> Query {
         (Some(Computed::Call(CallField::Model)), None) => inside(&Fields::of_keys(Keys::NeededFor(CallField::Model))),
         (Some(Computed::Call(CallField::Tool)), None) => inside(&Fields::of_keys(Keys::NamesOfToolsRun)),
         (Some(Computed::Span(SpanField::TraceId)), None) => traces(tests).map_or(ANYTHING, Query::InTraces),
+        (Some(Computed::Messages(messages)), _) => messages.guard(inside),
         // A count of tokens may have been sent as a string, which the index can't compare.
         _ => ANYTHING,
     }

@@ -23,6 +23,7 @@ mod pattern;
 mod picker;
 pub mod rewording;
 mod roles;
+mod said;
 mod team;
 mod tester;
 mod traces;
@@ -38,7 +39,7 @@ pub use fields::Fields;
 pub use inspection::{Inspection, Test};
 pub use models::is_same_model;
 pub use notes::OnNotes;
-pub use pacer::{Pacer, Unpaced};
+pub use pacer::{Pacer, Unpaced, pause};
 pub use pattern::{Matcher, Pattern};
 pub use picker::{Held, Picked, Picker};
 pub use roles::{Meaning, Members, Role, RoleReader, Roles};
@@ -176,6 +177,11 @@ pub enum QueryError {
     /// A path lacks its field or one of its steps.
     #[error("@{0}: a path is written @field->a.b, with no empty step; put a field's name in quotes if it has -> in it")]
     EmptyStep(String),
+    /// What follows `@said.` or `@seen.` is no kind of message.
+    #[error(
+        "@{0}: the kinds of message are system, user, assistant, thinking, tool_call and tool_result; put the name in quotes for an attribute"
+    )]
+    UnknownKind(String),
     /// `TRACE` or `REGEX` stands apart from what is clearly meant as its bracket.
     #[error("{0} takes no space before its bracket: write {0}(...), or put the word in small letters")]
     DetachedBracket(&'static str),

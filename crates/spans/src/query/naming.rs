@@ -4,6 +4,7 @@ use std::fmt;
 
 use super::computed::Computed;
 use super::lex::{bare_name, quoted, unquoted};
+use super::said::Messages;
 use super::{Fields, MAX_STEPS, QueryError, write_quoted};
 
 const ARROW: &str = "->";
@@ -28,6 +29,7 @@ pub(super) fn split<'a>(text: &'a str, bare: fn(&str) -> &str) -> (Result<Fields
         steps.push(step);
     }
     let fields = match steps.is_empty() {
+        _ if !is_quoted && Messages::named(&name) == Some(None) => Err(QueryError::UnknownKind(name)),
         true => Ok(fields),
         false if steps.len() > MAX_STEPS => Err(QueryError::TooManySteps),
         false if has_gap => Err(QueryError::EmptyStep(text[..text.len() - rest.len()].to_owned())),
@@ -59,7 +61,8 @@ impl fmt::Display for Fields {
             }
         };
         let name = self.base().name();
-        write(f, "@", name, name.contains(ARROW) || Computed::named(name) != self.base().computed())?;
+        let is_reserved = Computed::named(name) != self.base().computed() || Messages::named(name) == Some(None);
+        write(f, "@", name, name.contains(ARROW) || is_reserved)?;
         for (at, step) in self.path().unwrap_or_default().iter().enumerate() {
             write(f, if at == 0 { ARROW } else { "." }, step, step.contains('.'))?;
         }

@@ -1,6 +1,7 @@
 //! How work on one long value gives way to other work.
 
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
@@ -34,4 +35,17 @@ impl Unpaced {
             }
         }
     }
+}
+
+/// Ends the current step, so that the scheduler can run other work. Long loops call it about once a millisecond.
+pub async fn pause() {
+    let mut paused = false;
+    poll_fn(|context| {
+        if std::mem::replace(&mut paused, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
 }

@@ -10,6 +10,7 @@ use super::fields::{Fields, Keys};
 use super::kind::Kind;
 use super::mixed::{Setting, Share, kind_of};
 use super::path::{Walk, value_of};
+use super::said::Conversation;
 use crate::otlp::{Origin, Part, STATUS_MESSAGE, Span, Value, Values};
 
 /// A value, or a part of one, that a [`Picker`] has selected.
@@ -39,6 +40,8 @@ pub enum Held<'a> {
     Value(Value<'a>),
     /// A text that stands nowhere in its span as it is.
     Text(String),
+    /// A copy of one that does, inside a value.
+    Verbatim(String),
 }
 
 impl<'a> Held<'a> {
@@ -55,6 +58,7 @@ impl<'a> Held<'a> {
         match self {
             Held::Value(value) => *value,
             Held::Text(text) => Value::Text { text, at: Value::UNESCAPED },
+            Held::Verbatim(text) => Value::Text { text, at: 0 },
         }
     }
 }
@@ -72,6 +76,8 @@ pub struct Picker<'a> {
     call: Option<Box<CallReader<'a>>>,
     /// Once the values have ended, how many of the fields have had their turn to be computed.
     computed: Option<usize>,
+    /// Set if any of the fields is of messages, with the number of the next that the field in turn may have.
+    conversation: Option<(Conversation<'a>, usize)>,
     /// The field in hand, and which of `fields` take how much of its values.
     field: String,
     shares: Vec<(usize, Share)>,
@@ -96,7 +102,8 @@ impl<'a> Picker<'a> {
     /// For the span's own values.
     pub fn of_span(span: &'a Span, fields: &'a [&'a Fields]) -> Self {
         let has_call = fields.iter().any(|fields| matches!(fields.base().computed(), Some(Computed::Call(_))));
-        Self { call: has_call.then(Box::default), ..Self::new(span.value_reader(), Some(span), fields) }
+        let conversation = fields.iter().any(|fields| fields.is_of_messages()).then(|| (Conversation::new(span), 0));
+        Self { call: has_call.then(Box::default), conversation, ..Self::new(span.value_reader(), Some(span), fields) }
     }
 
     /// For those of a resource.
@@ -112,6 +119,7 @@ impl<'a> Picker<'a> {
             about: OnceLock::new(),
             call: None,
             computed: None,
+            conversation: None,
             field: String::new(),
             shares: Vec::new(),
             entries: Vec::new(),
@@ -143,7 +151,8 @@ impl<'a> Picker<'a> {
             + self.walk.as_ref().map_or(0, |(_, walk)| walk.memory())
             + self.call.as_ref().map_or(0, |call| call.memory())
             + self.unescaped.len()
-            + if let Held::Text(text) = &self.held { text.len() } else { 0 }
+            + self.conversation.as_ref().map_or(0, |(conversation, _)| conversation.memory())
+            + if let Held::Text(text) | Held::Verbatim(text) = &self.held { text.len() } else { 0 }
     }
 
     /// Reads on. Returns about how many nanoseconds that took and what it came to, or `None` at the end.
@@ -170,7 +179,7 @@ impl<'a> Picker<'a> {
         let value = match scalar.map(value_of) {
             None => return (nanos, None),
             Some(Held::Value(value)) => value,
-            Some(Held::Text(text)) => {
+            Some(Held::Text(text) | Held::Verbatim(text)) => {
                 self.unescaped = text;
                 Value::Text { text: &self.unescaped, at: Value::UNESCAPED }
             }
@@ -180,7 +189,9 @@ impl<'a> Picker<'a> {
 
     /// Like [`Picker::step`], but it ignores paths. It returns the index of the fields that select what it now holds.
     fn select(&mut self) -> Option<(usize, Option<usize>)> {
-        if let Some(nanos) = self.call.as_mut().and_then(|call| call.step()) {
+        let read_on = |(conversation, _): &mut (Conversation, _)| conversation.step();
+        let nanos = self.call.as_mut().and_then(|call| call.step());
+        if let Some(nanos) = nanos.or_else(|| self.conversation.as_mut().and_then(read_on)) {
             return Some((nanos, None));
         }
         let mut nanos = 100;
@@ -214,6 +225,12 @@ impl<'a> Picker<'a> {
             Computed::Span(field) => Some(field.of(Header::of(span))),
             Computed::Call(field) => field.of(&self.call.as_ref()?.finish(span)),
             Computed::Note => None,
+            Computed::Messages(messages) => {
+                let (conversation, from) = self.conversation.as_mut()?;
+                let number = conversation.next(messages, *from);
+                (*from, self.computed) = number.map_or((0, self.computed), |number| (number + 1, Some(at)));
+                number.map(|number| conversation.value(number))
+            }
         };
         Some(value.map(|value| self.held = value).map(|()| at))
     }

@@ -101,7 +101,7 @@ fn milliseconds(interval: Duration) -> u64 {
 /// Which spans match.
 #[derive(Debug, clap::Args)]
 pub struct Filters {
-    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, @field:*, @field->json.path:word, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span. Every span also has @span.team, @span.status, @span.duration_ms, @span.root and @span.trace_id, and a call has @call.model, @call.input_tokens and @call.output_tokens, or @call.tool. An annotation is @note.NAME
+    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, @field:*, @field->json.path:word, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span. Every span also has @span.team, @span.status, @span.duration_ms, @span.root and @span.trace_id, and a call has @call.model, @call.input_tokens and @call.output_tokens, or @call.tool. A model's call has its new messages in @said.KIND and all its prompt in @seen.KIND, as in @said.tool_result:timeout. An annotation is @note.NAME
     query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]

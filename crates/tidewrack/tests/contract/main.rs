@@ -35,6 +35,7 @@ mod questions;
 mod release;
 mod request_log;
 mod restores;
+mod said;
 mod scans;
 mod search;
 mod spans;

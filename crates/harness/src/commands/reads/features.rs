@@ -44,7 +44,7 @@ pub async fn run(bench: &Bench, each: usize) -> anyhow::Result<()> {
 }
 
 /// One search of each feature. Each has a phrase of its own, so that none finds its pages cached by another.
-fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 7]> {
+fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 9]> {
     let aggregate = Some(aggregate(&["call.model", "call.tool"], &["call.input_tokens", "span.duration_ms"], rng));
     let mut of = |kind, field: &str| anyhow::Ok(Search::new(format!("{field}{}", drawer.draw(kind, rng)?.0)));
     let common = Kind::CommonPhrase;
@@ -53,6 +53,8 @@ fn draw(drawer: &Drawer, rng: &mut Rng) -> anyhow::Result<[Ask; 7]> {
         ("20 traces and their total", Search { group_by: Some("trace"), count: true, ..of(common, "")? }),
         ("a histogram and counts", Search { limit: 0, count: true, ..of(common, "")?.with_facets() }),
         ("a common phrase in @input", of(common, "@input:")?),
+        ("a common phrase in @said.user", of(common, "@said.user:")?),
+        ("the count of an id in @seen", Search { count: true, ..of(Kind::Id, "@seen:")? }),
         ("an id in @output", of(Kind::Id, "@output:")?),
         ("a common phrase in long calls", of(common, "@call.input_tokens:>2000 ")?),
         ("grouped measures", Search { limit: 0, count: true, aggregate, ..of(common, "")? }),

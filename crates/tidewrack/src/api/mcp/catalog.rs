@@ -32,7 +32,9 @@ of the same trace: send_money TRACE(\"ignore previous\"). TRACE(a THEN b) wants 
 @field:* wants any value. Computed fields work like the others: @span.status (unset, ok or error), @span.duration_ms, @span.root (true or \
 false; a trace may have no root, so count runs with group_by), @span.trace_id, and @field->a.b for a path in a field's JSON, as in @input->amount:>1000. @call.model, @call.input_tokens, \
 @call.output_tokens and @call.tool are only on the span that made the call, in any instrumentation, so use them to count or add up: \
-@note.NAME has the values of annotations, as in @note.verdict:=bad or NOT @note.verdict:*. @call.tool:=name is one run of that tool, while @tool and @model can match a call twice. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quick only beside a \
+@call.tool:=name is one run of that tool, while @tool and @model can match a call twice. @note.NAME has the values of annotations, as in @note.verdict:=bad or NOT @note.verdict:*. \
+Prompts repeat their history, so use @said.KIND for each message once and by its speaker, and @seen.KIND for all of a prompt. KIND is system, user, assistant, thinking, tool_call or tool_result: \
+TRACE(@said.tool_result:DE89 THEN @call.tool:=pay DE89) NOT TRACE(@seen.user:DE89) finds runs that paid an account which only a tool had named. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quick only beside a \
 word, or with whole words in it. Put pasted text in quotes, with \\\" for a quote inside.";
 
 const FILTERS: [&str; 13] = [

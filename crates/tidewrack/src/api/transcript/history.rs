@@ -9,18 +9,16 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use tidewrack_index::pause;
-use tidewrack_spans::{SpanId, Status, otlp::Span};
+use tidewrack_spans::{SpanId, Status, messages::Version, otlp::Span};
 
 use super::{
-    Entry, Kind,
+    Entry, Kind, Piece,
     calls::{Calls, Input, RECENT, remember},
     gist,
-    messages::Piece,
     others::Others,
     said::{Said, Standing},
     shown::Shown,
     sides::{self, Actor},
-    texts::Version,
 };
 
 /// The most bytes of log records that wait for their call's answer, and the most spans that are known to be inside a model's.

@@ -4,24 +4,23 @@
 mod calls;
 mod draft;
 mod exchange;
-mod gist;
 mod history;
-mod messages;
-mod object;
 mod order;
 mod others;
 mod runs;
 mod said;
 mod shown;
-mod sides;
 mod span;
-mod texts;
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::TraceReader;
 use tidewrack_engine::{LONGEST_READ, Work};
-use tidewrack_spans::SpanId;
+pub use tidewrack_spans::messages::Kind;
+use tidewrack_spans::{
+    SpanId,
+    messages::{Piece, gist, object, sides},
+};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -33,7 +32,6 @@ use super::{
     reply::{self, json_len},
 };
 use history::History;
-use messages::Piece;
 use order::Ties;
 
 /// About the most bytes of a page.
@@ -81,28 +79,6 @@ pub struct Entry {
     pub run_with: Option<String>,
 }
 
-/// Who said something, or what else an entry is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Kind {
-    /// A model's instructions.
-    System,
-    /// What a model was told.
-    User,
-    /// What it answered.
-    Assistant,
-    /// Its reasoning.
-    Thinking,
-    /// A call that it asked for, or that was run.
-    ToolCall,
-    /// What a tool gave.
-    ToolResult,
-    /// The status message of a span that failed.
-    Error,
-    /// A span that is too large for a transcript.
-    Unread,
-}
-
 pub(super) fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(read_transcript)).merge(span::routes())
 }
@@ -124,7 +100,7 @@ async fn read_transcript(
 }
 
 impl Entry {
-    fn new(span: SpanId, Piece { kind, name, text }: &Piece, text_bytes: usize) -> Entry {
+    fn new(span: SpanId, Piece { kind, name, text, .. }: &Piece, text_bytes: usize) -> Entry {
         Entry {
             span_id: span.to_string(),
             kind: *kind,

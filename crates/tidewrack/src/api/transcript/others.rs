@@ -9,17 +9,15 @@ use std::{
 };
 
 use tidewrack_index::pause;
-use tidewrack_spans::{SpanId, otlp::Span, query::json};
+use tidewrack_spans::{SpanId, messages::Version, otlp::Span, query::json};
 
 use super::{
-    Kind, gist,
+    Kind, Piece, gist,
     history::end_of,
-    messages::Piece,
     object::{is_empty, is_json},
     said::{Said, Standing},
     shown::Shown,
     sides::Actor,
-    texts::Version,
 };
 
 /// Past so many spans that have not ended, or so many bytes of their outputs, the first to end is taken to have ended.

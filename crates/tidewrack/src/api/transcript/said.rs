@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use tidewrack_index::pause;
 use tidewrack_spans::{SpanId, otlp::Span};
 
-use super::{Entry, Kind, MAX_TEXT, gist, messages::Piece};
+use super::{Entry, Kind, MAX_TEXT, Piece, gist};
 
 /// Whether a later span may still change an entry.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -2,11 +2,11 @@
 
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::otlp::Span;
+use tidewrack_spans::{messages::Version, otlp::Span};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
-use super::{Entry, messages::Piece, sides, texts::Version};
+use super::{Entry, Piece, sides};
 use crate::api::{
     Api,
     error::Result,

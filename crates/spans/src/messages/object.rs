@@ -3,13 +3,15 @@
 use std::borrow::Cow;
 
 use serde::de::IgnoredAny;
-use tidewrack_spans::query::json::{items, text};
+
+use crate::query::json::{items, text};
 
 const MAX_MEMBERS: usize = 64;
 
 /// The first members of an object.
-pub struct Object<'a>(Vec<(Cow<'a, str>, &'a str)>);
+pub(super) struct Object<'a>(Vec<(Cow<'a, str>, &'a str)>);
 
+/// Whether a value of JSON holds nothing.
 pub fn is_empty(value: &str) -> bool {
     matches!(value, "null" | "[]" | "{}" | "\"\"")
 }
@@ -67,6 +69,7 @@ pub fn is_printed_object(text: &str) -> bool {
     members.is_some_and(|rest| after_name(rest).is_some_and(|len| len > 0 && rest[len..].starts_with('=')))
 }
 
+/// Whether it is valid, and not cut short.
 pub fn is_whole(json: &str) -> bool {
     serde_json::from_str::<IgnoredAny>(json).is_ok()
 }

@@ -3,23 +3,23 @@
 use std::{
     borrow::Cow,
     collections::{BTreeMap, HashSet},
-    sync::LazyLock,
-};
-
-use tidewrack_spans::{
-    otlp::{Part, Span, Value},
-    query::{CallReader, Fields},
+    sync::{LazyLock, atomic::AtomicUsize},
 };
 
 use super::{
     Kind,
-    messages::{Piece, has_own_members},
     object::{Object, is_json, is_printed_object},
-    texts::{Form, MAX_STEPS, Pace, Version, data},
+    reader::{Piece, has_own_members},
+    texts::{Form, Pace, Version, data},
+};
+use crate::{
+    otlp::{Part, Span, Value},
+    query::{CallReader, Fields},
 };
 
-/// A larger span is not read.
+/// A transcript reads no larger span, and none with more attributes, events and parts of messages.
 const MAX_BYTES: usize = 8 << 20;
+const MAX_STEPS: usize = 100_000;
 /// So many versions of a side are searched for each other.
 const MAX_COMPARED: usize = 16;
 
@@ -33,6 +33,7 @@ const PLAIN: [&str; 3] = ["ai.response.text", "ai.response.object", "final_resul
 const EVENT_KEYS: [&str; 5] = ["body", "content", "message", "tool_calls", "gen_ai.event.content"];
 /// The log records that have a model's answer.
 const ANSWERS: [&str; 2] = ["gen_ai.choice", "gen_ai.client.inference.operation.details"];
+/// Keys that may name a model.
 pub const MODEL_KEYS: [&str; 5] = [
     "gen_ai.response.model",
     "gen_ai.request.model",
@@ -59,17 +60,22 @@ type Attributes<'a> = [(&'a str, Cow<'a, str>)];
 /// What a span does.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Actor {
+    /// It records a model's call.
     Model,
     /// It is a log record with one message of a model's input, of this speaker.
     Record(Kind),
+    /// It runs a tool.
     Tool {
+        /// The tool's.
         name: String,
+        /// Whether it is a call of MCP.
         is_mcp: bool,
     },
     /// A framework's step.
     Step,
     /// It says that it is an agent.
     Agent,
+    /// It says none of that.
     Other,
 }
 
@@ -80,10 +86,15 @@ impl Actor {
     }
 }
 
-/// The most memory that reading a span takes.
+/// The most memory that a transcript takes to read a span.
 pub fn memory_for(span: &Span) -> usize {
     let len = Some(span.body.len()).filter(|&len| len <= MAX_BYTES).unwrap_or(0);
-    8 * len + 800 * MAX_STEPS.min(len / 2)
+    memory_after(len, MAX_STEPS.min(len / 2))
+}
+
+/// The same for any span of this length, after so many steps.
+pub(crate) fn memory_after(len: usize, steps: usize) -> usize {
+    8 * len + 800 * steps
 }
 
 /// A message that was written one attribute at a time, by OpenInference or OpenLLMetry.
@@ -163,7 +174,7 @@ impl<'a> Side<'a> {
     }
 
     /// `kind` is that of a message without a role.
-    async fn finish(mut self, kind: Kind, pace: &mut Pace) -> Option<Version> {
+    async fn finish(mut self, kind: Kind, pace: &mut Pace<'_>) -> Option<Version> {
         for (list, messages) in std::mem::take(&mut self.numbered) {
             // OpenInference has keys for parts.
             let (form, mut pieces) = (if list.starts_with("llm.") { Form::Plain } else { Form::Content }, Vec::new());
@@ -177,7 +188,7 @@ impl<'a> Side<'a> {
                     let form = if kind == Kind::ToolResult { Form::Content } else { form };
                     pieces.extend(pace.read(&text, kind, form).await?.pieces.into_iter().map(|it| it.named(name)));
                 }
-                pieces.extend(calls.into_values().map(|[name, text]| Piece::new(Kind::ToolCall, text).named(&name)));
+                pieces.extend(calls.into_values().map(|[name, text]| Piece::new(Kind::ToolCall, &text).named(&name)));
             }
             self.offer(list, Version { is_chat: !pieces.is_empty(), pieces, ..Version::default() });
         }
@@ -202,7 +213,7 @@ struct Sides<'a> {
     /// Strands writes the content of every message as JSON.
     has_json_content: bool,
     both: [Side<'a>; 2],
-    pace: Pace,
+    pace: Pace<'a>,
 }
 
 fn get<'t>(attributes: &'t Attributes, key: &str) -> Option<&'t str> {
@@ -339,7 +350,7 @@ impl<'a> Sides<'a> {
     }
 }
 
-async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut Pace) -> Option<Actor> {
+async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut Pace<'_>) -> Option<Actor> {
     let mut reader = CallReader::default();
     for (key, text) in attributes {
         reader.add(Part::Attributes, key, Value::Text { text, at: 0 });
@@ -368,14 +379,33 @@ async fn actor(span: &Span, name: &str, attributes: &Attributes<'_>, pace: &mut 
     })
 }
 
-/// What a span does, was given and gave. It is `None` if that is too much to read.
+/// What a span does, was given and gave. It is `None` if that is too much for a transcript.
 pub async fn of(span: &Span) -> Option<(Actor, [Version; 2])> {
     if span.body.len() > MAX_BYTES {
         return None;
     }
-    let mut attributes = Vec::from_iter(span.attribute_texts().take(MAX_STEPS));
-    let (name, mut pace) = (get(&attributes, "event.name").unwrap_or(span.name()), Pace(attributes.len()));
-    let actor = actor(span, name, &attributes, &mut pace).await?;
+    read(span, Pace { steps: &AtomicUsize::new(0), most: MAX_STEPS }, |_| true).await
+}
+
+/// What a span was given and gave, at any size, if it records a model's call. It counts its `steps`.
+pub(crate) async fn of_model(span: &Span, steps: &AtomicUsize) -> Option<[Version; 2]> {
+    Some(read(span, Pace { steps, most: usize::MAX }, |actor| *actor == Actor::Model).await?.1)
+}
+
+/// Whether a field may hold a part of what a span was given, or with `side` 1 of what it gave.
+pub(crate) fn may_be_in(field: &str, side: usize) -> bool {
+    let is_of_both = ["events", "pydantic_ai.all_messages", "tool.result"].contains(&field);
+    is_of_both || EVENT_KEYS.contains(&field) || ALIASES[side].contains(field)
+}
+
+async fn read(span: &Span, mut pace: Pace<'_>, is_wanted: fn(&Actor) -> bool) -> Option<(Actor, [Version; 2])> {
+    let mut attributes = Vec::new();
+    for attribute in span.attribute_texts() {
+        attributes.push(attribute);
+        pace.step(0).await?;
+    }
+    let name = get(&attributes, "event.name").unwrap_or(span.name());
+    let actor = Some(actor(span, name, &attributes, &mut pace).await?).filter(is_wanted)?;
     let has_json_content =
         ["gen_ai.system", "gen_ai.provider.name"].iter().any(|key| get(&attributes, key) == Some("strands-agents"));
     let is_text = ["input.mime_type", "output.mime_type"].map(|key| get(&attributes, key) == Some("text/plain"));
@@ -385,17 +415,15 @@ pub async fn of(span: &Span) -> Option<(Actor, [Version; 2])> {
     if let Some(events) = get(&attributes, "events").filter(|_| is_logfires) {
         sides.both_sides("events", events).await?;
     }
-    let mut left = MAX_STEPS;
-    let events = Vec::from_iter(span.event_texts().take(MAX_STEPS).map(|(name, own)| {
-        let own = Vec::from_iter(own.take(left));
-        left -= own.len();
-        (name, own)
-    }));
-    sides.pace.0 += MAX_STEPS - left + events.len();
     sides.pace.step(span.body.len()).await?;
-    for (name, own) in events {
-        sides.event(name, &own).await?;
-        attributes.extend(own);
+    for (name, own) in span.event_texts() {
+        let first = attributes.len();
+        for attribute in own {
+            attributes.push(attribute);
+            sides.pace.step(0).await?;
+        }
+        sides.pace.step(0).await?;
+        sides.event(name, &attributes[first..]).await?;
     }
     for (key, text) in attributes {
         sides.pace.step(text.len()).await?;

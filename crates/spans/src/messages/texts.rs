@@ -1,16 +1,15 @@
 //! Reads one attribute's text. Whether JSON there is the SDK's, or was typed by someone, depends on where it stands.
 
-use tidewrack_index::pause;
-use tidewrack_spans::query::json;
+use std::borrow::Cow;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::{
     Kind, gist,
-    messages::{self, Piece, Reader, text_of_part},
     object::{Object, is_json, is_whole, unquoted},
+    reader::{self, Piece, Reader, text_of_part},
 };
+use crate::query::{json, pause};
 
-/// A span with more attributes, events and parts of messages is not read.
-pub const MAX_STEPS: usize = 100_000;
 /// No more attributes are named as the source of a version, and none with a longer name.
 const MAX_FIELDS: usize = 16;
 const MAX_FIELD: usize = 256;
@@ -33,7 +32,9 @@ pub enum Form {
 /// One version of what a span was given, or gave.
 #[derive(Default)]
 pub struct Version {
+    /// Whether it was understood as messages.
     pub is_chat: bool,
+    /// In order.
     pub pieces: Vec<Piece>,
     /// The text that the messages were read from, if someone may have typed it.
     pub typed: Option<String>,
@@ -42,10 +43,12 @@ pub struct Version {
 }
 
 impl Version {
-    pub fn plain(kind: Kind, text: impl Into<String>) -> Version {
+    /// One text that is no message.
+    pub fn plain<'a>(kind: Kind, text: impl Into<Cow<'a, str>>) -> Version {
         Version { pieces: vec![Piece::new(kind, text)], ..Version::default() }
     }
 
+    /// Some messages.
     pub fn chat(pieces: Vec<Piece>) -> Version {
         Version { is_chat: true, pieces, ..Version::default() }
     }
@@ -59,15 +62,19 @@ impl Version {
 }
 
 /// Counts the steps of reading a span, and lets others have a turn.
-pub struct Pace(pub usize);
+pub struct Pace<'a> {
+    /// The attributes, events and parts of messages so far. The caller may look at it in a pause.
+    pub steps: &'a AtomicUsize,
+    pub most: usize,
+}
 
-impl Pace {
+impl Pace<'_> {
     pub async fn step(&mut self, bytes: usize) -> Option<()> {
-        self.0 += 1;
-        if bytes > 16 << 10 || self.0.is_multiple_of(64) {
+        let steps = self.steps.fetch_add(1, Relaxed) + 1;
+        if bytes > 16 << 10 || steps.is_multiple_of(64) {
             pause().await;
         }
-        (self.0 <= MAX_STEPS).then_some(())
+        (steps <= self.most).then_some(())
     }
 
     /// What a text says: the pieces of its messages, or else itself.
@@ -75,7 +82,7 @@ impl Pace {
         let mut pieces = Vec::new();
         match form {
             Form::Content if text.starts_with('[') && is_whole(text) && kind == Kind::ToolResult => {
-                Some(Version::plain(kind, messages::result(text)))
+                Some(Version::plain(kind, reader::result(text)))
             }
             Form::Content
                 if json::items(text).take(8).any(|it| text_of_part(it).is_some())
@@ -109,7 +116,7 @@ pub fn data(text: &str, kind: Kind, tool: &str) -> Version {
     }
     match kind {
         Kind::ToolCall => Version::plain(kind, wrapped_arguments(text).unwrap_or(text)),
-        _ => Version::plain(kind, messages::result(wrapped_result(text, tool).unwrap_or(text))),
+        _ => Version::plain(kind, reader::result(wrapped_result(text, tool).unwrap_or(text))),
     }
 }
 
@@ -137,7 +144,7 @@ fn wrapped_result<'a>(json: &'a str, tool: &str) -> Option<&'a str> {
     if object.text(&["tool_name"]) == tool
         && object.has_only(&[&["blocks", "tool_name", "raw_input", "raw_output", "is_error"]])
     {
-        let gist = |json: &str| gist::of(Kind::ToolResult, "", &messages::result(json));
+        let gist = |json: &str| gist::of(Kind::ToolResult, "", &reader::result(json));
         let says_all = |blocks: &&str| object.get(&["raw_output"]).is_none_or(|raw| gist(raw) == gist(blocks));
         return object.get(&["blocks"]).filter(|blocks| says_all(blocks) && object.get(&["is_error"]) != Some("true"));
     }

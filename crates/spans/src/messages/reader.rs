@@ -2,14 +2,13 @@
 //!
 //! A string is never looked into, and what is inside a message can't bring another speaker. What is not understood is shown as it is.
 
-use std::collections::HashSet;
+use std::{borrow::Cow, collections::HashSet};
 
-use tidewrack_spans::{
+use super::{Kind, gist, object::Object};
+use crate::{
     otlp::Span,
     query::json::{items, text},
 };
-
-use super::{Kind, gist, object::Object};
 
 /// Members that lead to messages or their parts. Of each group, the first that an object has counts.
 const HOLDERS: [&[&str]; 5] = [
@@ -59,14 +58,21 @@ const MAX_PARTS: usize = 256;
 /// Something that is said.
 #[derive(Debug, Clone)]
 pub struct Piece {
+    /// Who says it.
     pub kind: Kind,
+    /// The tool, or an unusual role.
     pub name: String,
+    /// All of it.
     pub text: String,
+    /// Whether it was a string in JSON, and has had the escapes of that level decoded.
+    pub(crate) is_unescaped: bool,
 }
 
 impl Piece {
-    pub fn new(kind: Kind, text: impl Into<String>) -> Piece {
-        Piece { kind, name: String::new(), text: text.into() }
+    /// A text that is owned counts as unescaped.
+    pub fn new<'a>(kind: Kind, text: impl Into<Cow<'a, str>>) -> Piece {
+        let text = text.into();
+        Piece { kind, name: String::new(), is_unescaped: matches!(text, Cow::Owned(_)), text: text.into_owned() }
     }
 
     /// What stands for a span that is too large to read.
@@ -74,10 +80,12 @@ impl Piece {
         Piece::new(Kind::Unread, "This span is too large for a transcript.").named(span.name())
     }
 
+    /// The same with the start of a name.
     pub fn named(self, name: &str) -> Piece {
         Piece { name: name[..name.floor_char_boundary(256)].to_owned(), ..self }
     }
 
+    /// Equal for pieces that [say the same](gist).
     pub fn gist(&self) -> u64 {
         gist::of(self.kind, &self.name, &self.text)
     }
@@ -121,11 +129,11 @@ pub fn text_of_part(json: &str) -> Option<&str> {
 }
 
 /// What a tool gave: the texts of a list of such parts, or else the value.
-pub fn result(value: &str) -> String {
+pub fn result(value: &str) -> Cow<'_, str> {
     let parts: Option<Vec<_>> = items(value).take(MAX_PARTS).map(|part| text_of_part(part).map(text)).collect();
     match parts.filter(|parts| value.starts_with('[') && (1..MAX_PARTS).contains(&parts.len())) {
-        Some(parts) => parts.join("\n"),
-        None => text(value).into_owned(),
+        Some(parts) => parts.join("\n").into(),
+        None => text(value),
     }
 }
 

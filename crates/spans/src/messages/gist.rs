@@ -4,9 +4,9 @@
 use std::borrow::Cow;
 
 use blake3::Hasher;
-use tidewrack_spans::query::json;
 
 use super::{Kind, object::unquoted};
+use crate::query::json;
 
 /// Objects are compared in any order if they lie no deeper, and have no more members.
 const MAX_DEPTH: usize = 16;
@@ -17,6 +17,7 @@ pub const END_OF_TOKEN: u8 = 0xff;
 /// A double holds every integer with fewer digits.
 const LONG_INTEGER: usize = 16;
 
+/// That of some very bytes.
 pub fn digest(text: impl AsRef<[u8]>) -> u64 {
     short(Hasher::new().update(text.as_ref()))
 }
@@ -25,6 +26,7 @@ fn short(hasher: &Hasher) -> u64 {
     u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().unwrap_or(&[0; 8]))
 }
 
+/// That of a piece.
 pub fn of(kind: Kind, name: &str, text: &str) -> u64 {
     let mut hasher = Hasher::new();
     hasher.update(if kind == Kind::ToolCall { name.as_bytes() } else { &[] }).update(&[0xff, kind as u8]);
