@@ -105,6 +105,11 @@ impl Role {
         &UNKEPT[ROLES.iter().position(|&role| role == self).expect("all are listed")]
     }
 
+    /// The reverse.
+    pub fn marked_in(fields: &Fields) -> Option<Role> {
+        UNKEPT.iter().position(|own| own == fields).map(|at| ROLES[at])
+    }
+
     /// What the spans with that field match.
     pub fn unkept(self) -> Query {
         Query::Phrase(Phrase::new(Some(self.unkept_fields().clone()), vec![Number::UNLISTED.to_owned()]))

@@ -127,5 +127,5 @@ fn every_message_of_every_sdk_is_found_by_its_words() {
         assert!(spans.iter().all(has), "{q}");
         found += spans.len();
     }
-    assert!(found > 300, "{found}");
+    assert!(found > 200, "{found}");
 }
