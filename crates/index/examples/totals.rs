@@ -66,7 +66,7 @@ fn build(file: &str) {
 }
 
 fn search_of(question: &str) -> Search {
-    let mut parts = question.split('|').map(str::trim);
+    let mut parts = question.split(" |").map(str::trim);
     let [query, keys, numbers, limit] = [(); 4].map(|()| parts.next().unwrap_or_default());
     let fields = |names: &str| Vec::from_iter(names.split_whitespace().map(|name| Fields::parse(name).unwrap()));
     let none = Breakdown::of([], usize::MAX);

@@ -80,6 +80,11 @@ impl Form {
         Form::new(self.mode().read_as(reading), self.closes(), self.opens())
     }
 
+    /// Whether a lifted string closes before it or opens after it.
+    pub fn has_quotes(self) -> bool {
+        self.closes() || self.opens().is_some()
+    }
+
     fn closes(self) -> bool {
         self.0 & CLOSES != 0
     }

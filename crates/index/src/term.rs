@@ -89,6 +89,12 @@ impl Term {
         &self.bytes[..usize::from(self.len)]
     }
 
+    /// Whether it spells all of its token.
+    #[inline]
+    pub fn is_whole(&self) -> bool {
+        self.bytes[KEPT_PREFIX] != SHORTENED
+    }
+
     /// The first eight bytes, as a number that orders terms as far as they decide.
     #[inline]
     pub fn prefix(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use tidewrack_spans::otlp::Value;
 use tidewrack_spans::query::{Fields, Query, QueryError, Test};
-use tidewrack_spans::text::Number;
+use tidewrack_spans::text::{Mode, Number, Tokenizer};
 
 fn understood(text: &str) -> String {
     Query::parse(text).map_or_else(|error| format!("error: {error}"), |query| query.to_string())
@@ -217,14 +217,18 @@ fn a_pattern_is_guarded_only_by_the_words_that_it_sets_apart() {
 }
 
 #[test]
-fn a_text_that_matches_a_pattern_has_one_of_its_fragments() {
+fn a_text_that_matches_a_pattern_has_one_of_its_words() {
     let others = "İıſ\u{212a}ªｉⅰ𝐢é²";
     for (plain, other) in "aeiIks2".chars().flat_map(|plain| others.chars().map(move |other| (plain, other))) {
-        let Ok(Query::Inspects(inspection)) = Query::parse(&format!("REGEX(\"[{plain}{other}]zmir\")")) else {
+        let Ok(Query::Inspects(inspection)) = Query::parse(&format!("REGEX(\"[{plain}{other}]zmie\")")) else {
             panic!()
         };
         let Test::Pattern(pattern) = &inspection.test else { panic!() };
-        assert!(pattern.fragments().unwrap().is_match(format!("{other}zmir").as_bytes()), "{pattern}");
+        for mark in ["", "\u{301}"] {
+            let tokens = Tokenizer::new().words(&format!("{other}zmie{mark}"), Mode::PLAIN);
+            let list = format!("\n{}\n", tokens.join("\n"));
+            assert!(pattern.words().unwrap().find(list.as_bytes(), 0).is_some(), "{pattern}");
+        }
     }
 }
 

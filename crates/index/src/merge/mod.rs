@@ -47,7 +47,9 @@ use self::terms::Grams;
 use crate::budget::Claim;
 use crate::directory::{Detail, Inheritance, Keys};
 use crate::keep::Keeper;
-use crate::segment::{Fingerprint, HolderWriter, Part, RowWriter, SegmentReader, SegmentWriter, SlotOrder, Tables};
+use crate::segment::{
+    Fingerprint, HolderWriter, Part, RowWriter, SegmentReader, SegmentWriter, SlotOrder, Tables, WordWriter,
+};
 use crate::term::{CONTEXT, MAX_POSITIONS};
 use crate::threshold::Threshold;
 use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
@@ -157,6 +159,7 @@ impl Shares {
             + fields::memory(inputs)
             + text_pass.max(tables_pass).max(Inheritance::MEMORY.min(sum(|input| input.text_bytes)))
             + grams
+            + WordWriter::memory(remembered)
             + remap::PIECE_MEMORY * pieces
             + (census::ROW_MEMORY + stack::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
         // Moving an input's sets takes a read of its slots.
@@ -267,6 +270,7 @@ async fn merge_in(
     let keys = Keys::within(keys_at_most(inputs), if way == Way::Stack { usize::MAX } else { shares.keys });
     let mut writer = SegmentWriter::new(out, keys, keep);
     writer.tables.parts.extend(keep.secret.filter(|_| keep.has_parts).map(|secret| (Part::Secret, secret.to_vec())));
+    writer.tables.words = (keep.has_parts && way != Way::Lean).then(|| WordWriter::new(shares.remembered)).flatten();
     let budget = keep.gram_bytes.unwrap_or(shares.gram_bytes);
     let shared = SharedGrams::new(&readers).filter(|shared| {
         let is_enough = shared.has_triples || keep.is_lean || !grams::wants_triples(keep);

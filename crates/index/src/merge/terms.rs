@@ -159,6 +159,7 @@ pub(super) async fn merge<I: Io>(
         }
     }
     lists.terms.finish(&mut writer.tables);
+    writer.write_words().await?;
     if let Some(grams) = shared {
         writer.tables.grams = Some(grams.named(&is_used));
     }

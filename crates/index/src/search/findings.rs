@@ -6,6 +6,7 @@ use std::sync::Arc;
 use super::bits::WIDE;
 use super::candidates::{self, Candidates, Judge, Proof};
 use super::first_rows::Page;
+use super::inspect::Swept;
 use super::narrowing::Clues;
 use super::plan::{Leaf, Node, PhrasePlan, Plan, Truth};
 use super::reach::reach;
@@ -41,10 +42,11 @@ pub(super) struct Owners {
     has_room: bool,
     /// Kept for checking the maybes.
     pub candidates: Candidates,
-    shown: Option<u32>,
+    pub shown: Option<u32>,
     /// If snippets are wanted, subjects with their likely anchors, whose text can be read before their recipes are known.
     anchors: Vec<(Subject, u32)>,
     pub clues: Clues,
+    pub swept: Swept,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -78,7 +80,7 @@ pub(crate) struct Findings<'a, I: Io> {
     outgrown: Option<Error>,
     /// The lists that were read last, if they can settle a maybe. A small cache would have lost them by then.
     pub(super) postings: Blocks<'a, I>,
-    claim: Claim<'a, I>,
+    pub(super) claim: Claim<'a, I>,
 }
 
 impl<'a, I: Io> Findings<'a, I> {
@@ -273,6 +275,10 @@ impl<'a, I: Io> Findings<'a, I> {
             if owners.unsure() >= if whole <= CONFIRMED.get() { 1 } else { CONFIRMED.get() + 2 * whole } {
                 Box::pin(findings.confirm(reader, leaf, phrase)).await?;
             }
+        }
+        if effort == Effort::Exhaustive && plan.patterns().next().is_some() {
+            let left = findings.admissible(reader, (plan, gate)).await?.all;
+            Box::pin(findings.sweep(reader, plan, &left, usize::MAX)).await?;
         }
         findings.guard_origins(plan).await;
         findings.hand_down(reader, plan).await?;

@@ -1,30 +1,35 @@
 //! Decides the conditions that need a value's text: patterns, mixed and computed fields, and any in a source of format 1.
 //!
-//! A pattern is tried on pieces, so text that many spans share is read once, and most values are ruled out without being put
-//! together. All else needs the span around the value, and reads its owner whole.
+//! A pattern is tried on pieces ([`spots`]), so text that many spans share is read once, and most [`values`] are decided without being put
+//! together. For many rows, all the text is swept at once ([`sweep`]). All else needs the span around the value, and reads its owner whole.
 
-use std::ops::Range;
+mod spots;
+mod sweep;
+mod values;
+
 use std::sync::Arc;
 
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
-use tidewrack_spans::query::{Inspection, Pacer, Picked, Query, Test, Tester};
-use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer};
+use tidewrack_spans::query::{Inspection, Pacer, Pattern, Picked, Query, Test, Tester};
+use tidewrack_spans::text::Mode;
 
-use super::groups::next_group;
+use self::spots::{Judge, Spots};
+pub(super) use self::sweep::Swept;
+use self::values::State;
 use super::selection::{Needed, Selection, Selections};
 use super::snippets::shortened;
 use super::whole::{Visitor, Whole};
 use super::{PieceText, Reader};
-use crate::budget::{Claim, Pace};
-use crate::codec::{corrupt, utf8};
-use crate::form::{Joiner, Role};
+use crate::budget::{Claim, Pace, sort_by};
+use crate::codec::corrupt;
+use crate::form::Role;
 use crate::recipe::{Owner, Run, values_of};
+use crate::term::coalesce;
+use crate::threshold::Threshold;
 use crate::{Error, Io, Place, Result, Snippet};
 
 /// So many owners have their values listed together.
-const OWNERS: usize = 2048;
-/// A value takes about as much memory as so many more tokens.
-const VALUE_TOKENS: usize = 8;
+const OWNERS: Threshold = Threshold::new(16 << 10, 2);
 
 #[derive(Debug, Clone)]
 pub(super) struct InspectPlan {
@@ -39,13 +44,6 @@ pub(super) struct InspectPlan {
     passing: Selection,
     /// The number that its witnesses have, if snippets may need it.
     pub shown: Option<u32>,
-}
-
-/// Buffers for decoding pieces.
-#[derive(Default)]
-struct Scratch {
-    tokenizer: Tokenizer,
-    decoded: String,
 }
 
 /// Keeps the test of a long value inside the operation's time slices and its memory.
@@ -145,17 +143,26 @@ impl InspectPlan {
         self.inspection.fields.is_only_of_spans()
     }
 
+    /// Its pattern, if that is tried on pieces.
+    fn swept_pattern(&self) -> Option<&Pattern> {
+        let Test::Pattern(pattern) = &self.inspection.test else { return None };
+        (!self.by_pieces.is_empty() && pattern.is_swept()).then_some(pattern)
+    }
+
     /// Whether each of some owners has a value that passes.
-    pub async fn search(&self, reader: &impl Reader, owners: &Whole) -> Result<Vec<bool>> {
+    pub async fn search(&self, reader: &impl Reader, owners: &Whole, swept: &Swept) -> Result<Vec<bool>> {
         let _claim = Claim::new(reader.io(), 32 * owners.len())?;
         let mut order = Vec::from_iter(owners.owners().zip(0..));
         // Recipes are in the order of their text.
         crate::budget::sort(&mut order).await;
         let (mut found, mut trial) = (vec![false; owners.len()], Trial::new(&self.inspection, reader.io()));
-        for batch in order.chunks(OWNERS) {
+        for batch in order.chunks(OWNERS.get()) {
             let owners = Vec::from_iter(batch.iter().map(|&(owner, _)| owner));
-            let passed = self.search_batch(reader, &owners, &mut trial).await?;
-            batch.iter().zip(passed).for_each(|(&(_, index), passed): (&(_, usize), _)| found[index] = passed);
+            let states = self.search_batch(reader, &owners, (swept.spots.as_ref(), &mut trial)).await?;
+            batch
+                .iter()
+                .zip(states)
+                .for_each(|(&(_, index), state): (&(_, usize), _)| found[index] = state == State::Passes);
         }
         Ok(found)
     }
@@ -164,15 +171,19 @@ impl InspectPlan {
         &self,
         reader: &R,
         owners: &[Owner],
-        trial: &mut Trial<'_, R::Io>,
-    ) -> Result<Vec<bool>> {
-        let (mut found, mut is_whole) = (vec![false; owners.len()], vec![self.whole.is_none(); owners.len()]);
+        (spots, trial): (Option<&Spots>, &mut Trial<'_, R::Io>),
+    ) -> Result<Vec<State>> {
+        let mut states = vec![if self.whole.is_none() { State::Unread } else { State::Fails }; owners.len()];
         let (mut extents, mut values, mut claim) = (Vec::new(), Vec::new(), Claim::empty(reader.io()));
         let list = |owner: usize, _, runs: &[Run]| {
             for value in values_of(runs) {
-                is_whole[owner] |= self.whole.as_ref().is_some_and(|fields| fields.has(value[0].field));
-                found[owner] |= self.passing.has(value[0].field);
-                if self.by_pieces.has(value[0].field) {
+                if self.passing.has(value[0].field) {
+                    states[owner] = State::Passes;
+                } else if self.whole.as_ref().is_some_and(|fields| fields.has(value[0].field)) {
+                    states[owner] = states[owner].max(State::Unread);
+                }
+                let may_match = |spots: &Spots| value.iter().any(|run| spots.may_be_in(&run.extent()));
+                if self.by_pieces.has(value[0].field) && spots.is_none_or(may_match) {
                     claim.reserve(&mut values, 1)?;
                     claim.reserve(&mut extents, value.len())?;
                     values.push((owner, extents.len()..extents.len() + value.len()));
@@ -182,88 +193,31 @@ impl InspectPlan {
             Ok(())
         };
         reader.visit_recipes(owners, list).await?;
-        values.retain(|&(owner, _)| !is_whole[owner]);
+        values.retain(|&(owner, _)| states[owner] == State::Fails);
 
-        let (mut rest, mut scratch, mut pace) = (&values[..], Scratch::default(), Pace::default());
-        while !rest.is_empty() {
-            let (each, mut claim) = (rest.iter().map(|(_, value)| &extents[value.clone()]), Claim::empty(reader.io()));
-            let (count, ranges) = next_group(each, VALUE_TOKENS, &mut claim).await?;
-            let group;
-            (group, rest) = rest.split_at(count);
-            let pieces = reader.pieces(&ranges).await?;
-            let mut telling: Vec<Range<u32>> = Vec::new();
-            for piece in &pieces.list {
-                claim.reserve(&mut telling, 1)?;
-                telling.extend(self.is_telling(piece, &mut scratch)?.then(|| piece.extent.clone()));
-                pace.spent(100 + piece.text.len()).await;
-            }
-            let tells = |extent: &Range<u32>| {
-                let next = telling.get(telling.partition_point(|piece| piece.end <= extent.start));
-                next.is_some_and(|piece| piece.start < extent.end)
-            };
-            for (owner, value) in group {
-                let (value, mut nanos) = (&extents[value.clone()], 30 * value.len());
-                if !found[*owner] && value.iter().any(tells) {
-                    let own = Vec::from_iter(value.iter().flat_map(|extent| pieces.overlapping(extent.clone())));
-                    match try_pieces(&own, reader.io(), trial).await? {
-                        Some(passes) => found[*owner] = passes,
-                        None => is_whole[*owner] = true,
-                    }
-                    nanos += 300 + own.iter().map(|piece| piece.text.len()).sum::<usize>();
-                }
-                pace.spent(nanos).await;
-            }
+        let judge = self.swept_pattern().filter(|_| !values.is_empty()).and_then(|it| Judge::new(reader.io(), it));
+        let (mut judges, mut own) = (Vec::from_iter(judge), Vec::new());
+        if spots.is_none() && !judges.is_empty() {
+            claim.grow(size_of_val(&extents[..]))?;
+            let mut ranges = Vec::from_iter(values.iter().flat_map(|(_, runs)| &extents[runs.clone()]).cloned());
+            sort_by(&mut ranges, |a, b| a.start.cmp(&b.start)).await;
+            coalesce(&mut ranges, 0);
+            own = spots::find(reader, &mut judges, (&ranges, true), &mut claim).await?;
         }
+        let swept = spots.or(own.first()).zip(judges.first_mut());
+        values::decide(reader, &values, &extents, swept, trial, &mut states).await?;
 
-        let open = Vec::from_iter((0..owners.len()).filter(|&owner| is_whole[owner] && !found[owner]));
+        let open = Vec::from_iter((0..owners.len()).filter(|&owner| states[owner] == State::Unread));
         let whole =
             Whole::for_only(reader, &Vec::from_iter(open.iter().map(|&owner| owners[owner])), &self.needed).await?;
         let mut passing = Passing(trial, vec![false; open.len()]);
         visit(reader, &whole, &self.inspection, &mut passing).await?;
-        open.into_iter().zip(passing.1).for_each(|(owner, passes)| found[owner] = passes);
-        Ok(found)
+        open.into_iter()
+            .zip(passing.1)
+            .filter(|&(_, passes)| passes)
+            .for_each(|(owner, _)| states[owner] = State::Passes);
+        Ok(states)
     }
-
-    /// False if the piece lacks a run of letters that every match has. Pieces are never cut inside such a run.
-    fn is_telling(&self, piece: &PieceText, Scratch { tokenizer, decoded }: &mut Scratch) -> Result<bool> {
-        let Test::Pattern(pattern) = &self.inspection.test else { return Ok(true) };
-        let Some(fragments) = pattern.fragments().filter(|_| is_text(piece)) else { return Ok(true) };
-        if memchr::memchr2(b'\\', 0x1b, &piece.text).is_none() {
-            return Ok(fragments.is_match(&piece.text));
-        }
-        for reading in Reading::BOTH {
-            decoded.clear();
-            piece.form.read_as(reading).decode(&piece.text, tokenizer, decoded)?;
-            if fragments.is_match(decoded.as_bytes()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-}
-
-/// Whether a value that these pieces make passes. `None` if they don't tell.
-async fn try_pieces<I: Io>(pieces: &[&PieceText<'_>], io: &I, trial: &mut Trial<'_, I>) -> Result<Option<bool>> {
-    if let [pack] = pieces
-        && pack.form.mode() == Mode::NUMBERS
-    {
-        for number in Number::of_piece(utf8(&pack.text)?).flatten() {
-            if trial.accepts(number.into()).await? {
-                return Ok(Some(true));
-            }
-        }
-        return Ok(Some(false));
-    }
-    if !pieces.iter().all(|piece| is_text(piece)) {
-        return Ok(None);
-    }
-    let _claim = Claim::new(io, 3 * pieces.iter().map(|piece| piece.text.len()).sum::<usize>())?;
-    let (mut joiner, mut joined) = (Joiner::default(), Vec::new());
-    for piece in pieces {
-        joiner.push(piece.form, &piece.text, &mut joined)?;
-        trial.slices.spent(20 + piece.text.len(), 0).await?;
-    }
-    trial.accepts(Value::Text { text: utf8(&joined)?, at: 0 }).await.map(Some)
 }
 
 /// Whether it is a stretch of one text value, as that was sent.

@@ -75,7 +75,7 @@ use self::masks::Left;
 pub(crate) use self::numbers::NumberTerms;
 use self::plan::Plan;
 pub(crate) use self::reader::{
-    Blocks, Check, Columns, List, Opened, PieceText, Pieces, Postings, Reader, Rows, Text, recipes_in_rows,
+    Blocks, Check, Columns, List, Opened, PieceText, Pieces, Postings, Reader, Rows, Sweep, Text, recipes_in_rows,
 };
 use self::schedule::Schedule;
 pub(crate) use self::selection::{Selection, Selections};
@@ -169,7 +169,8 @@ async fn follow<R: Reader>(
     }
 
     // Each step of sparing would read durations.
-    let (mut is_first, mut is_sparing) = (true, !every_row && gate.filter.min_duration_ns == 0);
+    let (mut is_first, mut is_sparing) =
+        (plan.patterns().next().is_none(), !every_row && gate.filter.min_duration_ns == 0);
     while !scope.is_empty() && walk.wants_more() {
         let (rows, rest) = split(&scope, if size > most { u64::MAX } else { size }, search.order);
         let effort = match (every_row, rest.is_empty()) {

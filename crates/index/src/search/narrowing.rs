@@ -63,8 +63,8 @@ impl Clues {
 }
 
 impl<'a, I: Io> Findings<'a, I> {
-    /// Rules out what it can of the rows that are `left`, of which so many `rows` would otherwise be settled. It takes at
-    /// most about one round.
+    /// Rules out what it can of the rows that are `left`, of which so many `rows` would otherwise be settled. For phrases
+    /// that takes at most about one round.
     pub(super) async fn narrow<R: Reader<Io = I>>(
         &mut self,
         reader: &'a R,
@@ -72,6 +72,7 @@ impl<'a, I: Io> Findings<'a, I> {
         left: &RowSet,
         rows: usize,
     ) -> Result<()> {
+        Box::pin(self.sweep(reader, plan, left, rows)).await?;
         let (mut guards, mut guarded) = (Vec::new(), Vec::new());
         for (leaf, phrase) in plan.phrases().filter(|(_, phrase)| !phrase.is_one_window()) {
             let unsure = |findings: &Self| findings.leaves[leaf].unsure_among(left);

@@ -4,6 +4,7 @@
 //! work is linear in the candidates, and an owner with an early match costs little.
 
 use super::candidates::Proof;
+use super::findings::Owners;
 use super::plan::{Leaf, Plan};
 use super::recipes::Recipes;
 use super::round::{Place, Round, Spending, Tried};
@@ -156,8 +157,7 @@ impl<R: Reader> Settling<'_, '_, R> {
             let count = leaves.len();
             let some = leaves.map(|at| {
                 let leaf = busy[at];
-                let proof = findings.leaves[leaf].candidates.proof;
-                answer(*reader, &findings.postings, &plan.leaves[leaf], proof, &rounds[leaf])
+                answer(*reader, &findings.postings, &plan.leaves[leaf], &findings.leaves[leaf], &rounds[leaf])
             });
             match together(reader.io(), some).await {
                 Err(Error::Outgrown(_)) if count > 1 => *at_once = count.div_ceil(8),
@@ -183,11 +183,11 @@ async fn answer<R: Reader>(
     reader: &R,
     postings: &Blocks<'_, R::Io>,
     leaf: &Leaf,
-    proof: Proof,
+    owners: &Owners,
     Round { checks, values, whole, .. }: &Round,
 ) -> Result<Vec<bool>> {
     match leaf {
-        Leaf::Phrase(phrase) if !checks.is_empty() && proof == Proof::Postings => {
+        Leaf::Phrase(phrase) if !checks.is_empty() && owners.candidates.proof == Proof::Postings => {
             let lists = phrase.probes.iter().map(|probe| (&probe.list, phrase.before.wrapping_add_signed(probe.shift)));
             probe(reader, postings, lists.collect(), checks).await
         }
@@ -196,7 +196,7 @@ async fn answer<R: Reader>(
         }
         Leaf::Text(text, _) => values.compare(reader, text).await,
         Leaf::Number(number) => number.search(reader, whole).await,
-        Leaf::Inspect(plan, _) => Box::pin(plan.search(reader, whole)).await,
+        Leaf::Inspect(plan, _) => Box::pin(plan.search(reader, whole, &owners.swept)).await,
         _ => Ok(Vec::new()),
     }
 }

@@ -154,7 +154,8 @@ impl<'a, R: Reader> Walk<'a, R> {
 
     /// Rules unsure rows out together, if at least `worth.start` are left. No more than `worth.end` would be settled.
     async fn narrow(&self, findings: &mut Findings<'a, R::Io>, left: &mut Possible, worth: Range<usize>) -> Result<()> {
-        let is_in_vain = worth.is_empty() || self.plan.phrases().all(|(_, phrase)| phrase.is_one_window());
+        let is_plain = self.plan.phrases().all(|(_, phrase)| phrase.is_one_window());
+        let is_in_vain = worth.is_empty() || is_plain && self.plan.patterns().next().is_none();
         let stake = if is_in_vain { 0 } else { (left.count() - left.sure_count()).min(worth.end) };
         if stake > worth.start {
             Box::pin(findings.narrow(self.reader, (self.plan, self.gate), &left.all, stake)).await?;

@@ -24,6 +24,7 @@
 //! | tokens, durations, slots | first row | | |
 //! | slot rows | first slot | | |
 //! | sheet, trace numbers | first row | how many of its rows have a value | how many of those have no entry |
+//! | words | its kind | uncompressed length | |
 //!
 //! Before format 7 it has no [parts](super::parts), and the version says how many tables there are. Format 5, which clusters of format 6 write too,
 //! ends with the durations. Formats 3 and 4 end with the row map. Format 2 has neither the tables after the sets nor the replaced rows, and counts all the rows of a set. Format 1 has no sets.
@@ -67,9 +68,10 @@ pub(crate) enum Table {
     SlotRows,
     Sheet,
     TraceNumbers,
+    Words,
 }
 
-pub(super) const TABLES: usize = Table::TraceNumbers as usize + 1;
+pub(super) const TABLES: usize = Table::Words as usize + 1;
 
 impl Table {
     pub const ALL: [Table; TABLES] = [
@@ -94,10 +96,11 @@ impl Table {
         Table::SlotRows,
         Table::Sheet,
         Table::TraceNumbers,
+        Table::Words,
     ];
 
     pub fn is_hot(self) -> bool {
-        !matches!(self, Table::Text | Table::Terms | Table::Fingerprints | Table::Sets)
+        !matches!(self, Table::Text | Table::Terms | Table::Fingerprints | Table::Sets | Table::Words)
     }
 }
 

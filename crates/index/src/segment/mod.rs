@@ -3,6 +3,7 @@
 //! ```text
 //! cold   text          each distinct piece once, in zstd blocks          (text.rs)
 //!        terms         (term, positions), sorted               (terms.rs, grams.rs)
+//!        words         its tokens again, whole and without positions     (words.rs)
 //!        sets          the rows of frequent terms, in a large segment    (sets.rs)
 //!        fingerprints  of the spans' keys, by start time                 (identity.rs)
 //! hot    origins       their recipes                                     (recipes.rs)
@@ -54,9 +55,11 @@ mod sheet;
 mod sift;
 pub(crate) mod slots;
 mod stretch;
+mod sweep;
 mod terms;
 mod text;
 mod union;
+mod words;
 mod writer;
 
 use std::ops::Range;
@@ -82,6 +85,7 @@ pub(crate) use self::sheet::SheetWriter;
 pub(crate) use self::slots::{SlotOrder, Slotted};
 pub(crate) use self::terms::{Entries, TermWriter, decode_positions};
 pub(crate) use self::text::{NewPiece, StoredPiece, TextBlock, TextWriter};
+pub(crate) use self::words::WordWriter;
 pub(crate) use self::writer::{SegmentWriter, Tables};
 use crate::directory::Directory;
 use crate::{Io, Mark, Object, Result};

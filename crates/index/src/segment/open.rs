@@ -108,6 +108,17 @@ impl<'a, I: Io> SegmentReader<'a, I> {
 
     /// Reads some blocks of a table in one round, and adds them to `claim`.
     pub async fn blocks(&self, table: Table, blocks: &[u32], claim: &mut Claim<'_, I>) -> Result<Vec<Bytes>> {
+        self.blocks_for(self.reuse(table), table, blocks, claim).await
+    }
+
+    /// The same, for a caller that knows better how they should be cached.
+    pub async fn blocks_for(
+        &self,
+        reuse: Reuse,
+        table: Table,
+        blocks: &[u32],
+        claim: &mut Claim<'_, I>,
+    ) -> Result<Vec<Bytes>> {
         let (index, mut found, mut missing) = (self.footer.index(table), Vec::with_capacity(blocks.len()), Vec::new());
         for &block in blocks {
             let place = index.place(block)?;
@@ -121,9 +132,7 @@ impl<'a, I: Io> SegmentReader<'a, I> {
         let ranges: Vec<_> = neighbours().map(|places| places[0].1.start..places[places.len() - 1].1.end).collect();
         if !ranges.is_empty() {
             claim.grow(ranges.iter().map(|range| (range.end - range.start) as usize).sum())?;
-            for (places, mut bytes) in
-                neighbours().zip(self.io.read(self.segment.object, &ranges, self.reuse(table)).await?)
-            {
+            for (places, mut bytes) in neighbours().zip(self.io.read(self.segment.object, &ranges, reuse).await?) {
                 places.iter().for_each(|(at, place)| found[*at] = bytes.split_to((place.end - place.start) as usize));
             }
         }

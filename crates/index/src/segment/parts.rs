@@ -28,6 +28,8 @@ pub enum Part {
     Sheet = 2,
     /// The writers of all its spans gave them [roles](Role), by the rules of this version.
     Roles = 3,
+    /// A list of its words, for parts of them.
+    Words = 8,
 }
 
 /// Which parts a segment has.

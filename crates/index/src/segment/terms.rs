@@ -82,6 +82,7 @@ impl TermWriter {
             (self.term, self.goes_on) = (*term, false);
             if !grams::is_gram(term.as_bytes()) {
                 writer.keys.add_term(term.as_bytes());
+                tables.words.iter_mut().for_each(|words| words.add_term(term));
             }
         }
         while let Some((&position, rest)) = positions.split_first() {

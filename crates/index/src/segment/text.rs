@@ -91,6 +91,7 @@ impl TextWriter {
     }
 
     fn add(&mut self, tables: &mut Tables, piece: &NewPiece, is_framed: bool) {
+        tables.note_piece(piece.form, piece.tokens, piece.text);
         piece.lead.write(&mut self.headers);
         put_varint(&mut self.headers, u32::from(piece.form.0) + u32::from(is_framed) * FRAMED);
         put_varint(&mut self.headers, piece.tokens);
@@ -122,6 +123,7 @@ impl TextWriter {
 
     /// Adds another segment's block, after [`TextWriter::makes_way_for`] agreed.
     pub fn copy(&mut self, tables: &mut Tables, frame: &[u8], block: &TextBlock, pieces: &[StoredPiece]) {
+        pieces.iter().for_each(|piece| tables.note_piece(piece.form, piece.tokens, piece.text));
         tables.add(Table::Text, self.position, [block.raw.len() as u64, 0], |out| out.extend_from_slice(frame));
         tables.note_size(block.raw.len());
         let positions = pieces.last().map_or(0, |last| last.extent().end - block.start);

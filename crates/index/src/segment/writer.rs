@@ -6,10 +6,11 @@ use bytes::Bytes;
 
 use super::footer::{IndexRows, TABLES, Table, WITH_PARTS, write_footer};
 use super::grams::Grams;
-use super::{FieldWriter, Layout, Part, Segment};
+use super::{FieldWriter, Layout, Part, Segment, WordWriter};
 use crate::budget::Pace;
 use crate::codec::compress;
 use crate::directory::{Directory, Inheritance, Keys};
+use crate::form::{Form, Role};
 use crate::{Io, Keep, Object, Output, Result};
 
 /// Bytes are handed to the output in parts of about this size.
@@ -27,6 +28,8 @@ pub(crate) struct Tables {
     pub(super) term_keys: Vec<u8>,
     pub(super) replaced: Vec<u8>,
     pub grams: Option<Grams>,
+    /// If the segment is to get a list of words.
+    pub words: Option<WordWriter>,
     /// The content of each part for the footer. Only a segment of format 7 may have any.
     pub parts: BTreeMap<Part, Vec<u8>>,
     /// The record so far.
@@ -71,6 +74,15 @@ impl Tables {
         (self.len() - start) as usize
     }
 
+    /// Shows the list of words a piece of the next block of text.
+    #[inline]
+    pub(super) fn note_piece(&mut self, form: Form, tokens: u32, text: &[u8]) {
+        let block = self.blocks(Table::Text);
+        if let Some(words) = self.words.as_mut().filter(|_| tokens > 0 || form.role() == Role::StandIn) {
+            words.add_piece(block, form, text);
+        }
+    }
+
     pub(super) fn note_size(&mut self, block: usize) {
         self.segment.layout.largest_block = self.segment.layout.largest_block.max(block as u32);
     }
@@ -107,6 +119,7 @@ impl<'a, O: Output> SegmentWriter<'a, O> {
             term_keys: Vec::new(),
             replaced: Vec::new(),
             grams: None,
+            words: None,
             parts: BTreeMap::new(),
             segment: Segment { format, ..Segment::placeholder(Object { id: 0, len: 0 }) },
             hot_at: None,

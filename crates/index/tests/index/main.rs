@@ -27,6 +27,7 @@ mod shelf;
 mod sizes;
 mod slots;
 mod stacks;
+mod sweeps;
 mod tail_pages;
 mod templates;
 mod volumes;

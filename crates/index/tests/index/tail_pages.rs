@@ -98,6 +98,8 @@ fn a_search_answers_for_its_batches_though_the_tail_grows_at_every_pause() {
         "host3 OR new5 OR new9",
         "@note:w280* NOT @f2:w1",
         r#"REGEX("w29\d w1 w2")"#,
+        r#"REGEX("w29\d( w\d+){1,30} w2\b")"#,
+        r#"REGEX("^(w29\d.*)?$")"#,
         r#"@note:REGEX("w1 new\d+$") OR @f1:="w1 w2""#,
     ] {
         for (order, count) in [(Order::Newest, false), (Order::Oldest, true)] {

@@ -40,7 +40,7 @@ pub use inspection::{Inspection, Test};
 pub use models::is_same_model;
 pub use notes::OnNotes;
 pub use pacer::{Pacer, Unpaced, pause};
-pub use pattern::{Matcher, Pattern};
+pub use pattern::{Matcher, Pattern, Sweeper, Verdict, Words};
 pub use picker::{Held, Picked, Picker};
 pub use roles::{Meaning, Members, Role, RoleReader, Roles};
 use serde::{Deserialize, Serialize};

@@ -22,7 +22,8 @@ const SHORT_STRING_ODDS: u32 = 16;
 /// Calls `each` with pieces that tile `value`, in order. None is empty, so an empty value has no pieces.
 ///
 /// Cuts are chosen by the content near them, so text that recurs gives the same pieces again. They never fall inside
-/// a token, an escape, a colour code or a sequence that normalisation joins; text without such a place stays whole.
+/// a token, an escape, a colour code or a sequence that normalisation joins; text without such a place stays whole. Each is after an
+/// ASCII separator, or before a quote or a letter of an unspaced script, which patterns rely on in stored text.
 #[inline]
 pub fn cut(value: &str, mut each: impl FnMut(Range<usize>, Mode)) {
     match value.len() {

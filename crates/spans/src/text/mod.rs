@@ -9,13 +9,14 @@
 //! It holds for either [`Reading`] of the value.
 //!
 //! The matching rules themselves are in `docs/query-language.md`. Tokens, [`Mode`] and [`token_hash`] are part of the
-//! stored format. Where the cuts fall is not: changing that costs only some sharing between old and new segments.
+//! stored format. So are the kinds of places at which [`cut`] may cut, but not which it takes: changing that costs only some sharing.
 
 mod abridge;
 mod block;
 mod cut;
 mod decode;
 mod escape;
+mod long;
 mod mode;
 mod normal;
 mod number;
@@ -36,7 +37,7 @@ pub(crate) use snippet::{around, likely_phrases};
 pub use snippet::{first_match, snippet};
 pub use strings::{push_string, strings};
 pub use token::{Token, Tokens};
-pub(crate) use unicode::{is_stable_letter, joins_words};
+pub(crate) use unicode::{is_stable_letter, joins_words, starts_afresh};
 
 /// Turns pieces into tokens or display text. It holds only buffers, so keep one and use it again.
 #[derive(Debug, Default)]

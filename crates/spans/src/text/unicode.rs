@@ -73,7 +73,7 @@ pub(super) fn is_inert(c: char) -> bool {
 /// Whether the text before `c` has no bearing on the tokens from `c` on. The letters of these scripts are tokens by
 /// themselves, and normalisation never joins one to, or moves it past, what stands before it.
 #[inline]
-pub(super) fn starts_afresh(c: char) -> bool {
+pub(crate) fn starts_afresh(c: char) -> bool {
     in_unspaced_script(c) && CATEGORY.get(c) == GeneralCategory::OtherLetter
 }
 

@@ -8,7 +8,7 @@ mod text;
 pub(crate) use self::columns::Columns;
 pub(crate) use self::postings::{Blocks, List, Postings};
 pub(crate) use self::rows::{Rows, recipes_in_rows};
-pub(crate) use self::text::{Check, PieceText, Pieces, Text};
+pub(crate) use self::text::{Check, PieceText, Pieces, Sweep, Text};
 use crate::Io;
 use crate::segment::Slotted;
 use crate::term::CONTEXT;

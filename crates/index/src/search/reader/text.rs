@@ -3,14 +3,19 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
+use tidewrack_spans::query::Words;
 use tidewrack_spans::text::{Mode, Tokenizer, strings};
 
 use super::Opened;
 use crate::budget::Claim;
 use crate::codec::utf8;
 use crate::form::Form;
-use crate::term::Term;
+use crate::term::{Term, groups};
+use crate::threshold::Threshold;
 use crate::{Io, Result};
+
+/// So many positions of text that is in memory are swept at a time.
+const SWEPT: Threshold<u32> = Threshold::new(16 << 10, 5);
 
 /// Asks whether these positions hold a phrase's tokens, from the one at `offset` on. No positions stand for a
 /// blank piece, which has nothing to check but is worth reading along: a snippet will need it.
@@ -61,6 +66,12 @@ impl<'a, I: Io> Pieces<'a, I> {
     }
 }
 
+/// Looks at text that is streamed, and may pause inside it.
+pub(crate) trait Sweep: Send {
+    /// Takes the next pieces.
+    fn look(&mut self, pieces: &[PieceText<'_>]) -> impl Future<Output = Result<()>> + Send;
+}
+
 /// Text by position, to check a phrase or to show it.
 pub(crate) trait Text: Opened {
     /// Calls `each` with the number and name of these fields, and perhaps of others, in order. It returns about how many
@@ -76,6 +87,33 @@ pub(crate) trait Text: Opened {
 
     /// The text of the pieces that overlap these positions.
     fn pieces(&self, ranges: &[Range<u32>]) -> impl Future<Output = Result<Pieces<'_, Self::Io>>> + Send;
+
+    /// Shows each of those pieces once, in order, and keeps none. It may leave skeletons out.
+    fn sweep(&self, ranges: &[Range<u32>], sweep: &mut impl Sweep) -> impl Future<Output = Result<()>> + Send {
+        async move {
+            let mut end = 0;
+            for ranges in groups(ranges.to_vec(), SWEPT.get()) {
+                let pieces = self.pieces(&ranges).await?;
+                sweep.look(&pieces.list[pieces.list.partition_point(|piece| piece.extent.start < end)..]).await?;
+                end = pieces.list.last().map_or(end, |last| last.extent.end);
+            }
+            Ok(())
+        }
+    }
+
+    /// The stored length of its list of words, if it has one.
+    fn words_len(&self) -> Option<u64> {
+        None
+    }
+
+    /// Positions that overlap every piece with one of some words, if that list tells and they are few. They are added to `claim`.
+    fn places_of(
+        &self,
+        _words: &Words,
+        _claim: &mut Claim<'_, Self::Io>,
+    ) -> impl Future<Output = Result<Option<Vec<Range<u32>>>>> + Send {
+        async { Ok(None) }
+    }
 
     /// How many blocks its text is stored in, if it is stored.
     fn text_blocks(&self) -> u32 {

@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use crate::search::{Check, Pieces, Text};
+use tidewrack_spans::query::Words;
+
+use crate::budget::Claim;
+use crate::search::{Check, Pieces, Sweep, Text};
 use crate::segment::ahead::BULKY_BLOCK;
 use crate::segment::{SegmentReader, Table};
 use crate::term::Term;
@@ -23,6 +26,18 @@ impl<I: Io> Text for SegmentReader<'_, I> {
 
     async fn pieces(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
         self.read_text(ranges).await
+    }
+
+    async fn sweep(&self, ranges: &[Range<u32>], sweep: &mut impl Sweep) -> Result<()> {
+        self.sweep_text(ranges, sweep).await
+    }
+
+    fn words_len(&self) -> Option<u64> {
+        self.stored_words()
+    }
+
+    async fn places_of(&self, words: &Words, claim: &mut Claim<'_, I>) -> Result<Option<Vec<Range<u32>>>> {
+        self.find_words(words, claim).await
     }
 
     fn text_blocks(&self) -> u32 {

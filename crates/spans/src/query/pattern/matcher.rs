@@ -34,12 +34,18 @@ impl<'a> Matcher<'a> {
 
     /// Whether the text has a match.
     pub async fn is_match<P: Pacer>(&mut self, text: &str, pacer: &mut P) -> Result<bool, P::Error> {
-        self.is_match_from(text, 0, pacer).await
+        self.is_match_within(text, 0..text.len(), pacer).await
     }
 
-    async fn is_match_from<P: Pacer>(&mut self, text: &str, from: usize, pacer: &mut P) -> Result<bool, P::Error> {
+    /// Whether a part of it has. Assertions see the rest too.
+    pub(super) async fn is_match_within<P: Pacer>(
+        &mut self,
+        text: &str,
+        Range { start, end }: Range<usize>,
+        pacer: &mut P,
+    ) -> Result<bool, P::Error> {
         let runner = self.runner(true);
-        let Some(part) = runner.likely_part(text, from, pacer).await? else { return Ok(false) };
+        let Some(part) = runner.likely_part(&text[..end.max(start)], start, pacer).await? else { return Ok(false) };
         Ok(runner.race(text, part, Goal::Any, pacer).await?.is_some())
     }
 
@@ -55,7 +61,7 @@ impl<'a> Matcher<'a> {
         from: usize,
         pacer: &mut P,
     ) -> Result<Option<Range<usize>>, P::Error> {
-        if !self.is_match_from(text, from, pacer).await? {
+        if !self.is_match_within(text, from..text.len(), pacer).await? {
             return Ok(None);
         }
         let runner = self.runner(false);

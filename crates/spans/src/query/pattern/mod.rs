@@ -3,15 +3,17 @@
 mod automaton;
 mod classes;
 mod matcher;
+mod outline;
 mod program;
 mod shapes;
+mod sieve;
+mod sweeper;
 mod syntax;
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, OnceLock};
 
-use regex::bytes;
 use regex_syntax::hir::Hir;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,7 @@ pub(super) use self::classes::Effort;
 pub use self::matcher::Matcher;
 use self::program::{Direction, Program};
 use self::shapes::Shapes;
+pub use self::sweeper::{Sweeper, Verdict, Words};
 use super::{Fields, Query, QueryError};
 
 /// A regular expression of valid syntax. Each node reads it once for a request, and compiles what it needs of it once.
@@ -36,13 +39,12 @@ struct Parsed {
     /// What decides whether there is a match at all, if that is less than the whole.
     core: Option<Program>,
     shapes: Shapes,
-    fragments: OnceLock<Option<bytes::Regex>>,
 }
 
 impl Parsed {
     fn new(hir: Hir) -> Parsed {
         let (shapes, whole) = (Shapes::of(&hir), Program::new(hir));
-        Parsed { core: whole.core(), whole, shapes, fragments: OnceLock::new() }
+        Parsed { core: whole.core(), whole, shapes }
     }
 }
 
@@ -60,12 +62,6 @@ impl Pattern {
     /// Each item is one step of compiling it, and gives the memory that it keeps from then on.
     pub(super) fn compile(&self) -> impl Iterator<Item = Result<usize, QueryError>> {
         Direction::BOTH.into_iter().map(|direction| self.parsed().whole.compile(direction))
-    }
-
-    /// Finds some runs of letters and digits, of which every match has one. `None` if there are no such runs.
-    pub fn fragments(&self) -> Option<&bytes::Regex> {
-        let Parsed { fragments, shapes, .. } = self.parsed();
-        fragments.get_or_init(|| shapes.fragments()).as_ref()
     }
 
     /// Whether it matches the empty text.

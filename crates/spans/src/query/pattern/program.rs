@@ -7,6 +7,7 @@ use regex_automata::nfa::thompson::{self, NFA, WhichCaptures};
 use regex_automata::util::look::{Look, LookMatcher};
 use regex_syntax::hir::{Hir, HirKind, Repetition};
 
+use super::sweeper::Sieves;
 use crate::query::QueryError;
 
 /// The most memory that compiling one automaton takes. The `regex` crate has the same limit.
@@ -26,6 +27,7 @@ impl Direction {
 pub(super) struct Program {
     hir: Hir,
     automata: [OnceLock<NFA>; 2],
+    sieves: OnceLock<Option<Sieves>>,
     /// The longest text that every match has, and the most bytes of a match that come before it.
     pub literal: Option<(Finder<'static>, usize)>,
 }
@@ -48,7 +50,7 @@ impl Program {
             }
         }
         let literal = (!longest.0.is_empty()).then(|| (Finder::new(longest.0).into_owned(), longest.1));
-        Program { hir, automata: Default::default(), literal }
+        Program { hir, automata: Default::default(), sieves: OnceLock::new(), literal }
     }
 
     /// One that has a match in just the same texts, if there is a smaller one. Context, as in `.{0,200}key`, is dear to follow.
@@ -80,6 +82,11 @@ impl Program {
             .reverse(direction == Direction::Backward)
             .nfa_size_limit(Some(most_bytes));
         thompson::Compiler::new().configure(config).build_from_hir(&self.hir).ok()
+    }
+
+    /// Those of its outline, if it has one.
+    pub fn sieves(&self) -> Option<&Sieves> {
+        self.sieves.get_or_init(|| Sieves::of(&self.hir)).as_ref()
     }
 
     /// No match has fewer bytes.

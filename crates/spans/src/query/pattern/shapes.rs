@@ -3,7 +3,6 @@
 //! A match may start and end inside a word, so only the words that the pattern itself sets apart can be looked up. To find them,
 //! the pattern is spelled as a few *shapes*: its literal letters, a space for any separator, and [`UNKNOWN`] for all else.
 
-use regex::bytes;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
 use crate::query::{Fields, MIN_PREFIX, Phrase, Query, parse::group};
@@ -17,8 +16,6 @@ const MAX_CLASS: usize = 64;
 /// The most phrases of one shape that are looked up, and the most tokens of each.
 const MAX_PHRASES: usize = 3;
 const MAX_TOKENS: usize = 12;
-/// A longer run of letters would rule out no more.
-const MAX_FRAGMENT: usize = 24;
 
 /// Every match has one of these.
 #[derive(Debug)]
@@ -27,15 +24,6 @@ pub(super) struct Shapes(Vec<String>);
 impl Shapes {
     pub fn of(hir: &Hir) -> Shapes {
         Shapes(shapes(hir, &mut Tokenizer::new()))
-    }
-
-    pub fn fragments(&self) -> Option<bytes::Regex> {
-        let longest = |shape: &String| {
-            let run = shape.split(|c: char| !c.is_ascii_alphanumeric()).max_by_key(|run| run.len())?;
-            (!run.is_empty()).then(|| run[..run.len().min(MAX_FRAGMENT)].to_owned())
-        };
-        let runs: Option<Vec<_>> = self.0.iter().map(longest).collect();
-        bytes::Regex::new(&format!("(?i){}", runs?.join("|"))).ok()
     }
 
     pub fn implied(&self, fields: Option<Fields>) -> Query {
