@@ -136,8 +136,8 @@ impl Inner {
         met.borrow()[&mark].is_in_bucket == Some(true)
     }
 
-    fn count(&self, to: &Addr, service: u32, lane: Lane, body: &Bytes) -> Option<Counter> {
-        (to != self.network.local()).then(|| self.calls.count(to, service, lane, body.len()))
+    fn count(&self, to: &Addr, service: u32, body: &Bytes) -> Option<Counter> {
+        (to != self.network.local()).then(|| self.calls.count(to, service, body))
     }
 
     async fn hear(&self, from: &Addr, service: u32, reply: Bytes, bytes: Option<Counter>) -> Result<Bytes, NetError> {
@@ -195,7 +195,7 @@ impl Network for Border {
     }
 
     fn call(&self, to: &Addr, service: u32, lane: Lane, body: Bytes) -> BoxFuture<'static, Result<Bytes, NetError>> {
-        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, lane, &body), to.clone());
+        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, &body), to.clone());
         let send = |()| border.network.call(&to, service, lane, border.stamped(service, body));
         let reply = border.may_call(&to, service).map(send);
         async move { border.hear(&to, service, reply?.await?, bytes).await }.boxed()
@@ -208,7 +208,7 @@ impl Network for Border {
         lane: Lane,
         body: Bytes,
     ) -> BoxFuture<'static, Result<Offer, NetError>> {
-        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, lane, &body), to.clone());
+        let (border, bytes, to) = (self.0.clone(), self.0.count(to, service, &body), to.clone());
         let send = |()| border.network.call_for_offer(&to, service, lane, border.stamped(service, body));
         let offer = border.may_call(&to, service).map(send);
         let heard = async move {

@@ -440,6 +440,10 @@ impl Machine for Ledger {
         matches!(command, Command::Team(_, TeamCommand::Commit { staged: 1.., .. }))
     }
 
+    fn is_long(answer: &Self::Answer) -> bool {
+        matches!(answer, Ok(Answer::View(update)) if update.is_long())
+    }
+
     fn apply(&mut self, command: Command) -> Self::Outcome {
         self.watch_removals();
         match command {

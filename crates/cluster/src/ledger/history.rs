@@ -20,6 +20,9 @@ const CHANGES_KEPT: (usize, usize, usize) = (8_192, 16, 128);
 /// A change with more marks than this is not kept once the team is idle, or not at all.
 const MARKS_KEPT: (usize, usize) = (1_000, 100_000);
 
+/// In segments, or what takes as long to encode.
+const LONG_UPDATE: usize = 256;
+
 /// What leads from an older view to the newest.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Update {
@@ -41,6 +44,18 @@ pub enum Update {
 }
 
 impl Update {
+    /// Whether it may take a millisecond to encode.
+    pub fn is_long(&self) -> bool {
+        match self {
+            Self::Rest { view: View { layout, fresh, .. }, .. } => {
+                layout.segments.len() + fresh.marks.len() / 4 + fresh.extents.batches() as usize / 64 > LONG_UPDATE
+            }
+            Self::Changes { changes, .. } => {
+                changes.iter().map(|(_, it)| 1 + it.marks()).sum::<usize>() / 4 > LONG_UPDATE
+            }
+        }
+    }
+
     pub fn apply_to(self, view: &mut Arc<View>) {
         match self {
             Self::Rest { view: mut newest, has_same_keys, swapped } => {

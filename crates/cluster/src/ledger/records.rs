@@ -503,6 +503,14 @@ pub enum Query {
     },
 }
 
+impl Query {
+    /// Whether all nodes ask it again and again, ahead of any need.
+    pub fn is_routine(&self) -> bool {
+        use super::common::CommonQuery::Controls;
+        matches!(self, Self::Sealed(_) | Self::Garbage(_) | Self::SealedPart { .. } | Self::Common(Controls(Some(_))))
+    }
+}
+
 /// The answer to the query of the same name.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Answer {

@@ -123,7 +123,10 @@ impl LedgerClient {
 
     /// Asks a group's leader. The answer reflects every command that was acknowledged before the call.
     pub async fn query(&self, group: u32, query: Query) -> Outcome<Answer> {
-        Ok(self.groups.query(group, query).await??)
+        match query.is_routine() {
+            true => Ok(self.groups.query_patiently(group, query).await??),
+            false => Ok(self.groups.query(group, query).await??),
+        }
     }
 
     /// Asks every group at once.

@@ -130,7 +130,12 @@ impl Journal {
                 match (state.position(stream, index), room.take()) {
                     (Position::Saved, _) => return Ok(()),
                     (Position::Queued(saved), _) => break saved,
-                    (Position::Next, Some(room)) => break state.enqueue(stream, record, room, due),
+                    (Position::Next, Some(room)) => {
+                        if state.due.is_none_or(|other| due < other) {
+                            self.shared.work.notify_one();
+                        }
+                        break state.enqueue(stream, record, room, due);
+                    }
                     (Position::Next, None) => false,
                     (Position::Early, _) => true,
                 }
@@ -143,7 +148,6 @@ impl Journal {
                 room = self.shared.room.clone().acquire_many_owned(bytes).await.ok();
             }
         };
-        self.shared.work.notify_one();
         self.shared.enqueued.notify_waiters();
         saved.await.unwrap_or(Err(JournalError::Gap))
     }

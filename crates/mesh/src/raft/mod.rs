@@ -53,11 +53,12 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Addr, Disk, Network};
+use crate::{Addr, Disk, Network, SHORT_REPLY};
 pub use force::{Left, Remains};
 use node::Node;
 pub use parting::Partings;
 use running::Running;
+pub use wire::Purpose;
 use wire::{Errand, Refusal};
 pub use witness::{Seating, Testimony, Witness};
 
@@ -86,6 +87,11 @@ pub trait Machine: Default + Clone + Serialize + DeserializeOwned + Send + Sync 
 
     /// Whether a command may make the state much larger, however short it is.
     fn may_grow_much(_command: &Self::Command) -> bool {
+        false
+    }
+
+    /// Whether an answer may take milliseconds to encode. Another thread then does that, so that commands don't wait.
+    fn is_long(_answer: &Self::Answer) -> bool {
         false
     }
 
@@ -214,6 +220,12 @@ impl<M: Machine> Groups<M> {
         Ok(self.ask(group, Errand::Query, &query).await.map_err(unavailable(group))?.0)
     }
 
+    /// The same for a caller that can wait some tens of milliseconds, which spares a busy leader a round of calls.
+    pub async fn query_patiently(&self, group: u32, query: M::Query) -> Result<M::Answer, Unavailable> {
+        let kind = if tidewrack_format::current() >= 7 { Errand::PatientQuery } else { Errand::Query };
+        Ok(self.ask(group, kind, &query).await.map_err(unavailable(group))?.0)
+    }
+
     /// A clone of the state, if this node believes that it leads. It may just have been deposed.
     pub fn leading(&self, group: u32) -> Option<M> {
         self.running(group).ok().filter(|running| running.is_leading()).map(|running| running.state.read(M::clone))
@@ -316,7 +328,9 @@ impl<M: Machine> Groups<M> {
     ) -> Result<(T, bool), Refusal> {
         let body = wire::encode(body)?;
         let (reply, is_repeated) = self.node().route(group).ask(kind(body)).await?;
-        Ok((wire::decode(&reply)?, is_repeated))
+        let is_long = reply.len() > SHORT_REPLY;
+        let decode = move || wire::decode(&reply);
+        Ok((if is_long { store::offload(decode).await } else { decode() }?, is_repeated))
     }
 }
 
@@ -330,8 +344,9 @@ pub(crate) fn is_append(request: &[u8]) -> bool {
 #[cfg(feature = "sim")]
 pub(crate) fn is_query(request: &[u8]) -> bool {
     use wire::{Envelope, Errand, Request};
-    wire::decode(request)
-        .is_ok_and(|sent: Envelope| matches!(sent.request, Request::Query(_) | Request::Relay(Errand::Query(_))))
+    let is_relayed =
+        |sent: Envelope| matches!(sent.request, Request::Relay(Errand::Query(_) | Errand::PatientQuery(_)));
+    wire::decode(request).is_ok_and(|sent| Purpose::of(request) == Purpose::Query || is_relayed(sent))
 }
 
 fn unavailable(group: u32) -> impl Fn(Refusal) -> Unavailable {

@@ -6,7 +6,7 @@
 //!
 //! A read has the leader confirm that it leads, with a round of heartbeats. That goes only to the followers who were the
 //! first to answer the last roll call, which is a round to all: each regular heartbeat, and another when a read is overdue.
-//! Raft takes the heartbeats that are left out for lost.
+//! A regular heartbeat also leaves out the followers that entries keep in touch. Raft takes those that are left out for lost.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -20,6 +20,8 @@ use crate::Addr;
 
 /// The longest that a follower rests.
 pub const REST: Duration = Duration::from_millis(100);
+/// A follower that took entries so lately needs no heartbeat.
+pub const JUST_NOW: Duration = Duration::from_millis(40);
 /// A command or a read that has taken this long may be waiting for a follower that has failed.
 pub const OVERDUE: Duration = Duration::from_millis(8);
 /// Between machines most commands take that long. So they get this many times what they usually take, up to this.
@@ -28,16 +30,25 @@ const PATIENCE: (u32, Duration) = (2, Duration::from_millis(40));
 /// What a leader's streams of entries know of each other.
 #[derive(Default)]
 pub struct Quorum {
-    /// The last index that each follower confirmed.
-    confirmed: Mutex<BTreeMap<Addr, u64>>,
+    /// The last index that each follower confirmed, and when.
+    confirmed: Mutex<BTreeMap<Addr, (u64, Instant)>>,
     /// As of the last heartbeat. Until the first, nobody rests.
     voters: Mutex<Vec<Addr>>,
     /// About the median of what commands take.
     usual: Mutex<Duration>,
     /// How many callers need every follower.
     urgent: watch::Sender<usize>,
-    /// The number of the last roll call, and the followers that have answered since, in order.
-    roll: Mutex<(u64, Vec<Addr>)>,
+    roll: Mutex<Roll>,
+}
+
+/// The last roll call.
+#[derive(Default)]
+struct Roll {
+    number: u64,
+    /// The followers that have answered since, in order.
+    answered: Vec<Addr>,
+    /// Those that it leaves out.
+    excused: Vec<Addr>,
 }
 
 /// No follower rests until this is dropped.
@@ -56,10 +67,11 @@ impl Quorum {
 
     /// Notes that a follower holds the log through `index`. Returns whether a majority did without it.
     pub fn confirm(&self, follower: &Addr, index: u64) -> bool {
+        self.heard(follower);
         let (voters, mut confirmed) = (self.voters.lock(), self.confirmed.lock());
         confirmed.retain(|other, _| other != follower && voters.contains(other));
-        let ahead = confirmed.values().filter(|&&other| other >= index).count();
-        confirmed.insert(follower.clone(), index);
+        let ahead = confirmed.values().filter(|&&(other, _)| other >= index).count();
+        confirmed.insert(follower.clone(), (index, Instant::now()));
         // The leader is one of the majority. A newcomer is being waited for.
         ahead >= voters.len() / 2 && voters.contains(follower)
     }
@@ -71,20 +83,40 @@ impl Quorum {
 
     /// Has the next heartbeat go to every follower.
     pub fn call_roll(&self) {
-        let (number, answered) = &mut *self.roll.lock();
-        *number += 1;
-        answered.clear();
+        self.call_all_but(Vec::new());
+    }
+
+    /// The same for a regular one, without those that have just had entries, or get more when their rest ends.
+    pub fn beat(&self) {
+        let confirmed = self.confirmed.lock().clone();
+        let furthest = confirmed.values().map(|&(index, _)| index).max();
+        let is_in_touch =
+            |(index, at): (u64, Instant)| at.elapsed() < if Some(index) < furthest { REST } else { JUST_NOW };
+        self.call_all_but(confirmed.into_iter().filter(|&(_, last)| is_in_touch(last)).map(|(node, _)| node).collect());
+    }
+
+    fn call_all_but(&self, excused: Vec<Addr>) {
+        let roll = &mut *self.roll.lock();
+        *roll = Roll { number: roll.number + 1, answered: Vec::new(), excused };
+    }
+
+    /// Whether a follower has just taken entries, so that more are likely to come.
+    pub fn has_commands(&self) -> bool {
+        self.confirmed.lock().values().any(|(_, at)| at.elapsed() < JUST_NOW)
     }
 
     /// Whether to send a follower a heartbeat. `called` is the last roll call that it was sent.
     pub fn needs_heartbeat(&self, follower: &Addr, called: &mut Option<u64>) -> bool {
-        let (voters, (number, answered)) = (self.voters.lock(), &*self.roll.lock());
+        let (voters, Roll { number, answered, excused }) = (self.voters.lock(), &*self.roll.lock());
         let quickest = answered.get(..voters.len() / 2).filter(|quickest| !quickest.is_empty());
-        called.replace(*number) != Some(*number) || quickest.is_none_or(|quickest| quickest.contains(follower))
+        match called.replace(*number) == Some(*number) {
+            true => quickest.is_none_or(|quickest| quickest.contains(follower)),
+            false => !excused.contains(follower),
+        }
     }
 
     pub fn heard(&self, follower: &Addr) {
-        let (voters, (_, answered)) = (self.voters.lock(), &mut *self.roll.lock());
+        let (voters, answered) = (self.voters.lock(), &mut self.roll.lock().answered);
         if voters.contains(follower) && !answered.contains(follower) {
             answered.push(follower.clone());
         }

@@ -121,7 +121,7 @@ impl Route {
     /// and failing that directly. A query does no harm twice, so it takes both ways as soon as the leader is quiet.
     async fn attempt(&self, leader: &Addr, errand: &Copies) -> Result<Bytes, Refusal> {
         let net = &self.link.net;
-        let may_hedge = !net.suspect(leader) && matches!(errand.0, Errand::Query(_));
+        let may_hedge = !net.suspect(leader) && !matches!(errand.0, Errand::Propose(_));
         if net.suspect(leader)
             && let Some(reply) = self.through_others(leader, errand).await
         {

@@ -20,7 +20,7 @@ use super::peer::{Complaints, Peers};
 use super::quorum::{OVERDUE, Quorum};
 use super::route::Route;
 use super::state::State;
-use super::store::Store;
+use super::store::{Store, offload};
 use super::types::{Command, Metrics, Types};
 use super::wire::{self, Link, Refusal, refuse};
 use super::{Machine, Witness};
@@ -37,12 +37,17 @@ const PROPOSAL_BYTES: usize = 16 << 20;
 const LEAST_PROPOSAL: usize = 2 << 10;
 /// The queries that may wait for one read barrier.
 const WAITING_QUERIES: usize = 8192;
+/// A patient query waits so long for the round of some command, before it has one of its own.
+const PATIENCE: Duration = Duration::from_millis(3 * departures::LONG_TICK_MS);
 /// A log that has not been purged for this long has this part of the usual limit, or it would grow for an hour.
 const SLOW_LOG: (Duration, usize) = (Duration::from_secs(60), 32);
 
 const _: () = {
     assert!(HEARTBEAT_MS.is_multiple_of(departures::LONG_TICK_MS), "one wake-up serves a heartbeat and a departure");
-    assert!(HEARTBEAT_MS < ELECTION_MS.0 && 2 * ELECTION_MS.1 < IN_TOUCH.as_millis() as u64);
+    assert!(
+        HEARTBEAT_MS + (super::quorum::JUST_NOW.as_millis() as u64) < ELECTION_MS.0
+            && 2 * ELECTION_MS.1 < IN_TOUCH.as_millis() as u64
+    );
     assert!(super::quorum::REST.as_millis() as u64 <= HEARTBEAT_MS, "a follower is a heartbeat behind at most");
 };
 
@@ -67,7 +72,8 @@ pub struct Running<M: Machine> {
     proposals: Semaphore,
     /// Too much is uncommitted. The permits miss the commands whose callers have given up.
     backlog: AtomicBool,
-    barriers: mpsc::Sender<Barrier>,
+    /// For queries in a hurry, and for patient ones.
+    barriers: [mpsc::Sender<Barrier>; 2],
 }
 
 fn config() -> io::Result<Arc<Config>> {
@@ -104,9 +110,12 @@ impl<M: Machine> Running<M> {
             Raft::new(link.me().clone(), config()?, peers, store.clone(), state.clone()).await
         };
         let raft = raft.map_err(io::Error::other)?;
-        let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
         let allowance = Arc::<Mutex<Duration>>::default();
-        tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), allowance.clone(), waiting));
+        let barriers = [false, true].map(|are_patient| {
+            let (barriers, waiting) = mpsc::channel(WAITING_QUERIES);
+            tokio::spawn(pass_barriers(raft.clone(), quorum.clone(), allowance.clone(), waiting, are_patient));
+            barriers
+        });
         let (departures, waiting) = mpsc::unbounded_channel();
         tokio::spawn(departures::run(raft.clone(), quorum.clone(), node.opened, node.is_thrifty.clone(), waiting));
         Ok(Arc::new(Running {
@@ -185,16 +194,23 @@ impl<M: Machine> Running<M> {
         outcome.await.unwrap_or_else(|_| refuse("it has stopped"))
     }
 
-    pub async fn query(&self, query: &[u8]) -> Result<Bytes, Refusal> {
+    pub async fn query(&self, query: &[u8], is_patient: bool) -> Result<Bytes, Refusal> {
         let query = wire::decode(query)?;
-        self.pass_barrier().await?;
-        Ok(wire::encode(&self.state.read(|machine| machine.answer(&query)))?)
+        self.pass(is_patient).await?;
+        let answer = self.state.read(|machine| machine.answer(&query));
+        let is_long = M::is_long(&answer);
+        let encode = move || wire::encode(&answer);
+        Ok(if is_long { offload(encode).await } else { encode() }?)
     }
 
     /// Returns once the state holds every command that was committed before the call.
     pub async fn pass_barrier(&self) -> Result<(), Refusal> {
+        self.pass(false).await
+    }
+
+    async fn pass(&self, is_patient: bool) -> Result<(), Refusal> {
         let (barrier, passed) = oneshot::channel();
-        if self.barriers.try_send(barrier).is_err() {
+        if self.barriers[usize::from(is_patient)].try_send(barrier).is_err() {
             return refuse("too many queries are waiting");
         }
         passed.await?
@@ -218,7 +234,7 @@ impl<M: Machine> Running<M> {
                 sleep_until(next_tick(epoch, HEARTBEAT_MS)).await;
                 self.stretch_timeouts(&mut patience).await?;
                 if self.raft.is_leader() {
-                    self.quorum.call_roll();
+                    self.quorum.beat();
                     self.raft.trigger().heartbeat().await?;
                     self.quorum.set_voters(self.voters());
                     self.yield_if_uncallable().await;
@@ -265,20 +281,25 @@ impl<M: Machine> Running<M> {
     }
 }
 
-/// Confirms leadership with a majority, once for all the queries that had arrived before the round began.
+/// Confirms leadership with a majority, once for all the queries that had arrived before the round began. While commands
+/// flow, patient queries take the answers to the next of those for that.
 async fn pass_barriers<M: Machine>(
     raft: Raft<Types, State<M>>,
     quorum: Arc<Quorum>,
     allowance: Arc<Mutex<Duration>>,
     mut waiting: mpsc::Receiver<Barrier>,
+    are_patient: bool,
 ) {
     let mut round = Vec::new();
     while waiting.recv_many(&mut round, WAITING_QUERIES).await > 0 {
         let patience = Duration::from_millis(ELECTION_MS.1) + *allowance.lock();
+        let rides = are_patient && quorum.has_commands();
+        let overdue = if rides { PATIENCE } else { OVERDUE };
         // No earlier confirmation will do.
-        let read_index = LinearizerOption::new(Some(Duration::ZERO), true).with_wait_timeout(patience);
+        let read_index =
+            LinearizerOption::new(Some(Duration::ZERO), !rides).with_wait_timeout(patience + overdue - OVERDUE);
         let mut passing = pin!(raft.ensure_linearizable(read_index));
-        let passed = match timeout(OVERDUE, &mut passing).await {
+        let passed = match timeout(overdue, &mut passing).await {
             Ok(passed) => passed,
             Err(_) => {
                 quorum.call_roll();

@@ -62,7 +62,8 @@ impl<M: Machine> Call<M> {
             Request::Ping => reply(Ok(())),
             Request::Locate(than) => reply(Ok(self.node.route(self.group).locate(&than, || self.members()).await)),
             Request::Propose(command) => reply(async { self.member()?.running()?.propose(command).await }.await),
-            Request::Query(query) => reply(async { self.member()?.running()?.query(&query).await }.await),
+            Request::Query(query) => reply(async { self.member()?.running()?.query(&query, false).await }.await),
+            Request::PatientQuery(query) => reply(async { self.member()?.running()?.query(&query, true).await }.await),
             Request::Relay(errand) => reply(self.node.route(self.group).relay(errand).await),
             Request::Append(request) => {
                 reply(self.append(request).await.map(|appended| (appended, self.node.net.suspect(&self.from))))

@@ -63,6 +63,8 @@ pub enum Request {
     CheckSnapshot,
     /// Asks for a report, after ending every term up to this one.
     Close(u64),
+    /// A query that may wait for the round of the next commands. From format 7 on.
+    PatientQuery(Bytes),
 }
 
 /// What a client wants of a leader, encoded.
@@ -70,6 +72,7 @@ pub enum Request {
 pub enum Errand {
     Propose(Bytes),
     Query(Bytes),
+    PatientQuery(Bytes),
 }
 
 impl From<Errand> for Request {
@@ -77,6 +80,7 @@ impl From<Errand> for Request {
         match errand {
             Errand::Propose(command) => Request::Propose(command),
             Errand::Query(query) => Request::Query(query),
+            Errand::PatientQuery(query) => Request::PatientQuery(query),
         }
     }
 }
@@ -141,6 +145,28 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     tidewrack_format::decode(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
+/// What a request is for.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// A client's command.
+    Command,
+    /// A client's query.
+    Query,
+    /// Anything between members, and finding their leader.
+    Other,
+}
+
+impl Purpose {
+    /// That of an encoded request. It reads only the first few bytes.
+    pub fn of(request: &[u8]) -> Self {
+        match postcard::take_from_bytes::<(u32, &str, (Tenure, Tenure), u32)>(request).map(|(head, _)| head.3) {
+            Ok(2) => Self::Command,
+            Ok(3 | 19) => Self::Query,
+            _ => Self::Other,
+        }
+    }
+}
+
 /// Calls one group on other nodes.
 #[derive(Clone)]
 pub struct Link {
@@ -167,4 +193,16 @@ impl Link {
             Err(_) => refuse(format!("{to} did not answer in time")),
         }
     }
+}
+
+#[test]
+fn the_purpose_of_a_request_shows_in_its_first_bytes() {
+    let purpose = |request| {
+        Purpose::of(
+            &encode(&Envelope { group: 300, from: "a:1".into(), tenures: Default::default(), request }).unwrap(),
+        )
+    };
+    let with_bytes = [Request::Propose, Request::Query, Request::PatientQuery].map(|kind| purpose(kind(Bytes::new())));
+    assert_eq!(with_bytes, [Purpose::Command, Purpose::Query, Purpose::Query]);
+    assert_eq!([Request::Ping, Request::Close(2)].map(purpose), [Purpose::Other; 2]);
 }

@@ -7,11 +7,11 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family},
     registry::Registry,
 };
-use tidewrack_mesh::{Addr, Lane};
+use tidewrack_mesh::{Addr, raft::Purpose};
 
 use crate::base::peer::Service;
 
-const KINDS: [(Service, &str); 7] = [
+const KINDS: [(Service, &str); 16] = [
     (Service::Write, "parts"),
     (Service::Append, "records"),
     (Service::Relay, "records"),
@@ -19,6 +19,15 @@ const KINDS: [(Service, &str); 7] = [
     (Service::TeamGroups, "ledger"),
     (Service::Coordinate, "search"),
     (Service::Ask, "search"),
+    (Service::Warm, "tables"),
+    (Service::Lists, "tables"),
+    (Service::Assign, "jobs"),
+    (Service::Running, "jobs"),
+    (Service::Uploaded, "jobs"),
+    (Service::Beat, "members"),
+    (Service::Reweighed, "members"),
+    (Service::Echo, "health"),
+    (Service::Test, "health"),
 ];
 
 type Counters = Family<[(&'static str, &'static str); 2], Counter>;
@@ -36,17 +45,21 @@ impl Calls {
         *self.far.write() = nodes;
     }
 
-    /// Counts a call of so many bytes. Those of its reply are to be added to the result.
-    pub fn count(&self, to: &Addr, service: u32, lane: Lane, bytes: usize) -> Counter {
+    /// Counts a call and its bytes. Those of its reply are to be added to the result.
+    pub fn count(&self, to: &Addr, service: u32, call: &[u8]) -> Counter {
         let kind = match KINDS.iter().find(|(known, _)| known.is_numbered(service)) {
-            Some((_, "ledger")) if lane == Lane::Control => "raft",
+            Some((_, "ledger")) => match Purpose::of(call) {
+                Purpose::Command => "commands",
+                Purpose::Query => "queries",
+                Purpose::Other => "raft",
+            },
             Some((_, kind)) => *kind,
             None => "other",
         };
         let labels = [("kind", kind), ("zone", if self.far.read().contains(to) { "other" } else { "own" })];
         self.calls.get_or_create(&labels).inc();
         let counter = self.bytes.get_or_create(&labels).clone();
-        counter.inc_by(bytes as u64);
+        counter.inc_by(call.len() as u64);
         counter
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::cluster::{Cluster, GROUP, addr, pass_ms};
 use crate::raft::departures::{LONG_TICK_MS, TICK_MS};
 use crate::raft::quorum::{OVERDUE, REST};
-use crate::raft::wire::Request;
+use crate::raft::wire::{self, Request};
 use crate::sim::{Sim, Verdict};
 
 #[test]
@@ -112,6 +112,29 @@ fn leave_together(is_thrifty: bool, tick: u64) {
         futures::future::join_all((0..500).map(add)).await;
         let (calls, ticks) = (made.try_iter().count() as u64, (sim.now() - began).as_millis() as u64 / tick);
         assert!(calls < ticks + ticks / 2, "{calls} calls in {ticks} ticks");
+    });
+}
+
+#[test]
+fn commands_stand_in_for_heartbeats_and_for_the_rounds_of_patient_reads() {
+    Sim::run(1, async |sim| {
+        let (cluster, leader, _) = watched(&sim, 5).await;
+        let (calls, made) = channel();
+        cluster.intercept(move |seen| {
+            if matches!(seen.request, Request::Append(append) if append.entries.is_empty()) && !seen.is_reply {
+                calls.send(()).unwrap();
+            }
+            Verdict::Pass
+        });
+        let add_and_read = async |number: u64| {
+            pass_ms(4 * number).await;
+            cluster.add(leader, number).await.unwrap();
+            let read = cluster.groups(leader).running(GROUP).unwrap().query(&wire::encode(&()).unwrap(), true).await;
+            assert!(wire::decode::<Vec<u64>>(&read.unwrap()).unwrap().contains(&number));
+        };
+        futures::future::join_all((0..500).map(add_and_read)).await;
+        let empty = made.try_iter().count();
+        assert!(empty < 30, "{empty} calls without entries, where heartbeats alone would be 80");
     });
 }
 
