@@ -1,5 +1,6 @@
 //! Who is in the cluster, and which of them does what.
 
+mod cadence;
 mod clocks;
 mod contacts;
 mod detour;
@@ -106,6 +107,7 @@ pub struct Members {
     /// When a ledger group last answered a query that stood in for a heartbeat.
     reached: Mutex<Instant>,
     pub health: health::Health,
+    pub cadence: cadence::Cadence,
     /// This node's last reported [delay](tidewrack_engine::Pace::delay), and the median node's.
     delays: Mutex<(Duration, Duration)>,
     /// Since when it has had no weight, and when it was last late even so.
@@ -152,6 +154,7 @@ impl Members {
             heard: Mutex::default(),
             to_relay: Mutex::default(),
             health: health::Health::default(),
+            cadence: cadence::Cadence::new((cx.wall_clock)()),
             delays: Mutex::default(),
             starved: Mutex::default(),
             must_report: Notify::new(),

@@ -14,16 +14,17 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tidewrack_mesh::Addr;
 use tokio::{
-    sync::{Notify, mpsc},
+    sync::Notify,
     time::{Instant, timeout, timeout_at},
 };
 
 use super::{
     Writing,
     extent::{Holder, OwnExtent},
-    limits::{CALL_BYTES, HOLDER_TIMEOUT, LEISURE, MAX_OWED, SLOWEST_HOLDER, TICK},
+    limits::{CALL_BYTES, HOLDER_TIMEOUT, MAX_OWED, SLOWEST_HOLDER},
     relay::Relay,
     replica::Append,
+    tally::Receipt,
     tick::Due,
 };
 use crate::{
@@ -39,7 +40,7 @@ pub struct Entry {
     pub record: Bytes,
     pub due: Due,
     pub is_for_standby: bool,
-    pub receipt: mpsc::Sender<Outcome<()>>,
+    pub receipt: Receipt,
 }
 
 pub struct Batcher {
@@ -91,7 +92,7 @@ impl Entry {
     fn settle(self, outcome: Outcome<()>) {
         self.holder().confirmed.fetch_max(if outcome.is_ok() { self.batch + 1 } else { 0 }, Ordering::Relaxed);
         self.holder().lost.fetch_or(outcome.is_err(), Ordering::Relaxed);
-        self.receipt.try_send(outcome).ok();
+        self.receipt.give(outcome);
     }
 }
 
@@ -120,7 +121,7 @@ impl Batcher {
         let Some(entry) = self.accept(entry) else { return };
         let mut state = self.state.lock();
         state.queue.push_back(entry);
-        state.due.get_or_insert_with(|| at_leisure(writing));
+        state.due.get_or_insert_with(|| writing.at_leisure());
         if !std::mem::replace(&mut state.running, true) {
             tokio::spawn(self.clone().run(writing.clone()));
         }
@@ -202,7 +203,7 @@ impl Batcher {
         let due = state.due.unwrap_or_else(Due::now);
         // The newest records are still on their way to the relay.
         let is_early = |next: &Entry| relay.is_some() && next.holder().via.is_some() && next.relay().is_none();
-        state.due = state.queue.front().map(|next| if is_early(next) { at_leisure(writing) } else { due });
+        state.due = state.queue.front().map(|next| if is_early(next) { writing.at_leisure() } else { due });
         state.is_hurried &= state.due.is_some();
         (entries, due, relay)
     }
@@ -248,10 +249,6 @@ impl Batcher {
         }
         reply.is_ok()
     }
-}
-
-fn at_leisure(writing: &Writing) -> Due {
-    writing.next_tick().later_by(LEISURE - TICK)
 }
 
 fn append(entries: &[Entry], due: Due, may_overtake: bool) -> Append {

@@ -19,6 +19,7 @@ mod room;
 mod scrub;
 mod split;
 mod standstill;
+mod tally;
 mod tick;
 mod timeline;
 mod wire;

@@ -7,16 +7,17 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use serde::{Deserialize, Serialize};
 use tidewrack_mesh::JournalError;
-use tokio::{sync::mpsc, time::timeout_at};
+use tokio::time::timeout_at;
 
 use super::{
     Writing,
     batcher::{self, Entry},
     extent::OwnExtent,
     limits::{HEDGE, LARGE_RECORD, LARGE_RELAYED, SYNC_DELAY},
+    tally::Tally,
     tick::Due,
 };
 use crate::{
@@ -103,7 +104,7 @@ fn hurry_the_quickest(own: &OwnExtent, due: Due) -> Duration {
 /// A record on its way to its extent's holders, each of which gives a receipt.
 pub struct Replicating {
     own: Arc<OwnExtent>,
-    receipts: mpsc::Receiver<Outcome<()>>,
+    receipts: Arc<Tally>,
     due: Due,
     /// How long it may take before more holders are hurried.
     patience: Duration,
@@ -112,36 +113,30 @@ pub struct Replicating {
 impl Replicating {
     /// Returns once a majority of the holders has the record, and all before it, on disk.
     pub async fn majority(self) -> Outcome<()> {
-        let (own, mut receipts, mut hedges) = (self.own, self.receipts, 0);
-        let (mut needed, mut open, mut cause) = (own.holders.len() / 2 + 1, own.holders.len(), String::new());
-        while needed > 0 && needed <= open {
-            let receipt = match hedges {
-                ..2 => timeout_at(self.due.send + (hedges + 1) * self.patience, receipts.recv()).await,
-                _ => Ok(receipts.recv().await),
+        let (own, mut hedges) = (self.own, 0);
+        loop {
+            let is_late = match hedges {
+                ..2 => timeout_at(self.due.send + (hedges + 1) * self.patience, self.receipts.changed()).await.is_err(),
+                _ => self.receipts.changed().map(|()| false).await,
             };
-            open -= usize::from(receipt.is_ok());
-            match receipt {
-                Ok(Some(Ok(()))) => needed -= 1,
-                Ok(Some(Err(fault))) => {
-                    cause = fault.to_string();
-                    hurry_the_quickest(&own, self.due);
-                }
-                Ok(None) => {}
-                Err(_) => {
-                    hedges += 1;
-                    let hurried = own.holders.iter().filter(|holder| holder.via.is_some() == (hedges == 2));
-                    hurried.for_each(|holder| holder.batcher.hurry(Due::now()));
-                }
+            if let Some(outcome) = self.receipts.outcome() {
+                return outcome;
+            }
+            if is_late {
+                hedges += 1;
+                let hurried = own.holders.iter().filter(|holder| holder.via.is_some() == (hedges == 2));
+                hurried.for_each(|holder| holder.batcher.hurry(Due::now()));
+            } else {
+                hurry_the_quickest(&own, self.due);
             }
         }
-        if needed == 0 { Ok(()) } else { Err(Fault::Moved(format!("no majority of log replicas: {cause}"))) }
     }
 }
 
 impl Writing {
     /// Puts a record on its way. An extent's records must come here in order.
     pub(super) fn replicate(self: &Arc<Self>, own: Arc<OwnExtent>, batch: u32, record: Bytes, due: Due) -> Replicating {
-        let ((receipt, receipts), record) = (mpsc::channel(own.holders.len()), self.cx.counted(record));
+        let (receipts, record) = (Tally::of(own.holders.len()), self.cx.counted(record));
         let others = (1..own.holders.len()).filter(|&at| !own.holders[at].lost.load(Ordering::Relaxed));
         let standby =
             others.min_by_key(|&at| own.holders[at].rank).filter(|_| self.tails.standbys.are_wanted_by(own.team));
@@ -152,7 +147,7 @@ impl Writing {
             record: record.clone(),
             due,
             is_for_standby: standby == Some(holder),
-            receipt: receipt.clone(),
+            receipt: receipts.expect(),
         };
         let mut message = None;
         for (at, holder) in own.holders.iter().enumerate() {

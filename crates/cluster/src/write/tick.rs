@@ -1,8 +1,8 @@
 //! When log records leave for their holders.
 //!
-//! A call and an fsync cost far more than a record's bytes. So records leave together, on a tick of the wall clock. All writers
+//! A call and an fsync cost far more than a record's bytes. So records leave together, on a tick that all nodes share. All writers
 //! then call a holder at about the same time, one sync saves all that they bring, and the replies and commits that follow share
-//! their writes and rounds too. Clocks that differ only make for more syncs. See `journal/write-tick.md`.
+//! their writes and rounds too. Ticks that differ only make for more syncs. See `journal/write-tick.md`.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::{
     Writing,
-    limits::{LULL, SYNC_DELAY, TICK},
+    limits::{LEISURE, LULL, SYNC_DELAY, TICK},
 };
 
 /// When a record should be sent, and when its holders should begin to write it.
@@ -26,10 +26,6 @@ impl Due {
         Self { send: now, sync: now }
     }
 
-    pub fn later_by(self, time: Duration) -> Self {
-        Self { send: self.send + time, sync: self.sync + time }
-    }
-
     /// The times that suit both.
     pub fn min(self, other: Self) -> Self {
         Self { send: self.send.min(other.send), sync: self.sync.min(other.sync) }
@@ -42,9 +38,16 @@ impl Due {
 }
 
 impl Writing {
-    pub(super) fn next_tick(&self) -> Due {
-        let send = Instant::now() + TICK - Duration::from_nanos((self.cx.wall_clock)() % TICK.as_nanos() as u64);
+    fn next_tick(&self) -> Due {
+        let send = Instant::now() + TICK - self.members.cadence.phase(TICK);
         Due { send, sync: send + SYNC_DELAY }
+    }
+
+    /// When a record is due that no acknowledgment waits for. It leaves ahead of a tick, so that it is in time for that sync
+    /// even through a relay.
+    pub(super) fn at_leisure(&self) -> Due {
+        let Due { send, sync } = self.next_tick();
+        Due { send: send + (LEISURE - TICK - SYNC_DELAY), sync: sync + (LEISURE - TICK) }
     }
 
     /// When a new record is due. It waits for the tick only if its sender can, and if others are likely to join it.
