@@ -1,5 +1,7 @@
 //! The standing copy of every span saved above a team's floor, against which resends are settled.
 
+mod latest;
+
 use std::sync::{Arc, OnceLock};
 
 use fastbloom::AtomicBloomFilter;
@@ -7,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tidewrack_spans::SpanKey;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Copy, Part, paged::Paged};
+use self::latest::Latest;
+use super::{Copy, Part};
 
 /// A part of this many spans is kept as the sorted list that it is, so committing it costs no insertions.
 const RUN_SPANS: usize = 512;
@@ -16,7 +19,7 @@ const BUNDLE_KEYS: usize = 16 << 10;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Recent {
-    few: Paged<SpanKey, Copy>,
+    few: Latest,
     runs: Vec<Run>,
     /// How many more keys the newest bundle has room for.
     #[serde(skip)]
@@ -92,6 +95,7 @@ impl Recent {
             let in_runs = suspects.flat_map(|runs| *runs).find_map(|run| run.find(key, probe));
             self.few.get(key).into_iter().chain(in_runs).max_by_key(|copy| copy.saved)
         };
+        self.few.expect(part.spans.iter().map(|(key, _)| key));
         part.spans.iter().map(newest).collect()
     }
 
@@ -100,7 +104,7 @@ impl Recent {
         let runs = self.runs.iter().flat_map(|Run { saved, part, .. }| {
             part.spans.iter().map(|&(key, version)| (key, Copy { saved: *saved, version }))
         });
-        self.few.iter().map(|(&key, &copy)| (key, copy)).chain(runs)
+        self.few.iter().copied().chain(runs)
     }
 
     /// Records one copy, unless a newer one is here.
@@ -143,7 +147,7 @@ impl Recent {
     }
 
     pub fn forget_through(&mut self, floor: u64) {
-        self.few.retain(|copy| copy.saved > floor);
+        self.few.forget_through(floor);
         self.runs.retain(|run| run.saved > floor);
     }
 }

@@ -81,3 +81,72 @@ fn the_records_of_400_tb_fit_in_one_group() {
     println!("{segments} segments, each with a directory of its own: {checkpoint} bytes");
     assert!(segments > 99_000 && checkpoint < 50 << 20);
 }
+
+/// One team at 1.5 GB/s, in requests of 250 KB to 143 writers whose extents last 12 s.
+#[test]
+#[ignore = "it only measures; run it with --nocapture"]
+fn the_commits_of_400_000_spans_a_second() {
+    use std::{
+        sync::Arc,
+        time::{Duration, Instant},
+    };
+
+    use tidewrack_spans::{SpanId, SpanKey, TraceId};
+
+    use crate::members::mix;
+    const RATE: u64 = 6_000;
+    const WRITERS: u64 = 143;
+    const LIFE: u64 = 12;
+    let (mut ledger, key) = (Ledger::new(0, 1), [7; 32]);
+    ledger.apply(Command::Room(room::Records { catalog: 1 << 40, deleted: 1 << 40, extents: 1 << 40 })).unwrap();
+    ledger.apply(Command::CreateTeam { name: "a".into(), nonce: 1 }).unwrap();
+    let run = |ledger: &mut Ledger, command| ledger.apply(Command::Team(1, command)).unwrap();
+    run(&mut ledger, TeamCommand::Keys { add: Some((key, crate::Scope::Full)), revoke: None, first: true });
+    let number = |ledger: &mut Ledger, command| if let Done::Id(id) = run(ledger, command) { id } else { panic!() };
+    let open = || TeamCommand::Open { replicas: vec!["a".into()], roster: 1, nonce: 0 };
+    let mut extents = Vec::from_iter((0..WRITERS).map(|_| (number(&mut ledger, open()), 0)));
+    let (mut spent, mut clone) = (Duration::ZERO, Ledger::default());
+    for request in 1..=40 * RATE {
+        let (extent, batch) = &mut extents[(request % WRITERS) as usize];
+        let identity = |at| {
+            // Spans are sent up to ten seconds after they start.
+            let (start, id) = (request + 100_000 - mix(request, at) % (10 * RATE), mix(request, at + 100));
+            let (trace, span) = (TraceId(u128::from(id).to_le_bytes()), SpanId(id.to_le_bytes()));
+            (SpanKey { start: start * 1_000_000, trace, span }, Version { end: u64::MAX / 9, digest: [1; 16] })
+        };
+        let mut spans = Vec::from_iter((0..400_000_u64.div_ceil(RATE)).map(identity));
+        spans.sort_by_key(|(key, _)| *key);
+        let part = Part { extent: *extent, batch: *batch, spans, checked_through: u64::MAX, ..Part::default() };
+        let (parts, seen, sender, began) = (vec![Arc::new(part)], Some(0), Sender::Client, Instant::now());
+        *batch += 1;
+        let commit =
+            TeamCommand::Commit { request, key, staged: 0, parts, seen, counts_dropped: true, sender, print: None };
+        assert!(matches!(run(&mut ledger, commit), Done::Saved { .. }));
+        if request % (LIFE * RATE / WRITERS) == 0 {
+            let oldest = (request / (LIFE * RATE / WRITERS) % WRITERS) as usize;
+            let (extent, _) = std::mem::replace(&mut extents[oldest], (number(&mut ledger, open()), 0));
+            let job = Job { inputs: Inputs::Extent(extent), worker: "a".into(), ticket: extent };
+            let (job, (segments, applied)) = (number(&mut ledger, TeamCommand::Begin(job)), Default::default());
+            let outputs = Outputs::Segments { segments, applied, marked_through: 0, purged_through: 0 };
+            run(&mut ledger, TeamCommand::Finish { job, outputs, leftovers: Default::default(), keeper: None });
+        }
+        // A node's loops hold a clone about so often.
+        if request % (RATE / 10) == 0 {
+            clone = ledger.clone();
+        }
+        if request % RATE == 0 {
+            let from = ledger.clock;
+            let tick = Tick { from, elapsed: 1_000, now: None, budget: 1 << 40, writer_rate: 10 << 20, trims: true };
+            ledger.apply(Command::Tick(tick)).unwrap();
+        }
+        spent += began.elapsed() * u32::from(request > 30 * RATE);
+    }
+    let began = Instant::now();
+    let snapshot = postcard::to_stdvec(&clone).unwrap().len() >> 20;
+    println!(
+        "{:?} a second, {} identities, a snapshot of {snapshot} MiB in {:?}",
+        spent / 10,
+        clone.weight(),
+        began.elapsed()
+    );
+}
