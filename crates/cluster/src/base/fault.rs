@@ -24,6 +24,9 @@ pub enum Fault {
     /// The writer has no memory for a part that was not to wait.
     #[error("the writer's unsealed spans fill their memory")]
     NoRoom,
+    /// The writer is swamped by a team whose gateway has not heard that it now has so many. From format 7 on.
+    #[error("the team has more writers now")]
+    Widened(u32),
 }
 
 pub type Outcome<T> = Result<T, Fault>;

@@ -64,6 +64,7 @@ pub use leftovers::Leftovers;
 pub use long_merges::{Columns, LongMerge, MergePart};
 pub use records::*;
 pub use rescued::Sender;
+pub use spread::writers_for;
 pub use successions::Heirs;
 pub use view::*;
 pub use volumes::Shelved;

@@ -33,6 +33,14 @@ impl Ledger {
     }
 }
 
+impl Advice {
+    /// Gives it at least so many writers.
+    pub fn widen(&mut self, width: u32) {
+        self.width = self.width.max(width);
+        self.lanes = self.width.div_ceil(LANE_RATE as u32);
+    }
+}
+
 impl Spread {
     pub fn advice(&self) -> Advice {
         Advice { width: self.width.max(1), lanes: self.width.div_ceil(LANE_RATE as u32), ..Advice::default() }
@@ -82,7 +90,7 @@ impl Spread {
     }
 }
 
-fn writers_for(rate: u64, writer_rate: u64) -> u32 {
+pub fn writers_for(rate: u64, writer_rate: u64) -> u32 {
     rate.div_ceil(writer_rate.max(1)).clamp(1, MAX_WIDTH.into()) as u32
 }
 

@@ -32,7 +32,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::delays::Delays;
 use super::{
     Connection, Packed, Writing,
-    limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, TICK},
+    limits::{GIANT_PART, IN_FLIGHT, PART_BYTES, PARTS_AT_ONCE, SMALL_PART, TICK},
     split::{self, PartPlan, Slot},
     wire::Content,
     writer::Written,
@@ -203,6 +203,11 @@ impl Writing {
         Ok((expired + repeats.iter().chain(&dropped).filter(|&&start| start < retain_from).count()) as u64)
     }
 
+    /// See [`SMALL_PART`]. It is less where writers are to take only a trickle.
+    fn least_part(&self) -> usize {
+        SMALL_PART.min(self.writer_rate() as usize / 128)
+    }
+
     fn millis(&self) -> u64 {
         (self.cx.wall_clock)() / 1_000_000
     }
@@ -283,6 +288,7 @@ impl Writing {
                     tracing::debug!(team = caller.team, ?cause, "a request is written again");
                     again = true;
                 }
+                Err(Fault::Widened(width)) => gate.advice.lock().widen(width),
                 // A writer is being drained, which this node had not heard.
                 Err(Fault::Ledger(Refusal::Holders { rule })) => {
                     self.members.compare_rules(self.ledger.group_of(caller.team), rule).await?
@@ -335,7 +341,11 @@ impl Attempt {
         let (spans, traces) = (part.spans.len(), || part.spans.iter().map(|(key, _)| key.trace));
         let trace = traces().next().ok_or_else(Fault::garbled)?;
         let its_slot = slot_of(first.filter(|first| traces().any(|other| other == *first)).unwrap_or(trace));
-        self.gate.note_spread(traces().filter(|&other| slot_of(other) == its_slot).count(), spans);
+        let mut others = Vec::from_iter(traces().map(&slot_of).filter(|&other| other != its_slot));
+        others.sort_unstable();
+        let is_part = |count: &usize| count * packed.inflated / spans >= self.writing.least_part();
+        let apart: usize = others.chunk_by(usize::eq).map(<[_]>::len).filter(is_part).sum();
+        self.gate.note_spread(spans - apart, spans);
         // A client that sends without a pause may send more than one writer can take.
         let is_agents = self.caller.is_patient && traces().all(|other| other == trace);
         packed.connection.iter().for_each(|connection| connection.note(is_agents.then_some(trace), first));
@@ -355,8 +365,9 @@ impl Attempt {
         writers: &[Addr],
     ) -> Outcome<Saved> {
         let (part_spans, shared) = (self.writing.cx.config.part_spans, spans.clone());
-        let mut plans =
-            cpu_if(spans.len() > 256, &self.work, async move { split::split(&shared, &slots, part_spans) }).await;
+        let least = self.writing.least_part();
+        let split = async move { split::split(&shared, &slots, part_spans, least) };
+        let mut plans = cpu_if(spans.len() > 256, &self.work, split).await;
         split::apportion(&mut plans, length);
         self.gate.note_spread(plans.iter().map(|plan| plan.spans.len()).max().unwrap_or(0), spans.len());
 

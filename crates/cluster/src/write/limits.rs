@@ -6,6 +6,8 @@ use tidewrack_engine::LAST_TURN;
 
 /// A part is no larger, unless one span is.
 pub const PART_BYTES: usize = 4 << 20;
+/// A smaller part joins another of its request. A call of its own would cost more than indexing its text again does.
+pub const SMALL_PART: usize = 12 << 10;
 /// A larger part is kept off the event loop, and its record is compressed on another core while its text is indexed.
 pub const LARGE_PART: usize = 1 << 20;
 /// A longer request is not passed on whole, since it may have a span that would hold its lane for long.

@@ -1,4 +1,4 @@
-//! Cuts a request into parts: each identity once, each trace to one writer, and no part too large for one record.
+//! Cuts a request into parts: each identity once, each trace to one writer, and no part too large for one record or too small for a call.
 
 use std::{cmp::Reverse, collections::HashMap, sync::Arc};
 
@@ -121,7 +121,9 @@ pub fn weight(spans: &[Span]) -> usize {
 }
 
 /// Splits settled spans among the slots, of which there must be one at least. A request without spans has one part too.
-pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan> {
+///
+/// The spans of a slot that would get fewer than `least` bytes go to the one that gets most.
+pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize, least: usize) -> Vec<PartPlan> {
     let slot_of = router(slots);
     let mut origins = HashMap::new();
     let mut order: Vec<((u32, u32), u32, u32)> = (0..)
@@ -133,6 +135,15 @@ pub fn split(spans: &[Span], slots: &[Slot], part_spans: usize) -> Vec<PartPlan>
             (slot, *origins.entry(Arc::as_ptr(&span.origin)).or_insert(next), at)
         })
         .collect();
+    let mut loads = vec![0; slots.len()];
+    let is_ordinary = |((_, lane), ..): &((u32, u32), u32, u32)| *lane == 0;
+    for &((slot, _), _, at) in order.iter().filter(|span| is_ordinary(span)) {
+        loads[slot as usize] += spans[at as usize].body.len();
+    }
+    let fullest = (0..slots.len()).max_by_key(|&slot| loads[slot]).unwrap_or(0) as u32;
+    for ((slot, _), ..) in order.iter_mut().filter(|span| is_ordinary(span) && loads[span.0.0 as usize] < least) {
+        *slot = fullest;
+    }
     order.sort_unstable();
 
     let (mut plans, mut last, mut weight) = (Vec::<PartPlan>::new(), None, 0);
@@ -187,9 +198,23 @@ pub mod tests {
     #[test]
     fn a_part_is_sized_by_the_names_that_its_spans_make() {
         let spans = Vec::from_iter((1..=10).map(|id| Span { names: 6 << 20, ..span(id, 20_000) }));
-        let plans = split(&spans, &[Slot { node: "a".into(), lane: 1, weight: 1 }], 100);
+        let plans = split(&spans, &[Slot { node: "a".into(), lane: 1, weight: 1 }], 100, 0);
         assert_eq!(Vec::from_iter(plans.iter().map(|plan| plan.spans.len())), [2; 5]);
         assert!(weight(&spans[..2]) > 3 << 20);
+    }
+
+    #[test]
+    fn small_parts_join_the_largest_and_the_others_stay_with_their_traces() {
+        let slots = Vec::from_iter((0..40).map(|lane| Slot { node: "a".into(), lane, weight: 16 }));
+        let of_trace = |(id, bytes)| {
+            let span = span(id, bytes);
+            Span { key: tidewrack_spans::SpanKey { trace: TraceId([id; 16]), ..span.key }, ..span }
+        };
+        let spans = Vec::from_iter((1..).zip([900, 30_000, 2_000, 90_000, 1_500_000, 500]).map(of_trace));
+        let [apart, joined] = [0, 8_000].map(|least| split(&spans, &slots, 100, least));
+        let slot_of = |plans: &[PartPlan], at| plans.iter().find(|plan| plan.spans.contains(&at)).unwrap().slot.clone();
+        assert_eq!((apart.len(), joined.len()), (6, 3));
+        assert_eq!([0, 1, 2, 3, 4, 5].map(|at| slot_of(&joined, at)), [3, 1, 3, 3, 4, 3].map(|at| slot_of(&apart, at)));
     }
 
     #[test]
@@ -226,7 +251,7 @@ pub mod tests {
     fn a_large_span_does_not_share_a_lane_with_small_ones() {
         let slot = Slot { node: "a".into(), lane: 1, weight: 1 };
         let spans = [span(1, 20_000), span(2, 1_500_000), span(3, 900_000)];
-        let plans = split(&spans, std::slice::from_ref(&slot), 100);
+        let plans = split(&spans, std::slice::from_ref(&slot), 100, 0);
         let lane_of = |at| &plans.iter().find(|plan| plan.spans.contains(&at)).expect("every span is in one").slot;
         assert_eq!([lane_of(0), lane_of(2)], [&slot; 2]);
         assert!(lane_of(1).node == slot.node && lane_of(1).lane != slot.lane);

@@ -91,7 +91,7 @@ impl Call for Forward {
 
     async fn serve(self, writing: Arc<Writing>, payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let Self(write, form, delegation) = self;
-        let _place = writing.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+        let _place = writing.let_in(&write)?;
         let (team, work) = (write.team, writing.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past));
         let inner = (writing.clone(), work.clone());
         let part = async move {
@@ -122,7 +122,7 @@ impl Writing {
         let call = async |delegation: Delegation| {
             let message = match content.clone() {
                 Content::Spans(spans) if *node == self.cx.me => {
-                    let _place = self.let_in((write.team, write.lane), write.advice.width, write.bytes)?;
+                    let _place = self.let_in(&write)?;
                     let work = self.cx.engine.work(write.team, Class::Ingest).inherit(delegation.past);
                     return self.cx.serve_delegated(delegation, &work, self.write(write, &spans, &work)).await;
                 }
