@@ -112,7 +112,7 @@ impl<'q> Selections<'q> {
         }
         let Selections { exact, aliases, has_roles } = &mut self;
         let roles = Vec::from_iter(aliases.iter().map(|(alias, _)| Role::of(alias).filter(|_| *has_roles)));
-        let marked = |alias: &Fields| roles.iter().flatten().find(|role| role.unkept_fields() == alias);
+        let marked = |alias: &Fields| Role::marked_in(alias).filter(|_| *has_roles);
         let marks = Vec::from_iter(aliases.iter().map(|(alias, _)| marked(alias).map(|role| role.unkept_field())));
         let is_escaped = reader.has_roles();
         let select = |number, stored: &str| {
