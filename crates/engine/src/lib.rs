@@ -28,7 +28,6 @@ mod pace;
 mod page;
 mod path;
 mod pool;
-mod precedence;
 mod priority;
 mod read;
 mod request;

@@ -10,7 +10,12 @@ pub fn hasten_thread() {
     set(0, Duration::from_micros(100));
 }
 
-/// Has the calling thread give way to those.
+/// Has the calling thread get a core soon after those.
+pub(crate) fn front_thread() {
+    set(0, Duration::from_micros(600));
+}
+
+/// Has the calling thread give way to all of those.
 pub(crate) fn lower_thread() {
     set(10, Duration::from_millis(6));
 }

@@ -13,38 +13,58 @@ use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
 use tidewrack_index::{Error, Result, Tail};
 use tokio::{
-    sync::{Notify, OwnedRwLockReadGuard, oneshot},
+    sync::{Notify, OwnedRwLockReadGuard, OwnedRwLockWriteGuard, oneshot},
     time::sleep,
 };
 
 use super::{SharedTail, Tails, stream};
 use crate::ledger::TeamId;
 
-/// How long the lock is kept for a reader that has waited for it, and now waits for the CPU.
+/// How long the lock is kept for one that has waited for it, and now waits for the CPU.
 const KEPT: Duration = Duration::from_millis(2);
+/// A writer that has come too late so often keeps its place, or a flood of searches could shut it out.
+const WRITERS_TRIES: usize = 3;
 
 pub type Lender = tidewrack_index::Lender<OwnedRwLockReadGuard<Tail>>;
 
 impl SharedTail {
-    /// Waits for the read lock. Tokio gives a lock to a waiter whenever that may next run, and on the pool that can be seconds later,
-    /// with the writer and all later readers behind it. So a task of its own waits, and lets go if the reader doesn't come.
+    /// Waits for the read lock.
     pub(super) async fn read(&self) -> OwnedRwLockReadGuard<Tail> {
         loop {
             if let Ok(tail) = self.tail.clone().try_read_owned() {
                 return tail;
             }
-            let (lock, (offer, offered)) = (self.tail.clone(), oneshot::channel());
-            tokio::spawn(async move {
-                let kept = Arc::new(Mutex::new(Some(lock.read_owned().await)));
-                if offer.send(Arc::downgrade(&kept)).is_ok() {
-                    sleep(KEPT).await;
-                }
-            });
-            if let Some(tail) = offered.await.ok().and_then(|kept| kept.upgrade()?.lock().take()) {
+            if let Some(tail) = if_in_time(self.tail.clone().read_owned()).await {
                 return tail;
             }
         }
     }
+
+    /// Waits for the write lock. Pages have the CPU before writes, and must not find it held by one that waits for its turn.
+    pub async fn write(&self) -> OwnedRwLockWriteGuard<Tail> {
+        for _ in 0..WRITERS_TRIES {
+            if let Ok(tail) = self.tail.clone().try_write_owned() {
+                return tail;
+            }
+            if let Some(tail) = if_in_time(self.tail.clone().write_owned()).await {
+                return tail;
+            }
+        }
+        self.tail.clone().write_owned().await
+    }
+}
+
+/// Tokio gives a lock to a waiter whenever that may next run, and on the pool that can be seconds later, with all others behind it.
+/// So a task of its own waits, and lets go if the caller doesn't come.
+async fn if_in_time<G: Send + 'static>(lock: impl Future<Output = G> + Send + 'static) -> Option<G> {
+    let (offer, offered) = oneshot::channel();
+    tokio::spawn(async move {
+        let kept = Arc::new(Mutex::new(Some(lock.await)));
+        if offer.send(Arc::downgrade(&kept)).is_ok() {
+            sleep(KEPT).await;
+        }
+    });
+    offered.await.ok()?.upgrade()?.lock().take()
 }
 
 /// How many tails that could be dropped a search pins before it knows that it needs them.
@@ -161,5 +181,20 @@ mod tests {
         }
         held.emptied.fetch_add(1, Ordering::Relaxed);
         assert!(matches!(search.await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_gets_no_cpu_keeps_no_search_waiting_and_is_not_shut_out() {
+        let held = Tails::new(&crate::test_engine(), Gauge::default()).entry(1, true);
+        let (mut step, mut write) = (held.read().await, pin!(held.write()));
+        for _ in 0..WRITERS_TRIES {
+            assert!(poll!(&mut write).is_pending());
+            tokio::task::yield_now().await;
+            drop(step);
+            step = timeout(2 * KEPT, held.read()).await.expect("the write has not come for its turn");
+        }
+        assert!(poll!(&mut write).is_pending());
+        drop(step);
+        assert!(held.tail.try_read().is_err() && poll!(&mut write).is_ready());
     }
 }

@@ -146,17 +146,18 @@ impl Writing {
     /// short steps, so that its searches never wait for a large span.
     async fn add_batch(self: Arc<Self>, part: Ready, stages: Stages, work: Work) -> (Appended, Claim, Replicating) {
         let Ready { mut open, claim, turn, spans, note, is_patient, is_large } = part;
-        let (own, tail, began) = (claim.own.clone(), claim.held.tail.clone(), Instant::now());
+        let (own, held, began) = (claim.own.clone(), claim.held.clone(), Instant::now());
+        let tail = &held.tail;
         let mut records = own.records.lock().await;
         if tail.read().await.batches() < *records {
-            tail.write().await.skip_to(*records);
+            held.write().await.skip_to(*records);
         }
         let (prepared, draft) = tail.read().await.prepare(&spans).await;
         drop(spans);
         let has_rival = tail.read().await.has_other_version(&prepared).await;
         let spans = prepared.identities().map(|(key, end, digest)| (key, Version { end, digest })).collect();
         let batch = {
-            let mut tail = tail.write().await;
+            let mut tail = held.write().await;
             tail.add(prepared);
             tail.batches() - 1
         };
@@ -167,7 +168,7 @@ impl Writing {
             writing.replicate(extent, batch, record, writing.due(is_patient))
         };
         let index = async {
-            while !tail.write().await.index_some() {
+            while !held.write().await.index_some() {
                 pause().await;
             }
         };

@@ -402,8 +402,8 @@ fn compute(
     async move { work.run(all.boxed()).await }.boxed()
 }
 
-/// The steps that scans get while pages have so many, once the scans have had some to themselves.
-async fn steps_of_scans_beside(teams: &[u32], of_pages: u64) -> u64 {
+/// The steps that scans get while pages have so many after their `first`, once the scans have had some to themselves.
+async fn steps_of_scans_beside(teams: &[u32], first: u64, of_pages: u64) -> u64 {
     let (engine, [scanned, paged]) =
         (engine(Limits { inline: false, cores: 1, ..limits() }), <[Arc<AtomicU64>; 2]>::default());
     let (is_over, mut scans) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
@@ -416,15 +416,16 @@ async fn steps_of_scans_beside(teams: &[u32], of_pages: u64) -> u64 {
     }
     let marks = Arc::new([const { AtomicU64::new(0) }; 2]);
     let page = |_| {
-        let (marks, scanned) = (marks.clone(), scanned.clone());
-        compute(&engine.work(OWN, Class::Search), &paged, move |step| {
-            // The first steps run before all pages are in the queue.
-            [20, 20 + of_pages]
+        let (marks, scanned, work) = (marks.clone(), scanned.clone(), engine.work(OWN, Class::Search));
+        compute(&work.clone(), &paged, move |step| {
+            // Each step stands for a page, since a long one would become a scan.
+            work.delivered();
+            [first, first + of_pages]
                 .iter()
                 .zip(&*marks)
                 .filter(|(at, _)| **at == step)
                 .for_each(|(_, mark)| mark.store(scanned.load(Relaxed), Relaxed));
-            step >= 20 + of_pages
+            step >= first + of_pages
         })
     };
     join_all((0..8).map(page)).await;
@@ -436,11 +437,12 @@ async fn steps_of_scans_beside(teams: &[u32], of_pages: u64) -> u64 {
 #[tokio::test]
 async fn pages_have_the_cpu_before_scans_until_they_flood_it() {
     for teams in SCANNERS {
-        let steps = steps_of_scans_beside(teams, 50).await;
-        assert!(steps < 5, "scans of {teams:?} had {steps} steps beside 50 of pages");
+        // The first steps run before all pages are in the queue.
+        let steps = steps_of_scans_beside(teams, 20, 400).await;
+        assert!(steps < 5, "scans of {teams:?} had {steps} steps beside 400 of pages");
     }
     for (team, expected) in [(OWN, 30..150), (2, 700..1_300)] {
-        let steps = steps_of_scans_beside(&[team], 1_000).await;
+        let steps = steps_of_scans_beside(&[team], 1_000, 1_000).await;
         assert!(expected.contains(&steps), "a scan of team {team} had {steps} steps beside 1,000 of pages");
     }
 }
@@ -464,7 +466,7 @@ async fn a_burst_of_pages_has_the_cpu_before_writes() {
     };
     join_all((0..4).map(write).chain((0..4).map(page))).await;
     let marks = marks.lock();
-    assert!((60..180).contains(&(marks[1] - marks[0])), "{marks:?} steps of writes beside 300 of pages");
+    assert!(marks[1] - marks[0] < 30, "{marks:?} steps of writes beside 300 of pages");
 }
 
 async fn scripted() -> (Engine, Arc<Scripted>) {

@@ -51,7 +51,7 @@ pub(super) struct Landing {
     pub beside: usize,
     /// Whether background reads wait for room.
     pub is_full: bool,
-    /// Whether pages and writes wait for the CPU. Taking bytes in costs some that no team's turn covers, also outside the process.
+    /// Whether pages wait for the CPU. Taking bytes in costs some that no team's turn covers, also outside the process.
     pub is_cpu_short: bool,
     /// Whether all reads are limited for a queue. What they take then is not usual.
     pub is_limiting: bool,

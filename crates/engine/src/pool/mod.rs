@@ -1,16 +1,11 @@
 //! The scheduler: one fair queue of all teams' tasks, which are polled a slice at a time and charged for the CPU they used.
 //!
-//! Two kinds of worker take from it. The pool's threads have a low priority, so the operating system interrupts them for
-//! the event loops. A task on each loop takes only short steps, of teams that are behind or have no queue. After each slice
-//! it lets the loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most.
-//!
-//! A slice can't be interrupted, and some take long. So while other teams or scans have all the threads, a spare one takes the long
-//! steps of a team that is behind or of a page, and the operating system shares the cores.
-//!
-//! Beside other busy programs, threads of a low priority can be kept from a core for seconds. The loops then take all short steps.
+//! The kernel knows nothing of that queue, so work of each urgency has [workers](state::Worker) of its own priority.
 //!
 //! Of one request's tasks the oldest goes first. They then finish one after another, which frees their memory sooner
 //! and shows early how long all will take. See `journal/scheduler.md`.
+
+mod state;
 
 use std::{
     cell::Cell,
@@ -31,21 +26,18 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Handle, time::Instant};
 
+use self::state::{Job, State, Worker};
 use crate::{
     Cause,
-    account::{Account, InPhase, Phase},
+    account::{Account, Phase},
     budget::Usage,
     door::Doors,
-    fair::{Class, FairQueue, Flow, Pressing, Ticket, Tier},
+    fair::{Class, Ticket, Tier},
     pace::Pacer,
-    precedence::{PAGES_TO_WRITES, Precedence},
+    priority,
     thread_clock::ThreadClock,
 };
 
-/// How much CPU a quiet team gets ahead of all busy ones.
-const HEAD_START: Duration = Duration::from_millis(10);
-/// How much CPU pages can have in a row while scans wait.
-const MOST_LEAD: Duration = Duration::from_millis(100);
 /// A team with this many runnable tasks for each core has a long queue.
 const LONG_QUEUE: usize = 32;
 /// A task that keeps waking itself is polled again for this long before it goes back to the queue.
@@ -53,10 +45,8 @@ const SLICE: Duration = Duration::from_micros(500);
 /// While the steps of pages wait longer than this on average, the node has no CPU for doing anything twice. Writes and
 /// a shared host alone cause shorter waits, and a page then gains more by its second copies than all pages lose.
 const LATE: Duration = Duration::from_millis(25);
-/// While pages and writes wait this long on average, though their own teams have no queue, the node is short of CPU.
+/// While pages wait this long on average, though their own teams have no queue, the node is short of CPU.
 const SHORT: Duration = Duration::from_millis(5);
-/// Such a mean is forgotten once there has been no step for this long.
-const DELAY_HOLDS: Duration = Duration::from_millis(100);
 /// The threads have stalled if they leave short steps undone for a tick of this length.
 const STALL: Duration = Duration::from_millis(50);
 
@@ -76,189 +66,10 @@ pub(crate) enum Length {
     Long,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Worker {
-    Thread,
-    Loop,
-    Spare,
-}
-
-struct Job {
-    task: Runnable,
-    /// The task's, in order of spawning.
-    number: u64,
-    length: Length,
-    account: Arc<Account>,
-    /// Unless it waits only for a thread to wake. Over thousands of steps that would add up to a refusal.
-    waiting: Option<InPhase>,
-    since: Instant,
-    /// Whether it is a page's or a write's, and found nothing of its team's waiting.
-    is_prompt: bool,
-}
-
-/// A moving mean of how long steps wait, and when the last of them began.
-#[derive(Default, Clone, Copy)]
-struct Delay(Option<(Duration, Instant)>);
-
-impl Delay {
-    /// What the last steps say ends with their queue.
-    fn get(self, has_queue: bool, now: Instant) -> Duration {
-        self.0.filter(|&(_, at)| has_queue || now - at < DELAY_HOLDS).map_or(Duration::ZERO, |(delay, _)| delay)
-    }
-
-    fn add(&mut self, waited: Duration, has_queue: bool, now: Instant) {
-        self.0 = Some(((self.get(has_queue, now) * 31 + waited) / 32, now));
-    }
-}
-
-impl Job {
-    fn new(task: Runnable, number: u64, length: Length, account: Arc<Account>) -> Self {
-        Self { task, number, length, account, waiting: None, since: Instant::now(), is_prompt: false }
-    }
-}
-
-#[derive(Default)]
-struct State {
-    queue: FairQueue<Job>,
-    pressing: Pressing,
-    precedence: Precedence,
-    cores: usize,
-    loops: usize,
-    /// How many workers of each kind are in a slice.
-    running: [usize; 3],
-    /// Whose slices the threads are in.
-    on_threads: Vec<(Tier, u32)>,
-    /// How many workers there are on the loops.
-    on_loops: usize,
-    /// How many threads are on short steps, and whether a task is watching for their stalls.
-    on_short_steps: usize,
-    is_watched: bool,
-    /// Until when the threads get no short steps.
-    stalled_until: Option<Instant>,
-    /// That of pages' steps, and that of [prompt](Job::is_prompt) ones.
-    delay: Delay,
-    prompt_delay: Delay,
-    waited: Duration,
-    spent: [Duration; Cause::ALL.len()],
-    outside: Duration,
-    turns: [u64; 3],
-    closed: bool,
-}
-
-impl State {
-    fn busy(&self) -> usize {
-        self.running.iter().sum()
-    }
-
-    fn push(&mut self, mut job: Job) {
-        if job.account.class == Class::Upkeep || self.busy() + self.queue.len() >= self.cores {
-            job.waiting = Some(job.account.enter(Phase::Waiting));
-        }
-        let waited = job.waiting.as_ref().map(|_| job.account.waited());
-        let flow = job.account.flow();
-        job.is_prompt =
-            matches!(flow.tier(), Tier::Pages | Tier::Ingest) && self.queue.len_of(flow.tier(), flow.team) == 0;
-        let ticket = self.queue.insert(flow, job.number, job);
-        waited.inspect(|&waited| self.pressing.insert(ticket, waited));
-    }
-
-    fn charge(&mut self, flow: Flow, cpu: Duration) {
-        let holds_up_writes = flow.tier() == Tier::Pages && self.queue.has_any(Tier::Ingest);
-        if holds_up_writes && self.precedence.covers(cpu, self.cores, Instant::now()) {
-            // Its class pays for a part, at the price of writes. Its team pays for all.
-            let part = cpu / PAGES_TO_WRITES;
-            self.queue.charge(Flow { price: 1, ..flow }, part.as_nanos());
-            self.queue.charge(Flow { price: 0, ..flow }, (cpu - part).as_nanos());
-        } else {
-            self.queue.charge(flow, cpu.as_nanos());
-        }
-    }
-
-    /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
-    fn place(&self, Ticket { tier, team, .. }: Ticket, job: &Job) -> Worker {
-        let is_alone = || self.queue.len_of(tier, team) == 1 && self.are_threads_below(tier);
-        let fits_loop = !self.closed
-            && job.length == Length::Short
-            && (self.queue.is_behind(tier, team) || is_alone() || self.stalled_until.is_some());
-        if fits_loop { Worker::Loop } else { Worker::Thread }
-    }
-
-    /// Whether the threads have only upkeep, or scans if this is for a page.
-    fn are_threads_below(&self, tier: Tier) -> bool {
-        self.on_threads.iter().all(|&(other, _)| other == Tier::Upkeep || (other, tier) == (Tier::Scans, Tier::Pages))
-    }
-
-    /// The most deserving job for each kind of worker, and of all.
-    fn next(&self) -> ([Option<Ticket>; 2], Option<Ticket>) {
-        // The slices of upkeep are long, so it leaves one thread for searches and writes if there are two.
-        let mut on_upkeep = self.on_threads.iter().filter(|(tier, _)| *tier == Tier::Upkeep).count();
-        let (mut next, mut first) = ([None; 2], None);
-        let mut pressing = self.pressing.first(&self.queue);
-        for (ticket, job) in self.queue.first_heads(self.cores + 1) {
-            if ticket.tier == Tier::Upkeep {
-                on_upkeep += 1;
-                if on_upkeep > (self.cores - 1).max(1) {
-                    continue;
-                }
-            }
-            for (ticket, job) in pressing.take_if(|_| ticket.tier == Tier::Pages).into_iter().chain([(ticket, job)]) {
-                next[self.place(ticket, job) as usize].get_or_insert(ticket);
-                first.get_or_insert(ticket);
-            }
-        }
-        (next, first)
-    }
-
-    fn next_for_spare(&self) -> Option<Ticket> {
-        if self.on_threads.len() < self.cores || self.running[Worker::Spare as usize] > 0 {
-            return None;
-        }
-        let is_held_up = |&(Ticket { tier, team, .. }, job): &(Ticket, &Job)| {
-            let is_page = tier == Tier::Pages;
-            let is_own = |&(other, whose): &(Tier, u32)| whose == team && !(is_page && other == Tier::Scans);
-            job.length == Length::Long
-                && tier != Tier::Upkeep
-                && (self.queue.is_behind(tier, team) || (is_page && job.is_prompt && self.are_threads_below(tier)))
-                && !self.on_threads.iter().any(is_own)
-        };
-        self.queue.first_heads(self.cores + 1).find(is_held_up).map(|(ticket, _)| ticket)
-    }
-
-    /// Whether a short step is on a thread, or waits for one.
-    fn relies_on_threads(&self) -> bool {
-        let next = || self.queue.get(self.next().0[Worker::Thread as usize]?);
-        self.on_short_steps > 0 || next().is_some_and(|job| job.length == Length::Short)
-    }
-
-    fn pop(&mut self, worker: Worker) -> Option<(Ticket, Job)> {
-        let ticket = match worker {
-            Worker::Spare => self.next_for_spare(),
-            // A thread that is awake can start a short step sooner than a loop can be told to.
-            Worker::Thread if self.stalled_until.is_none() => self.next().1,
-            _ => self.next().0[worker as usize],
-        }?;
-        let job = self.queue.take(ticket)?;
-        self.pressing.take(ticket);
-        self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
-        let waited = job.since.elapsed();
-        self.running[worker as usize] += 1;
-        self.on_threads.extend((worker == Worker::Thread).then_some((ticket.tier, ticket.team)));
-        self.turns[worker as usize] += 1;
-        self.waited += waited;
-        if ticket.tier == Tier::Pages {
-            self.delay.add(waited, self.queue.has_any(Tier::Pages), job.since + waited);
-        }
-        if job.is_prompt {
-            self.prompt_delay.add(waited, false, job.since + waited);
-        }
-        Some((ticket, job))
-    }
-}
-
 struct Shared {
     state: Mutex<State>,
-    idle: Condvar,
-    idle_spare: Condvar,
+    /// Where the threads of each kind sleep.
+    idle: [Condvar; Worker::ALL.len()],
     runtime: Handle,
     after_slice: OnceLock<fn()>,
     pacer: Arc<Pacer>,
@@ -275,15 +86,13 @@ pub(crate) struct Pool {
 
 impl Pool {
     pub fn new(cores: usize, runtime: &Handle, pacer: Arc<Pacer>, searches: Arc<Doors>) -> io::Result<Self> {
-        let (mut queue, loops) = (FairQueue::new(HEAD_START.as_nanos()), runtime.metrics().num_workers());
-        queue.limit_lead(MOST_LEAD.as_nanos());
-        let state = State { queue, cores, loops, ..State::default() };
-        let (state, (idle, idle_spare, after_slice)) = (Mutex::new(state), Default::default());
-        let shared = Arc::new(Shared { state, idle, idle_spare, runtime: runtime.clone(), after_slice, pacer });
+        let state = Mutex::new(State::new(cores, runtime.metrics().num_workers()));
+        let (idle, after_slice) = Default::default();
+        let shared = Arc::new(Shared { state, idle, runtime: runtime.clone(), after_slice, pacer });
         let pool = Self { shared, cores, spawned: AtomicU64::new(0), searches };
-        for worker in std::iter::repeat_n(Worker::Thread, cores).chain([Worker::Spare]) {
-            let shared = pool.shared.clone();
-            std::thread::Builder::new().name("pool".into()).stack_size(8 << 20).spawn(move || shared.serve(worker))?;
+        for worker in [Worker::Thread, Worker::Front].repeat(cores).into_iter().chain([Worker::Spare]) {
+            let (shared, name) = (pool.shared.clone(), if worker == Worker::Front { "front" } else { "pool" });
+            std::thread::Builder::new().name(name.into()).stack_size(8 << 20).spawn(move || shared.serve(worker))?;
         }
         Ok(pool)
     }
@@ -367,7 +176,7 @@ impl Pool {
         }
     }
 
-    /// Whether pages and writes wait for the CPU, and not because one team floods it.
+    /// Whether pages wait for the CPU, and not because one team floods it.
     pub fn is_short(&self) -> bool {
         self.shared.state.lock().prompt_delay.get(false, Instant::now()) > SHORT
     }
@@ -397,16 +206,15 @@ impl Pool {
 
     /// How many slices the threads and the loops have run.
     pub fn turns(&self) -> [u64; 2] {
-        let [threads, loops, spare] = self.shared.state.lock().turns;
-        [threads + spare, loops]
+        let [threads, loops, front, spare] = self.shared.state.lock().turns;
+        [threads + front + spare, loops]
     }
 }
 
 impl Drop for Pool {
     fn drop(&mut self) {
         self.shared.state.lock().closed = true;
-        self.shared.idle.notify_all();
-        self.shared.idle_spare.notify_all();
+        self.shared.idle.iter().for_each(|idle| _ = idle.notify_all());
     }
 }
 
@@ -424,20 +232,19 @@ impl Shared {
 
     /// Sees that a worker is on its way for each kind's next job. That one calls another if it leaves work behind.
     fn call_workers(self: &Arc<Self>, mut state: MutexGuard<'_, State>) {
-        let [for_thread, for_loop] = state.next().0.map(|next| next.is_some());
-        let for_spare = state.next_for_spare().is_some();
-        let for_loop =
-            for_loop && state.on_loops == state.running[Worker::Loop as usize] && state.on_loops < state.loops;
+        let wanted = state.wanted();
+        let for_loop = wanted[Worker::Loop as usize]
+            && state.on_loops == state.running[Worker::Loop as usize]
+            && state.on_loops < state.loops;
         state.on_loops += usize::from(for_loop);
         let (on_loops, to_watch) = (state.on_loops, !state.is_watched && state.relies_on_threads());
         state.is_watched |= to_watch;
         // A loop that is woken may take this thread's core, and must not find the lock held then.
         drop(state);
-        if for_thread {
-            self.idle.notify_one();
-        }
-        if for_spare {
-            self.idle_spare.notify_one();
+        for worker in [Worker::Front, Worker::Thread, Worker::Spare] {
+            if wanted[worker as usize] {
+                self.idle[worker as usize].notify_one();
+            }
         }
         if for_loop {
             self.runtime.spawn(self.clone().serve_on_loop());
@@ -477,13 +284,11 @@ impl Shared {
 
     fn serve(self: &Arc<Self>, worker: Worker) {
         let _context = self.runtime.enter();
-        let idle = if worker == Worker::Spare {
-            crate::priority::lower_spare_thread();
-            &self.idle_spare
-        } else {
-            crate::priority::lower_thread();
-            &self.idle
-        };
+        match worker {
+            Worker::Front => priority::front_thread(),
+            Worker::Spare => priority::lower_spare_thread(),
+            Worker::Thread | Worker::Loop => priority::lower_thread(),
+        }
         let (clock, mut state) = (ThreadClock::own(), self.state.lock());
         loop {
             let mut job = state.pop(worker);
@@ -498,7 +303,7 @@ impl Shared {
                     state = self.run(worker, job, clock);
                 }
                 None if state.closed => return,
-                None => idle.wait(&mut state),
+                None => self.idle[worker as usize].wait(&mut state),
             }
         }
     }
@@ -543,13 +348,7 @@ impl Shared {
         let awake = awake.map(move |task| Job::new(task, number, length, account));
 
         let mut state = self.state.lock();
-        state.running[worker as usize] -= 1;
-        if worker == Worker::Thread
-            && let Some(at) = state.on_threads.iter().position(|&other| other == (ticket.tier, ticket.team))
-        {
-            state.on_threads.swap_remove(at);
-        }
-        state.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
+        state.end(worker, ticket, length);
         state.spent[cause as usize] += cpu;
         state.charge(flow, cpu);
         if let Some(job) = awake {

@@ -1,0 +1,300 @@
+//! Which worker takes which of the queue's jobs next. It has no threads and no lock.
+
+use std::{sync::Arc, time::Duration};
+
+use async_task::Runnable;
+use tokio::time::Instant;
+
+use super::Length;
+use crate::{
+    Cause,
+    account::{Account, InPhase, Phase},
+    fair::{Class, FairQueue, Flow, Pressing, Ticket, Tier},
+};
+
+/// How much CPU a quiet team gets ahead of all busy ones.
+const HEAD_START: Duration = Duration::from_millis(10);
+/// How much CPU pages can have in a row while scans wait.
+const MOST_LEAD: Duration = Duration::from_millis(100);
+/// Such a mean is forgotten once there has been no step for this long.
+const DELAY_HOLDS: Duration = Duration::from_millis(100);
+/// Pages are a flood once they have had this much CPU for each core beyond their part.
+const FLOOD: Duration = Duration::from_millis(500);
+/// That is one in so many of what other work gets, and of the cores' time while there is none.
+const PAGES_PART: (u32, u32) = (2, 4);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Worker {
+    /// One of a thread for each core. They have a low priority, so the kernel interrupts them for the loops and the front.
+    Thread,
+    /// A task on an event loop, which takes only short steps, of teams that are behind or have no queue. After each slice it lets the
+    /// loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most. It takes all short steps while
+    /// other programs keep the threads from the cores.
+    Loop,
+    /// One of as many threads again, of the loops' priority. They take the steps of pages before all else, unless those are a
+    /// flood. On a busy machine a thread of low priority waits three times as long as it runs. See `journal/front-threads.md`.
+    Front,
+    /// A slice can't be interrupted, and some take long. So while other teams or scans have all the threads, one more takes the long
+    /// steps of a team that is behind or of a page, and the kernel shares the cores.
+    Spare,
+}
+
+impl Worker {
+    pub const ALL: [Self; 4] = [Self::Thread, Self::Loop, Self::Front, Self::Spare];
+}
+
+pub(super) struct Job {
+    pub task: Runnable,
+    /// The task's, in order of spawning.
+    pub number: u64,
+    pub length: Length,
+    pub account: Arc<Account>,
+    /// Unless it waits only for a thread to wake. Over thousands of steps that would add up to a refusal.
+    pub waiting: Option<InPhase>,
+    pub since: Instant,
+    /// Whether it is a page's, and found nothing of its team's waiting.
+    is_prompt: bool,
+}
+
+/// A moving mean of how long steps wait, and when the last of them began.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Delay(Option<(Duration, Instant)>);
+
+impl Delay {
+    /// What the last steps say ends with their queue.
+    pub fn get(self, has_queue: bool, now: Instant) -> Duration {
+        self.0.filter(|&(_, at)| has_queue || now - at < DELAY_HOLDS).map_or(Duration::ZERO, |(delay, _)| delay)
+    }
+
+    fn add(&mut self, waited: Duration, has_queue: bool, now: Instant) {
+        self.0 = Some(((self.get(has_queue, now) * 31 + waited) / 32, now));
+    }
+}
+
+impl Job {
+    pub fn new(task: Runnable, number: u64, length: Length, account: Arc<Account>) -> Self {
+        Self { task, number, length, account, waiting: None, since: Instant::now(), is_prompt: false }
+    }
+}
+
+/// The most deserving job that each kind of worker may take, and the same without those that are better left to a loop.
+#[derive(Default)]
+struct Next {
+    on_loop: Option<Ticket>,
+    thread: Option<Ticket>,
+    only_thread: Option<Ticket>,
+    front: Option<Ticket>,
+    only_front: Option<Ticket>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub queue: FairQueue<Job>,
+    pressing: Pressing,
+    /// The CPU time that pages have had beyond [their part](PAGES_PART), as of the queue's last change.
+    excess: Duration,
+    changed: Option<Instant>,
+    /// It changes only with the queue, since workers must then be called anew.
+    is_flooded: bool,
+    cores: usize,
+    pub loops: usize,
+    /// How many workers of each kind are in a slice.
+    pub running: [usize; Worker::ALL.len()],
+    /// Whose slices the threads are in, those of the front too.
+    on_threads: Vec<(Tier, u32)>,
+    /// How many workers there are on the loops.
+    pub on_loops: usize,
+    /// How many threads are on short steps, and whether a task is watching for their stalls.
+    on_short_steps: usize,
+    pub is_watched: bool,
+    /// Until when the threads get no short steps.
+    pub stalled_until: Option<Instant>,
+    /// That of pages' steps, and that of [prompt](Job::is_prompt) ones.
+    pub delay: Delay,
+    pub prompt_delay: Delay,
+    pub waited: Duration,
+    pub spent: [Duration; Cause::ALL.len()],
+    pub outside: Duration,
+    pub turns: [u64; Worker::ALL.len()],
+    pub closed: bool,
+}
+
+impl State {
+    pub fn new(cores: usize, loops: usize) -> Self {
+        let mut queue = FairQueue::new(HEAD_START.as_nanos());
+        queue.limit_lead(MOST_LEAD.as_nanos());
+        Self { queue, cores, loops, ..Self::default() }
+    }
+
+    pub fn busy(&self) -> usize {
+        self.running.iter().sum()
+    }
+
+    pub fn push(&mut self, mut job: Job) {
+        if job.account.class == Class::Upkeep || self.busy() + self.queue.len() >= self.cores {
+            job.waiting = Some(job.account.enter(Phase::Waiting));
+        }
+        let waited = job.waiting.as_ref().map(|_| job.account.waited());
+        let flow = job.account.flow();
+        job.is_prompt = flow.tier() == Tier::Pages && self.queue.len_of(flow.tier(), flow.team) == 0;
+        self.pass_time(job.since);
+        self.is_flooded = self.excess >= FLOOD * self.cores as u32;
+        let ticket = self.queue.insert(flow, job.number, job);
+        waited.inspect(|&waited| self.pressing.insert(ticket, waited));
+    }
+
+    pub fn charge(&mut self, flow: Flow, cpu: Duration) {
+        self.queue.charge(flow, cpu.as_nanos());
+        self.excess = match flow.tier() {
+            // A flood stays one between its steps, and is soon forgotten.
+            Tier::Pages => (self.excess + cpu).min(FLOOD * self.cores as u32 * 5 / 4),
+            _ => self.excess.saturating_sub(cpu / PAGES_PART.0),
+        };
+    }
+
+    /// Time alone earns pages nothing beside other work, or a flood would have all of a node that gets little of its cores.
+    fn pass_time(&mut self, now: Instant) {
+        let passed = self.changed.map_or(Duration::ZERO, |changed| now.saturating_duration_since(changed));
+        self.changed = self.changed.max(Some(now));
+        let has_work = |tier| self.queue.has_any(tier) || self.on_threads.iter().any(|&(other, _)| other == tier);
+        if Tier::ALL.into_iter().all(|tier| tier == Tier::Pages || !has_work(tier)) {
+            self.excess = self.excess.saturating_sub(passed * self.cores as u32 / PAGES_PART.1);
+        }
+    }
+
+    /// Whether pages wait, and are the front's. A flood of them takes its turns with the other classes.
+    fn are_pages_in_front(&self) -> bool {
+        self.queue.has_any(Tier::Pages) && !self.is_flooded
+    }
+
+    /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
+    fn place(&self, Ticket { tier, team, .. }: Ticket, job: &Job) -> Worker {
+        let is_alone = || self.queue.len_of(tier, team) == 1 && self.are_threads_below(tier);
+        let fits_loop = !self.closed
+            && job.length == Length::Short
+            && (self.queue.is_behind(tier, team) || is_alone() || self.stalled_until.is_some());
+        if fits_loop { Worker::Loop } else { Worker::Thread }
+    }
+
+    /// Whether the threads have only upkeep, or scans if this is for a page.
+    fn are_threads_below(&self, tier: Tier) -> bool {
+        self.on_threads.iter().all(|&(other, _)| other == Tier::Upkeep || (other, tier) == (Tier::Scans, Tier::Pages))
+    }
+
+    /// The most deserving job for each kind of worker but the spare, whether or not one is free.
+    fn next(&self) -> Next {
+        // The slices of upkeep are long, so it leaves one thread for searches and writes if there are two.
+        let mut on_upkeep = self.on_threads.iter().filter(|(tier, _)| *tier == Tier::Upkeep).count();
+        let (mut next, in_front) = (Next::default(), self.are_pages_in_front());
+        let mut pressing = self.pressing.first(&self.queue);
+        if in_front {
+            let are_all_taken = self.running[Worker::Front as usize] == self.cores;
+            for (ticket, job) in pressing.into_iter().chain(self.queue.heads_in(Tier::Pages).take(self.cores + 1)) {
+                next.front.get_or_insert(ticket);
+                // The loop is one thread, which every message of every page passes. So it is spared, unless the node has nothing else to do
+                // or the front is full.
+                let is_placed = self.place(ticket, job) == Worker::Loop
+                    && (are_all_taken || (self.queue.len() == 1 && self.on_threads.is_empty()));
+                (if is_placed { &mut next.on_loop } else { &mut next.only_front }).get_or_insert(ticket);
+            }
+        }
+        for (ticket, job) in self.queue.first_heads(self.cores + 1) {
+            on_upkeep += usize::from(ticket.tier == Tier::Upkeep);
+            match ticket.tier {
+                Tier::Upkeep if on_upkeep > (self.cores - 1).max(1) => continue,
+                Tier::Pages if in_front => continue,
+                _ => {}
+            }
+            for (ticket, job) in pressing.take_if(|_| ticket.tier == Tier::Pages).into_iter().chain([(ticket, job)]) {
+                next.thread.get_or_insert(ticket);
+                let is_placed = self.place(ticket, job) == Worker::Loop;
+                (if is_placed { &mut next.on_loop } else { &mut next.only_thread }).get_or_insert(ticket);
+            }
+        }
+        next
+    }
+
+    /// Whether a thread may begin a slice. The front takes the places of the other threads as their slices end.
+    fn has_place_for(&self, worker: Worker, next: &Next) -> bool {
+        match worker {
+            Worker::Front => self.running[Worker::Front as usize] < self.cores,
+            _ => self.on_threads.len() + usize::from(next.only_front.is_some()) < self.cores,
+        }
+    }
+
+    /// The kinds of worker that should be called.
+    pub fn wanted(&self) -> [bool; Worker::ALL.len()] {
+        let next = self.next();
+        Worker::ALL.map(|worker| match worker {
+            Worker::Thread => next.only_thread.is_some() && self.has_place_for(worker, &next),
+            Worker::Front => next.only_front.is_some() && self.has_place_for(worker, &next),
+            Worker::Loop => next.on_loop.is_some(),
+            Worker::Spare => self.next_for_spare().is_some(),
+        })
+    }
+
+    fn next_for_spare(&self) -> Option<Ticket> {
+        if self.on_threads.len() < self.cores || self.running[Worker::Spare as usize] > 0 {
+            return None;
+        }
+        let is_for_front = self.running[Worker::Front as usize] < self.cores && self.are_pages_in_front();
+        let is_held_up = |&(Ticket { tier, team, .. }, job): &(Ticket, &Job)| {
+            let is_page = tier == Tier::Pages;
+            let is_own = |&(other, whose): &(Tier, u32)| whose == team && !(is_page && other == Tier::Scans);
+            job.length == Length::Long
+                && tier != Tier::Upkeep
+                && !(is_page && is_for_front)
+                && (self.queue.is_behind(tier, team) || (is_page && job.is_prompt && self.are_threads_below(tier)))
+                && !self.on_threads.iter().any(is_own)
+        };
+        self.queue.first_heads(self.cores + 1).find(is_held_up).map(|(ticket, _)| ticket)
+    }
+
+    /// Whether a short step is on a thread, or waits for one.
+    pub fn relies_on_threads(&self) -> bool {
+        let next = || self.queue.get(self.next().only_thread?);
+        self.on_short_steps > 0 || next().is_some_and(|job| job.length == Length::Short)
+    }
+
+    pub fn pop(&mut self, worker: Worker) -> Option<(Ticket, Job)> {
+        let next = self.next();
+        let ticket = match worker {
+            Worker::Spare => self.next_for_spare(),
+            Worker::Loop => next.on_loop,
+            _ if !self.has_place_for(worker, &next) => None,
+            // A thread that is awake can start a short step sooner than a loop can be told to.
+            Worker::Front => next.front,
+            Worker::Thread if self.stalled_until.is_none() => next.thread,
+            Worker::Thread => next.only_thread,
+        }?;
+        let now = Instant::now();
+        self.pass_time(now);
+        let job = self.queue.take(ticket)?;
+        self.pressing.take(ticket);
+        self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
+        let waited = now - job.since;
+        self.running[worker as usize] += 1;
+        self.on_threads.extend(matches!(worker, Worker::Thread | Worker::Front).then_some((ticket.tier, ticket.team)));
+        self.turns[worker as usize] += 1;
+        self.waited += waited;
+        if ticket.tier == Tier::Pages {
+            self.delay.add(waited, self.queue.has_any(Tier::Pages), now);
+        }
+        if job.is_prompt {
+            self.prompt_delay.add(waited, false, now);
+        }
+        Some((ticket, job))
+    }
+
+    /// Notes the end of a slice.
+    pub fn end(&mut self, worker: Worker, ticket: Ticket, length: Length) {
+        self.pass_time(Instant::now());
+        self.running[worker as usize] -= 1;
+        if matches!(worker, Worker::Thread | Worker::Front)
+            && let Some(at) = self.on_threads.iter().position(|&other| other == (ticket.tier, ticket.team))
+        {
+            self.on_threads.swap_remove(at);
+        }
+        self.on_short_steps -= usize::from((worker, length) == (Worker::Thread, Length::Short));
+    }
+}
