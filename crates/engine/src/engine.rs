@@ -20,7 +20,7 @@ use tokio::runtime::Handle;
 use crate::{
     Cause, Charge, Class, Meters, Overloaded, Share, Shares, Store, StoreError, Suspect, Work,
     account::Account,
-    cache::{DiskCache, MemoryCache, Plan},
+    cache::{DiskCache, MemoryCache, Piece, Plan},
     cancel,
     door::{Doors, Kind, SCAN_PATIENCE, SEARCH_PATIENCE, Shape, WRITE_PATIENCE},
     lines::Lines,
@@ -291,19 +291,38 @@ impl Engine {
     }
 
     /// Replaces the planned ranges of some objects. The caches evict a planned range for nothing else, and one that is no longer
-    /// planned before all else. That takes a look at every planned page in memory, so it is work for the pool.
+    /// planned before all else.
     pub fn plan(&self, changes: Vec<(u128, Vec<Range<u64>>)>) {
         self.0.reader.replan(changes);
     }
 
-    /// Brings a planned range into the caches, with the capacity that searches and writes leave.
-    pub async fn prefetch(&self, team: u32, object: (u128, u64), range: Range<u64>) -> Result<(), StoreError> {
-        self.0.prefetch.range(&self.account(team, Cause::Prefetch), object, range).await
+    /// Brings a planned range into the caches, with the capacity that searches and writes leave. Memory keeps those of most
+    /// `worth`, which is above 0.
+    pub async fn prefetch(
+        &self,
+        team: u32,
+        object: (u128, u64),
+        range: Range<u64>,
+        worth: u64,
+    ) -> Result<(), StoreError> {
+        self.0.prefetch.range(&self.account(team, Cause::Prefetch), Piece { team, object, range, worth }).await
     }
 
     /// The same for a range that is [read whole](crate::Reuse::Whole). Returns its bytes.
-    pub async fn prefetch_whole(&self, team: u32, object: (u128, u64), range: Range<u64>) -> Result<Bytes, StoreError> {
-        self.0.prefetch.whole(&self.account(team, Cause::Prefetch), object, range).await
+    pub async fn prefetch_whole(
+        &self,
+        team: u32,
+        object: (u128, u64),
+        range: Range<u64>,
+        worth: u64,
+    ) -> Result<Bytes, StoreError> {
+        self.0.prefetch.whole(&self.account(team, Cause::Prefetch), Piece { team, object, range, worth }).await
+    }
+
+    /// Takes the planned ranges that had to give way back from the disk to memory. It should be
+    /// called about every ten seconds.
+    pub async fn restore_plan(&self) {
+        self.0.prefetch.restore(|team| self.account(team, Cause::Prefetch)).await;
     }
 
     /// The objects that have a page in a cache. This looks at every page in memory, so it is work for the pool.

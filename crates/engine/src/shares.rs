@@ -178,9 +178,10 @@ impl Shares {
     }
 
     /// What the cache may borrow while nothing is reserved. Freed pages don't come back as whole buffers at once, so
-    /// it is less than all.
+    /// it is less than all. A large node has mostly the plan's pieces, which do.
     pub(crate) fn lendable(&self) -> usize {
-        (self.all - self.cache) / 3 * 2
+        let spare = self.all - self.cache;
+        spare / 3 * 2 + spare.saturating_sub(GIB) / 6
     }
 }
 

@@ -139,7 +139,7 @@ impl Node {
         parts.cx.tasks.keep_running(upgrade::follow(parts.clone()));
         parts.cx.tasks.keep_running(parts.views.clone().renew_controls());
         parts.cx.tasks.keep_running(parts.views.clone().check_doubted_keys());
-        Arc::new(Tables::new(&parts.cx, &parts.views)).start();
+        Arc::new(Tables::new(&parts.cx, &parts.members, &parts.views)).start();
         parts.writing.start();
         parts.reading.start();
         parts.upkeep.start();

@@ -57,6 +57,8 @@ pub struct Reading {
     coordinating: scatter::Usual,
     searching: scatter::Usual,
     first_waves: scatter::Usual,
+    /// The same for echoes.
+    echoes: Arc<scatter::Usual>,
 }
 
 impl Reading {
@@ -76,6 +78,7 @@ impl Reading {
             coordinating: scatter::Usual::default(),
             searching: scatter::Usual::default(),
             first_waves: scatter::Usual::default(),
+            echoes: Arc::default(),
         }
     }
 

@@ -18,10 +18,10 @@ use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 pub use outputs::announce;
 use parking_lot::Mutex;
 pub use telling::{Warmed, tell_lists};
-use tidewrack_engine::{Class, StoreError};
+use tidewrack_engine::{Cause, Class, StoreError};
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 use self::{
@@ -31,6 +31,7 @@ use self::{
 use crate::{
     base::Context,
     ledger::{TeamId, object_maker},
+    members::Members,
     views::Views,
 };
 
@@ -45,8 +46,13 @@ const UNLISTED: Duration = Duration::from_secs(20);
 /// How often a coordinator brings a large team's view up to date.
 const BETWEEN_VIEWS: Duration = Duration::from_secs(60);
 
+/// It keeps its connections to so many nodes open, with an echo to each in that time. Those that are idle close after two minutes.
+const CONNECTED: usize = 128;
+const BETWEEN_ECHOES: Duration = Duration::from_millis(200);
+
 pub struct Tables {
     cx: Arc<Context>,
+    members: Arc<Members>,
     views: Arc<Views>,
     held: Mutex<Held>,
     must_cut: Notify,
@@ -63,9 +69,9 @@ struct Held {
 }
 
 impl Tables {
-    pub fn new(cx: &Arc<Context>, views: &Arc<Views>) -> Self {
+    pub fn new(cx: &Arc<Context>, members: &Arc<Members>, views: &Arc<Views>) -> Self {
         let (held, must_cut, was_cut) = Default::default();
-        Self { cx: cx.clone(), views: views.clone(), held, must_cut, was_cut }
+        Self { cx: cx.clone(), members: members.clone(), views: views.clone(), held, must_cut, was_cut }
     }
 
     pub fn start(self: &Arc<Self>) {
@@ -73,7 +79,9 @@ impl Tables {
         self.cx.serve::<outputs::Warm>(self);
         self.cx.tasks.keep_running(self.clone().keep_cut());
         self.cx.tasks.keep_running(self.clone().keep_fetched());
+        self.cx.tasks.keep_running(self.clone().keep_in_memory());
         self.cx.tasks.keep_running(self.clone().keep_views());
+        self.cx.tasks.keep_running(self.clone().keep_connected());
     }
 
     async fn keep_cut(self: Arc<Self>) {
@@ -120,18 +128,20 @@ impl Tables {
         }
     }
 
-    async fn fetch(&self, Errand { key, object, kind, wanted, ranges }: Errand) {
+    async fn fetch(&self, Errand { key, object, kind, wanted, ranges, worth }: Errand) {
         let (engine, team, stored) = (&self.cx.engine, object_maker(object.id).0, (object.id, object.len));
         let is_opening = kind == Kind::Opening;
         let fetched = match wanted {
             Wanted::Segment(essentials) if is_opening => {
-                let opening = engine.prefetch_whole(team, stored, essentials.opening()).await;
+                let opening = engine.prefetch_whole(team, stored, essentials.opening(), worth).await;
                 opening.map(|opening| essentials.tables(&opening).unwrap_or_default())
             }
             Wanted::Volume(index, opening) if is_opening => {
-                engine.prefetch_whole(team, stored, opening..index.len).await.map(|_| Vec::new())
+                engine.prefetch_whole(team, stored, opening..index.len, worth).await.map(|_| Vec::new())
             }
-            _ => try_join_all(ranges.into_iter().map(|it| engine.prefetch(team, stored, it))).await.map(|_| Vec::new()),
+            _ => try_join_all(ranges.into_iter().map(|it| engine.prefetch(team, stored, it, worth)))
+                .await
+                .map(|_| Vec::new()),
         };
         // The searches that need a damaged or missing object report it.
         let (state, tables) = match fetched {
@@ -145,6 +155,14 @@ impl Tables {
         if is_opening && state == State::Done {
             // Its tables may have been passed over, and may take less room than was set aside.
             self.must_cut.notify_one();
+        }
+    }
+
+    async fn keep_in_memory(self: Arc<Self>) {
+        loop {
+            self.cx.tasks.pause(ROUND).await;
+            let engine = self.cx.engine.clone();
+            self.cx.engine.work(0, Cause::Prefetch).run(async move { engine.restore_plan().await }).await;
         }
     }
 
@@ -163,6 +181,27 @@ impl Tables {
                     due.insert(team, Instant::now() + BETWEEN_VIEWS);
                 }
             }
+        }
+    }
+
+    /// A burst after a quiet hour would otherwise begin with a thousand handshakes. A coordinator calls its teams' writers and
+    /// searchers, and as a gateway any node.
+    async fn keep_connected(self: Arc<Self>) {
+        loop {
+            self.cx.tasks.pause(ROUND).await;
+            let (teams, placement, began) = (self.teams_with_views(), self.members.placement(), Instant::now());
+            if teams.is_empty() {
+                continue;
+            }
+            let writers = teams.iter().filter_map(|&team| placement.roster.assignment.writers(team)).flatten().cloned();
+            let searchers = teams.iter().flat_map(|&team| placement.searchers(team));
+            let mut known = BTreeSet::from([self.cx.me.clone()]);
+            let nodes = writers.chain(searchers).chain(placement.roster.members.keys().cloned());
+            let nodes = nodes.filter(|node| placement.is_fit(node) && known.insert(node.clone()));
+            for node in Vec::from_iter(nodes.take(CONNECTED)) {
+                futures::join!(timeout(BETWEEN_ECHOES, self.members.echo(&node)), sleep(BETWEEN_ECHOES)).0.ok();
+            }
+            sleep((BETWEEN_VIEWS - ROUND).saturating_sub(began.elapsed())).await;
         }
     }
 

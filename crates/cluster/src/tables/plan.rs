@@ -18,8 +18,8 @@ use super::list::{Entry, Tenure, Wanted};
 const SLACK: u64 = 16;
 
 /// The number of a segment's part with the tables after its first, which is its map. A plan may be larger than memory, which then
-/// keeps what was fetched first. A count looks into the maps of thousands of segments, and a page into the other tables of a few, so
-/// those are fetched after all maps.
+/// keeps the worthiest. A count looks into the maps of thousands of segments, and a page into the other tables of a few, so
+/// those come after all maps.
 const OTHER_TABLES: usize = 2;
 
 /// The kinds of parts, worthiest first.
@@ -112,6 +112,8 @@ pub struct Errand {
     pub kind: Kind,
     pub wanted: Wanted,
     pub ranges: Vec<Range<u64>>,
+    /// Memory keeps the parts that have most.
+    pub worth: u64,
 }
 
 #[derive(Default)]
@@ -200,7 +202,9 @@ impl Plan {
         let part = parts.get_mut(key.1).filter(|part| part.state == State::Due)?;
         let ranges = part.ranges.clone()?;
         part.state = State::Fetching;
-        Some(Errand { key, object: entry.wanted.object(), kind: part.kind, wanted: entry.wanted.clone(), ranges })
+        let place = 2 * part.kind as u64 + u64::from(key.1 == OTHER_TABLES);
+        let (worth, wanted) = ((15 - place) << 60 | entry.newest >> 4, entry.wanted.clone());
+        Some(Errand { key, object: wanted.object(), kind: part.kind, wanted, ranges, worth })
     }
 
     /// Begins to fetch the worthiest part that is due.

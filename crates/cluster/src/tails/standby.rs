@@ -28,8 +28,8 @@ const AGAIN: Duration = Duration::from_secs(3);
 /// It keeps its standbys for so long afterwards, since an incident has many bursts.
 const KEPT: Duration = Duration::from_secs(60);
 
-/// A team with so many writers always has them. Nearly every page meets a late writer, and a burst leaves no CPU to begin standbys.
-const WIDE: u32 = 16;
+/// A team with so many writers always has them. Many of its pages meet a late writer, and a burst leaves no CPU to begin standbys.
+const WIDE: u32 = 6;
 
 /// A standby is begun once its extent has the first so many bytes of records, and then falls behind by the second at most.
 const LAG: (usize, usize) = (1 << 20, 256 << 10);

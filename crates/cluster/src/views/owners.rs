@@ -118,9 +118,9 @@ impl Searchers {
         self.weighted(|node| if test(node) { FULL_WEIGHT } else { 0 })
     }
 
-    /// Most searches of the team read its newest and its largest segments, so a single owner would limit them however
-    /// large the cluster is, and its loss would find all of them cold.
-    fn count(&self, Placed { object, last_start, .. }: Placed) -> usize {
+    /// How many owners it has. Most searches of the team read its newest and its largest segments, so a single owner would
+    /// limit them however large the cluster is, and its loss would find all of them cold.
+    pub fn count(&self, Placed { object, last_start, .. }: Placed) -> usize {
         let is_hot = last_start > self.hot.0 && object.len <= self.hot.1;
         ((object.len / self.share) as usize).max(if is_hot { self.hot_owners } else { 1 })
     }

@@ -1,11 +1,11 @@
-//! Pages in memory.
+//! What is cached in memory: the plan's [pieces](Pieces), and in the rest of the room whatever searches have read.
 //!
 //! A page read once waits in a probation queue, and moves to the protected queue only if it is read again, so a scan
-//! displaces little but itself. The pages of the [plan](Plan) have a queue of their own, which gives way only when the plan has
-//! over three quarters of the cache. The cache grows into memory that the budgets are not using, and gives it back before a
-//! reservation returns. Up to half of it holds long footers in one piece.
+//! displaces little but itself. Up to half of that room holds long footers in one piece. The cache grows into memory that the
+//! budgets are not using, and gives it back before a reservation returns.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeSet, HashSet, VecDeque},
     hash::BuildHasher,
     ops::Range,
@@ -17,18 +17,21 @@ use std::{
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 
-use super::{HOG_SHARE, Plan, STALE_AFTER, whole::Wholes};
-use crate::{Map, PAGE, Reuse, page::pages_of};
+use super::{HOG_SHARE, Piece, Plan, STALE_AFTER, pieces::Pieces, whole::Wholes};
+use crate::{Map, PAGE, Reuse};
 
 const SHARDS: usize = 16;
 /// What a page takes, with its entries in the map and a queue.
 const PAGE_COST: usize = PAGE + 240;
 const PROBATION: usize = 0;
 const PROTECTED: usize = 1;
-const PLANNED: usize = 2;
+/// Pieces are taken in while they leave the first part of the cache to other reads, and stay while they leave the second.
+const LEFT_BY_PIECES: (usize, usize) = (8, 16);
+/// The peak of the reservations loses one part in so many at each [look](MemoryCache::absent).
+const PEAK_FADES: usize = 8;
 
 type Key = (u128, u64);
 
@@ -72,37 +75,22 @@ impl Queue {
 #[derive(Default)]
 struct Shard {
     entries: Map<Key, Entry>,
-    queues: [Queue; 3],
-}
-
-fn is_planned(plan: &Plan, (id, page): Key) -> bool {
-    plan.has(id, page..page + 1)
+    queues: [Queue; 2],
 }
 
 impl Shard {
-    fn unplanned(&self) -> usize {
-        self.entries.len() - self.queues[PLANNED].len
-    }
-
-    /// Takes out one page, of the plan or not, to make room for `team` if there is one. Each pass uses up a chance, or passes over a
-    /// page while a hog has others in the same queue, so it ends.
-    fn evict(&mut self, plan: &Plan, of_plan: bool, team: Option<u32>, now: Instant) -> Option<Bytes> {
+    /// Takes out one page, to make room for `team` if there is one. Each pass uses up a chance, or passes over a page while a hog
+    /// has others in the same queue, so it ends.
+    fn evict(&mut self, team: Option<u32>, now: Instant) -> Option<Bytes> {
         loop {
-            let from = match self.queues.each_ref().map(|queue| queue.len) {
-                _ if of_plan => PLANNED,
-                [probation, protected, _] if 3 * probation >= protected => PROBATION,
-                _ => PROTECTED,
-            };
+            let from = if 3 * self.queues[PROBATION].len >= self.queues[PROTECTED].len { PROBATION } else { PROTECTED };
             let queue = &mut self.queues[from];
             let key = queue.keys.pop_front()?;
             let entry = self.entries.get_mut(&key)?;
-            // It may have been read before it was planned.
-            let is_misplaced = from != PLANNED && is_planned(plan, key);
-            if entry.chances > 0 || is_misplaced {
-                entry.chances = entry.chances.saturating_sub(1);
-                entry.queue = if is_misplaced { PLANNED } else { from.max(PROTECTED) };
+            if entry.chances > 0 {
+                (entry.chances, entry.queue) = (entry.chances - 1, PROTECTED);
                 queue.subtract(entry.team);
-                self.queues[entry.queue].add(key, entry.team);
+                self.queues[PROTECTED].add(key, entry.team);
             } else if team.is_some_and(|team| queue.is_hog(team))
                 && !queue.is_hog(entry.team)
                 && now.saturating_duration_since(entry.used) < STALE_AFTER
@@ -115,37 +103,23 @@ impl Shard {
         }
     }
 
-    /// Takes out pages that are not planned until at most so many are left, and returns the last.
-    fn trim(&mut self, plan: &Plan, most: usize, team: Option<u32>, now: Instant) -> Option<Bytes> {
+    /// Takes out pages until at most so many are left, and returns the last.
+    fn trim(&mut self, most: usize, team: Option<u32>, now: Instant) -> Option<Bytes> {
         let mut last = None;
-        while self.unplanned() > most {
-            last = self.evict(plan, false, team, now);
+        while self.entries.len() > most {
+            last = self.evict(team, now);
         }
         last
     }
 
-    /// Makes the pages of these objects that are no longer planned the next to go.
-    fn release(&mut self, plan: &Plan, objects: &BTreeSet<u128>) {
-        let [probation, _, planned] = &mut self.queues;
-        let mut keys = std::mem::take(&mut planned.keys);
-        keys.retain(|&key| {
-            let is_released = objects.contains(&key.0) && !is_planned(plan, key);
-            if is_released && let Some(entry) = self.entries.get_mut(&key) {
-                (entry.queue, entry.chances) = (PROBATION, 0);
-                planned.subtract(entry.team);
-                probation.add(key, entry.team);
-                probation.keys.rotate_right(1);
-            }
-            !is_released
-        });
-        planned.keys = keys;
-    }
-
     fn forget(&mut self, objects: &BTreeSet<u128>) {
+        let before = self.entries.len();
         for (_, entry) in self.entries.extract_if(|(id, _), _| objects.contains(id)) {
             self.queues[entry.queue].subtract(entry.team);
         }
-        self.queues.iter_mut().for_each(|queue| queue.keys.retain(|(id, _)| !objects.contains(id)));
+        if self.entries.len() < before {
+            self.queues.iter_mut().for_each(|queue| queue.keys.retain(|(id, _)| !objects.contains(id)));
+        }
     }
 }
 
@@ -156,12 +130,16 @@ pub(crate) struct MemoryCache {
     most: usize,
     /// What the budgets of memory have granted.
     reserved: AtomicUsize,
+    /// The most that they have lately.
+    peak: AtomicUsize,
     pages: AtomicUsize,
-    planned_pages: AtomicUsize,
     plan: Arc<Plan>,
-    /// The ranges in one piece that are not planned, and those that are.
-    wholes: Mutex<[Wholes; 2]>,
-    whole_bytes: [AtomicUsize; 2],
+    pieces: RwLock<Pieces>,
+    /// Those of the pieces that are planned, and of those that were.
+    piece_bytes: AtomicUsize,
+    former_bytes: AtomicUsize,
+    wholes: Mutex<Wholes>,
+    whole_bytes: AtomicUsize,
 }
 
 impl MemoryCache {
@@ -174,7 +152,10 @@ impl MemoryCache {
             most,
             reserved: AtomicUsize::new(0),
             pages: AtomicUsize::new(0),
-            planned_pages: AtomicUsize::new(0),
+            peak: AtomicUsize::new(0),
+            pieces: RwLock::default(),
+            piece_bytes: AtomicUsize::new(0),
+            former_bytes: AtomicUsize::new(0),
             wholes: Mutex::default(),
             whole_bytes: Default::default(),
             plan,
@@ -182,86 +163,102 @@ impl MemoryCache {
     }
 
     pub fn capacity(&self) -> usize {
-        self.most.min(self.own + self.lendable.saturating_sub(self.reserved.load(Relaxed)))
+        self.capacity_beside(self.reserved.load(Relaxed))
     }
 
-    /// It counts on half of what it may borrow, and on what pages take beside their bytes.
+    fn capacity_beside(&self, reserved: usize) -> usize {
+        self.most.min(self.own + self.lendable.saturating_sub(reserved))
+    }
+
+    /// It counts on half of what it may borrow, and leaves room for what searches read.
     pub fn room_for_plan(&self) -> u64 {
         self.most.min(self.own + self.lendable / 2) as u64 / 8 * 5
     }
 
     pub fn bytes(&self) -> usize {
-        self.pages.load(Relaxed) * PAGE_COST + self.whole_bytes().iter().sum::<usize>()
+        self.pages.load(Relaxed) * PAGE_COST
+            + self.whole_bytes.load(Relaxed)
+            + self.piece_bytes()
+            + self.former_bytes.load(Relaxed)
     }
 
-    fn whole_bytes(&self) -> [usize; 2] {
-        self.whole_bytes.each_ref().map(|bytes| bytes.load(Relaxed))
+    pub fn piece_bytes(&self) -> usize {
+        self.piece_bytes.load(Relaxed)
     }
 
-    /// How many planned pages it may have while others need room.
-    fn planned_room(&self) -> usize {
-        (self.capacity() / 4 * 3).saturating_sub(self.whole_bytes()[1]) / PAGE_COST
-    }
-
-    /// How many other pages each shard may have.
+    /// How many pages each shard may have.
     fn shard_room(&self) -> usize {
-        let pages = self.capacity().saturating_sub(self.whole_bytes().iter().sum()) / PAGE_COST;
-        pages.saturating_sub(self.planned_pages.load(Relaxed)) / SHARDS
+        self.capacity().saturating_sub(self.piece_bytes() + self.whole_bytes.load(Relaxed)) / PAGE_COST / SHARDS
     }
 
-    /// For ranges in one piece that are not planned, and for those that are.
-    fn whole_rooms(&self) -> [usize; 2] {
-        let (capacity, [_, planned]) = (self.capacity(), self.whole_bytes());
-        let unplanned = capacity.saturating_sub(self.plan.bytes() as usize).max(capacity / 4);
-        [(unplanned / 2).min((capacity / 2).saturating_sub(planned)), capacity / 2]
+    fn whole_room(&self) -> usize {
+        self.capacity().saturating_sub(self.piece_bytes()) / 2
     }
 
-    fn change_wholes(&self, change: impl FnOnce(&mut [Wholes; 2])) {
+    fn piece_room(&self, reserved: &AtomicUsize) -> usize {
+        let capacity = self.capacity_beside(reserved.load(Relaxed));
+        capacity - capacity / LEFT_BY_PIECES.0
+    }
+
+    fn change_wholes(&self, change: impl FnOnce(&mut Wholes)) {
         let mut wholes = self.wholes.lock();
         change(&mut wholes);
-        self.whole_bytes.iter().zip(&*wholes).for_each(|(bytes, wholes)| bytes.store(wholes.bytes, Relaxed));
+        self.whole_bytes.store(wholes.bytes, Relaxed);
     }
 
-    pub fn whole(&self, id: u128, range: &Range<u64>, now: Instant) -> Option<Bytes> {
-        self.wholes.lock().iter_mut().rev().find_map(|wholes| wholes.get(id, range, now))
+    /// What the change takes out is freed once readers can go on.
+    fn change_pieces<T>(&self, change: impl FnOnce(&mut Pieces) -> T) {
+        let mut pieces = self.pieces.write();
+        let _taken = change(&mut pieces);
+        self.piece_bytes.store(pieces.bytes - pieces.former_bytes, Relaxed);
+        self.former_bytes.store(pieces.former_bytes, Relaxed);
+        drop(pieces);
     }
 
-    pub fn has_whole(&self, id: u128, range: &Range<u64>) -> bool {
-        self.wholes.lock().iter().any(|wholes| wholes.has(id, range))
+    /// A range that lies within one of the plan's pieces.
+    pub fn planned(&self, id: u128, range: &Range<u64>) -> Option<Bytes> {
+        self.pieces.read().get(id, range)
     }
 
-    /// Whether a range would be kept whole, with room left for the cache to shrink.
-    pub fn has_room_for_whole(&self, id: u128, range: &Range<u64>) -> bool {
-        let kind = usize::from(self.plan.has(id, pages_of(range)));
-        self.whole_bytes()[kind] + (range.end - range.start) as usize <= self.whole_rooms()[kind] / 5 * 4
+    pub fn has_room_for(&self, piece: &Piece) -> bool {
+        self.pieces.read().has_room_for(piece, self.piece_room(&self.reserved))
     }
 
-    pub fn offer_whole(&self, id: u128, start: u64, bytes: Bytes, now: Instant) {
-        let kind = usize::from(self.plan.has(id, pages_of(&(start..start + bytes.len() as u64))));
-        let room = self.whole_rooms()[kind];
-        self.change_wholes(|wholes| wholes[kind].offer(id, start, bytes, room, now));
-        self.trim_wholes();
+    /// Keeps a piece while it is planned and worth its room. Without its bytes, it only learns of it.
+    pub fn offer_piece(&self, piece: Piece, bytes: Option<Bytes>) {
+        let (id, room) = (piece.object.0, self.piece_room(&self.reserved));
+        self.change_pieces(|pieces| self.plan.covers(id, &piece.range).then(|| pieces.offer(piece, bytes, room)));
         self.shrink();
     }
 
-    fn trim_wholes(&self) {
-        for kind in [1, 0] {
-            let room = self.whole_rooms()[kind];
-            self.change_wholes(|wholes| wholes[kind].shrink(room, |_| true));
-        }
+    /// The worthiest of the pieces that had no room, as far as the last minute's
+    /// reservations would have left them some. So they don't come and go with each merge.
+    pub fn absent(&self) -> Vec<Piece> {
+        let (mut absent, room) = (self.pieces.read().absent(), self.piece_room(&self.peak));
+        let peak = self.peak.load(Relaxed);
+        self.peak.store((peak - peak / PEAK_FADES).max(self.reserved.load(Relaxed)), Relaxed);
+        absent.sort_by_key(|piece| Reverse(piece.worth));
+        let mut room = room.saturating_sub(self.piece_bytes());
+        absent.into_iter().take_while(|piece| room.checked_sub(piece.len()).map(|left| room = left).is_some()).collect()
     }
 
-    /// Sorts what it has anew after a change of the plan, in which these objects have lost ranges.
+    pub fn whole(&self, id: u128, range: &Range<u64>, now: Instant) -> Option<Bytes> {
+        self.wholes.lock().get(id, range, now)
+    }
+
+    /// Whether a range would be kept whole, with room left for the cache to shrink.
+    pub fn has_room_for_whole(&self, range: &Range<u64>) -> bool {
+        self.whole_bytes.load(Relaxed) + (range.end - range.start) as usize <= self.whole_room() / 5 * 4
+    }
+
+    pub fn offer_whole(&self, id: u128, start: u64, bytes: Bytes, now: Instant) {
+        self.change_wholes(|wholes| wholes.offer(id, start, bytes, self.whole_room(), now));
+        self.shrink();
+    }
+
+    /// Notes a change of the plan, in which these objects have lost ranges.
     pub fn follow_plan(&self, shrunk: &BTreeSet<u128>) {
-        let is_planned = |id, range| self.plan.has(id, pages_of(&range));
-        self.change_wholes(|[others, planned]| {
-            others.give(planned, is_planned);
-            planned.give(others, |id, range| shrunk.contains(&id) && !is_planned(id, range));
-        });
-        self.trim_wholes();
-        if !shrunk.is_empty() {
-            self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.release(&self.plan, shrunk)));
-        }
+        shrunk.iter().for_each(|&id| self.change_pieces(|pieces| pieces.release(&self.plan, id)));
     }
 
     fn shard(&self, key: &Key) -> &Mutex<Shard> {
@@ -271,16 +268,19 @@ impl MemoryCache {
 
     fn change(&self, shard: &Mutex<Shard>, change: impl FnOnce(&mut Shard)) {
         let mut shard = shard.lock();
-        let (pages, planned) = (shard.entries.len(), shard.queues[PLANNED].len);
+        let pages = shard.entries.len();
         change(&mut shard);
         self.pages.fetch_add(shard.entries.len().wrapping_sub(pages), Relaxed);
-        self.planned_pages.fetch_add(shard.queues[PLANNED].len.wrapping_sub(planned), Relaxed);
     }
 
     /// Shows the page to `read`, if it is here.
     pub fn with(&self, key: Key, reuse: Reuse, now: Instant, read: impl FnOnce(&Bytes)) -> bool {
         let mut shard = self.shard(&key).lock();
-        let Some(entry) = shard.entries.get_mut(&key) else { return false };
+        let Some(entry) = shard.entries.get_mut(&key) else {
+            drop(shard);
+            let page = self.pieces.read().page(key.0, key.1);
+            return page.as_ref().map(read).is_some();
+        };
         match reuse {
             Reuse::Whole | Reuse::Always => (entry.chances, entry.used) = (3, now),
             Reuse::Maybe => (entry.chances, entry.used) = (entry.chances.max(1), now),
@@ -296,21 +296,15 @@ impl MemoryCache {
             Reuse::Whole | Reuse::Always => (PROTECTED, 2),
             Reuse::Ahead | Reuse::Maybe => (PROBATION, 0),
         };
-        let queue = if is_planned(&self.plan, key) { PLANNED } else { queue };
         let room = self.shard_room();
-        let replaces_planned = queue == PLANNED && self.planned_pages.load(Relaxed) >= self.planned_room();
-        // A plan that is on disk may be larger than memory, and its worthiest pages came first.
-        if (replaces_planned && reuse == Reuse::Ahead) || (queue != PLANNED && room == 0) {
+        if room == 0 {
             return;
         }
         self.change(self.shard(&key), |shard| {
             if shard.entries.contains_key(&key) {
                 return;
             }
-            let evicted = match replaces_planned {
-                true => shard.evict(&self.plan, true, Some(team), now),
-                false => shard.trim(&self.plan, room - usize::from(queue != PLANNED), Some(team), now),
-            };
+            let evicted = shard.trim(room - 1, Some(team), now);
             let payload =
                 match evicted.filter(|buffer| buffer.len() == payload.len()).and_then(|it| it.try_into_mut().ok()) {
                     Some(mut buffer) => {
@@ -320,10 +314,6 @@ impl MemoryCache {
                     None => Bytes::copy_from_slice(payload),
                 };
             shard.queues[queue].add(key, team);
-            if queue == PLANNED && reuse == Reuse::Ahead {
-                // What is fetched later is worth less, so it goes first.
-                shard.queues[queue].keys.rotate_right(1);
-            }
             shard.entries.insert(key, Entry { payload, team, queue, chances, used: now });
         });
         self.shrink();
@@ -333,32 +323,40 @@ impl MemoryCache {
     pub fn objects(&self) -> BTreeSet<u128> {
         let mut objects = HashSet::with_hasher(FixedState::default());
         self.shards.iter().for_each(|shard| objects.extend(shard.lock().entries.keys().map(|&(id, _)| id)));
-        objects.into_iter().chain(self.wholes.lock().iter().flat_map(Wholes::objects)).collect()
+        objects.extend(self.wholes.lock().objects());
+        objects.extend(self.pieces.read().objects());
+        objects.into_iter().collect()
     }
 
     /// Drops every page of these objects.
     pub fn forget(&self, objects: &BTreeSet<u128>) {
         self.shards.iter().for_each(|shard| self.change(shard, |shard| shard.forget(objects)));
-        self.change_wholes(|wholes| wholes.iter_mut().for_each(|wholes| wholes.forget(objects)));
+        self.change_wholes(|wholes| wholes.forget(objects));
+        objects.iter().for_each(|&id| self.change_pieces(|pieces| pieces.forget(id)));
     }
 
     /// Notes a reservation, and frees what the cache had borrowed of it.
     pub fn give_way(&self, bytes: usize) {
-        self.reserved.fetch_add(bytes, Relaxed);
+        self.peak.fetch_max(self.reserved.fetch_add(bytes, Relaxed) + bytes, Relaxed);
         self.shrink();
     }
 
     fn shrink(&self) {
-        if self.bytes() <= self.capacity() {
+        let capacity = self.capacity();
+        let excess = || self.bytes().saturating_sub(capacity);
+        if excess() > 0 && self.former_bytes.load(Relaxed) > 0 {
+            self.change_pieces(|pieces| pieces.shrink(pieces.bytes - excess().min(pieces.former_bytes)));
+        }
+        if excess() == 0 {
             return;
         }
-        self.trim_wholes();
-        let (now, is_over) = (Instant::now(), || self.planned_pages.load(Relaxed) > self.planned_room());
-        for shard in self.shards.iter().cycle().take_while(|_| is_over()) {
-            self.change(shard, |shard| _ = shard.evict(&self.plan, true, None, now));
+        let (now, for_pieces) = (Instant::now(), capacity - capacity / LEFT_BY_PIECES.1);
+        if self.piece_bytes() > for_pieces {
+            self.change_pieces(|pieces| pieces.shrink(for_pieces));
         }
+        self.change_wholes(|wholes| wholes.shrink(self.whole_room(), |_| true));
         for shard in &self.shards {
-            self.change(shard, |shard| _ = shard.trim(&self.plan, self.shard_room(), None, now));
+            self.change(shard, |shard| _ = shard.trim(self.shard_room(), None, now));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod disk;
 mod memory;
+mod pieces;
 mod plan;
 mod ring;
 mod saved;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 pub(crate) use disk::DiskCache;
 pub(crate) use memory::MemoryCache;
+pub(crate) use pieces::Piece;
 pub(crate) use plan::Plan;
 pub use plan::room_taken;
 

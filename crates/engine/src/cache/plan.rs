@@ -43,6 +43,13 @@ impl Plan {
         self.0.read().ranges.get(&id).is_some_and(|ranges| ranges.iter().map(pages_of).any(meets))
     }
 
+    /// Whether it has all pages of a range.
+    pub fn covers(&self, id: u128, range: &Range<u64>) -> bool {
+        let (pages, objects) = (pages_of(range), self.0.read());
+        let covers = |planned: Range<u64>| planned.start <= pages.start && pages.end <= planned.end;
+        objects.ranges.get(&id).is_some_and(|ranges| ranges.iter().map(pages_of).any(covers))
+    }
+
     pub fn ranges(&self) -> Vec<(u128, Range<u64>)> {
         let objects = self.0.read();
         objects.ranges.iter().flat_map(|(&id, ranges)| ranges.iter().map(move |range| (id, range.clone()))).collect()

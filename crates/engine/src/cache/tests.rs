@@ -8,7 +8,7 @@ use std::{
 use proptest::prelude::*;
 use tokio::time::Instant;
 
-use super::{DiskCache, MemoryCache, Plan, STALE_AFTER, ring::Ring};
+use super::{DiskCache, MemoryCache, Piece, Plan, STALE_AFTER, ring::Ring};
 use crate::{Class, PAGE, Reuse, account::Account, page::Run};
 
 /// It holds a little under 4,096 pages.
@@ -63,48 +63,76 @@ fn whole_ranges_take_at_most_half_and_give_way_only_when_idle_or_to_a_reservatio
     assert!(kept(now).is_empty() && cache.bytes() <= cache.capacity());
 }
 
+/// The piece with this number, of a hundred pages that each begin with their own number.
+fn piece(id: u128, number: u64) -> (Piece, Option<bytes::Bytes>) {
+    let pages = 100 * number..100 * (number + 1);
+    let range = pages.start * PAGE as u64..pages.end * PAGE as u64;
+    let bytes = Vec::from_iter(pages.flat_map(|page| page.to_le_bytes().repeat(PAGE / 8)));
+    (Piece { team: 1, object: (id, u64::MAX), range, worth: 1_000 - number }, Some(bytes.into()))
+}
+
+/// Offers pieces. Those with lower numbers are worth more.
+fn offer(cache: &MemoryCache, id: u128, numbers: Range<u64>) {
+    for (piece, bytes) in numbers.map(|number| piece(id, number)) {
+        cache.offer_piece(piece, bytes);
+        assert!(cache.bytes() <= cache.capacity());
+    }
+}
+
+fn held(cache: &MemoryCache, id: u128) -> Vec<u64> {
+    let is_held = |number: &u64| {
+        let page = 100 * number + 7;
+        let bytes = cache.planned(id, &(page * PAGE as u64..page * PAGE as u64 + 8));
+        bytes.inspect(|bytes| assert_eq!(**bytes, page.to_le_bytes())).is_some()
+    };
+    (0..100).filter(is_held).collect()
+}
+
 #[test]
 fn nothing_that_is_read_pushes_the_plan_out_until_it_gives_its_room_up() {
     let (plan, now) = (Arc::<Plan>::default(), Instant::now());
-    let (cache, footer) = (planned_cache(&plan), 0..200 * PAGE as u64);
-    let offer = |id, now| cache.offer_whole(id, 0, vec![0; footer.end as usize].into(), now);
-    // Some were read before they were planned.
-    read(&cache, 1, 0..500, Reuse::Maybe, now);
-    offer(2, now);
-    [(1, 0..2300), (2, 0..200)].into_iter().for_each(|(id, pages)| cache.follow_plan(&set(&plan, id, pages)));
+    let cache = planned_cache(&plan);
+    cache.follow_plan(&set(&plan, 9, 0..2500));
     assert!(plan.bytes() <= cache.room_for_plan());
-    read(&cache, 1, 500..2300, Reuse::Ahead, now);
+    read(&cache, 1, 0..5000, Reuse::Always, now);
+    offer(&cache, 9, 0..30);
     let read_twice = |first: u64| (0..2).map(|_| read(&cache, 1, first..first + 400, Reuse::Maybe, now)).last();
     (10..200).for_each(|list| _ = read_twice(400 * list));
-    (10..40).for_each(|id| offer(id, now + STALE_AFTER * id as u32));
+    (10..40).for_each(|id| cache.offer_whole(id, 0, vec![0; 200 * PAGE].into(), now + STALE_AFTER * id as u32));
     read(&cache, 1, 100_000..150_000, Reuse::Always, now);
-    assert!(read(&cache, 1, 0..2300, Reuse::Never, now) == 2300 && cache.has_whole(2, &footer));
+    assert_eq!(held(&cache, 9), Vec::from_iter(0..25));
 
-    cache.follow_plan(&set(&plan, 1, 0..0));
-    read(&cache, 3, 0..2300, Reuse::Maybe, now);
-    assert!(read(&cache, 1, 0..2300, Reuse::Never, now) < 500);
+    cache.follow_plan(&set(&plan, 9, 0..500));
+    assert_eq!(held(&cache, 9).len(), 25, "nothing has needed their room");
+    read(&cache, 3, 0..5000, Reuse::Maybe, now);
+    assert_eq!((cache.absent(), held(&cache, 9)), (Vec::new(), Vec::from_iter(0..5)));
+    cache.forget(&[9].into());
+    assert_eq!((cache.piece_bytes(), cache.objects().contains(&9)), (0, false));
 }
 
 #[test]
-fn a_plan_that_is_larger_than_memory_keeps_its_first_pages_there_and_leaves_others_a_quarter() {
+fn a_plan_that_is_larger_than_memory_keeps_its_worthiest_there_and_leaves_others_an_eighth() {
     let (plan, now) = (Arc::<Plan>::default(), Instant::now());
     let cache = planned_cache(&plan);
-    set(&plan, 1, 0..50_000);
-    read(&cache, 2, 0..700, Reuse::Maybe, now);
-    read(&cache, 1, 0..25_000, Reuse::Ahead, now);
-    assert_eq!(read(&cache, 1, 0..2000, Reuse::Never, now), 2000);
-    read(&cache, 1, 25_000..50_000, Reuse::Always, now);
-    assert_eq!(read(&cache, 2, 0..700, Reuse::Never, now), 700);
+    set(&plan, 9, 0..10_000);
+    read(&cache, 2, 0..300, Reuse::Maybe, now);
+    [20..70, 0..20, 70..100].into_iter().for_each(|numbers| offer(&cache, 9, numbers));
+    assert_eq!(held(&cache, 9), Vec::from_iter(0..35));
+    assert_eq!(read(&cache, 2, 0..300, Reuse::Never, now), 300);
 }
 
 #[test]
-fn of_a_plan_the_pages_that_were_fetched_last_give_way_first() {
-    let (plan, now) = (Arc::<Plan>::default(), Instant::now());
-    let cache = planned_cache(&plan);
-    set(&plan, 1, 0..50_000);
-    read(&cache, 1, 0..25_000, Reuse::Ahead, now);
-    read(&cache, 1, 25_000..25_500, Reuse::Always, now);
-    assert_eq!(read(&cache, 1, 0..2000, Reuse::Never, now), 2000);
+fn pieces_give_way_to_a_reservation_and_are_due_again_once_it_has_long_ended() {
+    let plan = Arc::<Plan>::default();
+    let cache = MemoryCache::new(0, 4096 * PAGE, usize::MAX, plan.clone());
+    set(&plan, 9, 0..3000);
+    offer(&cache, 9, 0..30);
+    cache.give_way(3000 * PAGE);
+    assert_eq!(held(&cache, 9), Vec::from_iter(0..10));
+    cache.lend(3000 * PAGE);
+    assert_eq!(cache.absent(), []);
+    let due = (0..20).map(|_| cache.absent()).last().unwrap();
+    assert_eq!(due, Vec::from_iter((10..30).map(|number| piece(9, number).0)));
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Long ranges that are always read whole, kept in one piece so that readers share them and copy nothing.
+//! Long ranges outside the plan that are always read whole, kept in one piece so that readers share them and copy nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,34 +30,15 @@ impl Wholes {
         Some(bytes.clone())
     }
 
-    pub fn has(&self, id: u128, range: &Range<u64>) -> bool {
-        self.entries.contains_key(&(id, range.start, range.end))
-    }
-
-    /// Hands over the ranges that pass a test.
-    pub fn give(&mut self, other: &mut Self, test: impl Fn(u128, Range<u64>) -> bool) {
-        for (key, (bytes, used)) in self.entries.extract_if(.., |&(id, start, end), _| test(id, start..end)) {
-            self.by_use.remove(&(used, key));
-            self.bytes -= bytes.len();
-            other.insert(key, bytes, used);
-        }
-    }
-
-    fn insert(&mut self, key: Key, bytes: Bytes, used: Instant) {
-        if !self.entries.contains_key(&key) {
-            self.bytes += bytes.len();
-            self.entries.insert(key, (bytes, used));
-            self.by_use.insert((used, key));
-        }
-    }
-
     /// Keeps a range if that leaves them all within `room`.
     pub fn offer(&mut self, id: u128, start: u64, bytes: Bytes, room: usize, now: Instant) {
         let key = (id, start, start + bytes.len() as u64);
         let Some(left) = room.checked_sub(bytes.len()).filter(|_| !self.entries.contains_key(&key)) else { return };
         self.shrink(left, |used| now.saturating_duration_since(used) >= IDLE);
         if self.bytes <= left {
-            self.insert(key, bytes, now);
+            self.bytes += bytes.len();
+            self.entries.insert(key, (bytes, now));
+            self.by_use.insert((now, key));
         }
     }
 
@@ -74,6 +55,9 @@ impl Wholes {
     }
 
     pub fn forget(&mut self, objects: &BTreeSet<u128>) {
-        self.give(&mut Self::default(), |id, _| objects.contains(&id));
+        for (key, (bytes, used)) in self.entries.extract_if(.., |(id, ..), _| objects.contains(id)) {
+            self.by_use.remove(&(used, key));
+            self.bytes -= bytes.len();
+        }
     }
 }

@@ -27,7 +27,7 @@ pub(crate) use prefetch::{PlanMetrics, Prefetch};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Class, PAGE, Spawned, StoreError,
+    Class, Spawned, StoreError,
     account::{Account, Phase},
     cache::{DiskCache, MemoryCache, Plan},
     deadline::STALL,
@@ -59,7 +59,7 @@ pub enum Reuse {
     Whole,
     /// Every search of the object needs it. It counts as read again from the start.
     Always,
-    /// It is planned, and was fetched ahead of searches. It takes no other planned range's place in memory.
+    /// It is planned, and was fetched ahead of searches. The disk cache waits for room to write it.
     Ahead,
     /// It is kept for a while, and longer if it is read again.
     Maybe,
@@ -105,6 +105,11 @@ impl Reader {
         reuse: Reuse,
         is_urgent: bool,
     ) -> Result<Vec<Bytes>, StoreError> {
+        let planned: Option<Vec<_>> = ranges.iter().map(|range| self.memory.planned(object.0, range)).collect();
+        if let Some(planned) = planned {
+            self.count_hits(ranges);
+            return Ok(planned);
+        }
         let (whole, reuse) = match (reuse, ranges) {
             (Reuse::Whole, [range]) if range.end.saturating_sub(range.start) >= SHORTEST_WHOLE => {
                 (Some(range), Reuse::Always)
@@ -115,36 +120,18 @@ impl Reader {
         if let Some(bytes) = whole.and_then(|range| self.in_memory(object.0, range, Reuse::Whole)) {
             return Ok(vec![bytes]);
         }
-        let is_kept_whole = whole.is_some_and(|range| self.memory.has_room_for_whole(object.0, range));
+        let is_kept_whole = whole.is_some_and(|range| self.memory.has_room_for_whole(range));
         let in_memory = if is_kept_whole { Reuse::Never } else { reuse };
         let read = self.read_pages(account, object, ranges, (in_memory, reuse), is_urgent).await?;
-        // One that is idle may give way to it, unless memory is all that holds the plan.
-        if let Some((range, bytes)) = whole.zip(read.first()).filter(|_| is_kept_whole || self.is_plan_on_disk()) {
+        // One that is idle may give way to it.
+        if let Some((range, bytes)) = whole.zip(read.first()) {
             self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
         }
         Ok(read)
     }
 
-    /// Reads a planned range ahead of searches. If it is to be `Whole`, memory keeps it so while there is room.
-    async fn read_ahead(
-        self: &Arc<Self>,
-        account: &Arc<Account>,
-        object: (u128, u64),
-        range: Range<u64>,
-        reuse: Reuse,
-    ) -> Result<Bytes, StoreError> {
-        if let Some(bytes) = self.memory.whole(object.0, &range, Instant::now()) {
-            return Ok(bytes);
-        }
-        let is_long = range.end.saturating_sub(range.start) >= SHORTEST_WHOLE;
-        let is_whole = reuse == Reuse::Whole && is_long && self.memory.has_room_for_whole(object.0, &range);
-        let reuse = (if is_whole { Reuse::Never } else { Reuse::Ahead }, Reuse::Ahead);
-        let mut read = self.read_pages(account, object, std::slice::from_ref(&range), reuse, false).await?;
-        let bytes = read.pop().unwrap_or_default();
-        if is_whole {
-            self.memory.offer_whole(object.0, range.start, bytes.clone(), Instant::now());
-        }
-        Ok(bytes)
+    fn count_hits(&self, ranges: &[Range<u64>]) {
+        self.sources.memory.fetch_add(ranges.iter().map(pages_of).map(|pages| pages.end - pages.start).sum(), Relaxed);
     }
 
     async fn read_pages(
@@ -180,46 +167,42 @@ impl Reader {
         Ok(rest.join().await.ok_or_else(StoreError::stopping)??.finish())
     }
 
-    /// A range, if all its pages are in memory. Within one page it is not copied. One that is read whole must be there in one piece.
+    /// A range, if all its pages are in memory. Within one piece or page it is not copied. One that is read whole must be so.
     pub fn in_memory(&self, id: u128, range: &Range<u64>, reuse: Reuse) -> Option<Bytes> {
+        let bytes = self.memory.planned(id, range).or_else(|| self.unplanned(id, range, reuse))?;
+        self.count_hits(std::slice::from_ref(range));
+        Some(bytes)
+    }
+
+    fn unplanned(&self, id: u128, range: &Range<u64>, reuse: Reuse) -> Option<Bytes> {
         let (pages, now) = (pages_of(range), Instant::now());
         if reuse == Reuse::Whole {
-            let whole = self.memory.whole(id, range, now)?;
-            self.sources.memory.fetch_add((whole.len() / PAGE) as u64, Relaxed);
-            return Some(whole);
+            return self.memory.whole(id, range, now);
         }
         let part = |page| {
             let ((within, _), mut part) = (overlap(range, page), None);
             self.memory.with((id, page), reuse, now, |it| part = (within.end <= it.len()).then(|| it.slice(within)));
             part
         };
-        let bytes = match pages.end - pages.start {
-            1 => part(pages.start)?,
-            _ => pages.clone().map(part).collect::<Option<Vec<_>>>()?.concat().into(),
-        };
-        self.sources.memory.fetch_add(pages.end - pages.start, Relaxed);
-        Some(bytes)
+        match pages.end - pages.start {
+            1 => part(pages.start),
+            _ => Some(pages.map(part).collect::<Option<Vec<_>>>()?.concat().into()),
+        }
     }
 
     /// Whether reading the range would need the store.
     pub fn lacks(&self, id: u128, range: &Range<u64>) -> bool {
-        let now = Instant::now();
-        !self.disk.as_ref().is_some_and(|disk| disk.holds(id, pages_of(range)))
-            && !pages_of(range).all(|page| self.memory.with((id, page), Reuse::Never, now, |_| ()))
+        let is_in_memory = |page| self.memory.with((id, page), Reuse::Never, Instant::now(), |_| ());
+        self.memory.planned(id, range).is_none() && !self.is_on_disk(id, range) && !pages_of(range).all(is_in_memory)
     }
 
-    /// Whether the caches have a range, in pages or in one piece.
-    pub fn holds(&self, id: u128, range: &Range<u64>) -> bool {
-        self.memory.has_whole(id, range) || !self.lacks(id, range)
+    fn is_on_disk(&self, id: u128, range: &Range<u64>) -> bool {
+        self.disk.as_ref().is_some_and(|disk| disk.holds(id, pages_of(range)))
     }
 
     /// That of the larger cache.
     pub fn room_for_plan(&self) -> u64 {
         self.disk.as_ref().map_or(0, DiskCache::room_for_plan).max(self.memory.room_for_plan())
-    }
-
-    fn is_plan_on_disk(&self) -> bool {
-        self.disk.as_ref().is_some_and(|disk| disk.room_for_plan() >= self.plan.bytes())
     }
 
     pub fn replan(&self, changes: Vec<(u128, Vec<Range<u64>>)>) {

@@ -2,7 +2,7 @@
 
 use std::{
     fmt,
-    ops::Range,
+    slice::from_ref,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -15,68 +15,86 @@ use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metri
 use tokio::sync::Semaphore;
 
 use super::{Reader, Reuse};
-use crate::{StoreError, account::Account, room_taken};
+use crate::{PAGE, StoreError, account::Account, cache::Piece, page::pages_of, room_taken};
 
-/// So many bytes are read at once, in steps of up to so many. That bounds the slots and the memory that prefetch takes.
-const BYTES: u64 = 4 << 20;
-const STEP: u64 = 512 << 10;
-/// A step counts as at least this long.
+/// The longest piece is a sixteenth of the room in memory, within these bounds. The second holds a full segment's map.
+const PIECE: (u64, u64) = (512 << 10, 8 << 20);
+/// Two such pieces are read at once, or so many bytes. That bounds the slots and the memory that prefetch takes.
+const LEAST_AT_ONCE: u64 = 4 << 20;
+/// A piece counts as at least this long.
 const SHORTEST: u64 = 32 << 10;
 
 pub(crate) struct Prefetch {
     reader: Arc<Reader>,
+    longest: u64,
+    at_once: u64,
     window: Semaphore,
     fetched: AtomicU64,
 }
 
 impl Prefetch {
     pub fn new(reader: Arc<Reader>) -> Arc<Self> {
-        Arc::new(Self { reader, window: Semaphore::new(BYTES as usize), fetched: AtomicU64::new(0) })
+        let longest = (reader.memory.room_for_plan() / 16).clamp(PIECE.0, PIECE.1).next_multiple_of(PAGE as u64);
+        let at_once = LEAST_AT_ONCE.max(2 * longest);
+        Arc::new(Self {
+            reader,
+            longest,
+            at_once,
+            window: Semaphore::new(at_once as usize),
+            fetched: AtomicU64::new(0),
+        })
     }
 
-    /// Reads the steps of a range that the caches lack.
-    pub async fn range(
-        &self,
-        account: &Arc<Account>,
-        object: (u128, u64),
-        range: Range<u64>,
-    ) -> Result<(), StoreError> {
-        let end = range.end;
-        let steps = stream::iter(range.step_by(STEP as usize)).map(|start| async move {
-            let step = start..end.min(start + STEP);
-            match self.reader.lacks(object.0, &step) {
-                true => self.read(account, object, step, Reuse::Ahead).await.map(drop),
-                false => Ok(()),
+    /// Reads what the caches lack of a range, and what memory has room for.
+    pub async fn range(&self, account: &Arc<Account>, all: Piece) -> Result<(), StoreError> {
+        let all = &in_pages(all);
+        let pieces = stream::iter(all.range.clone().step_by(self.longest as usize)).map(|start| async move {
+            let piece = Piece { range: start..all.range.end.min(start + self.longest), ..all.clone() };
+            if self.reader.lacks(piece.object.0, &piece.range) || self.reader.memory.has_room_for(&piece) {
+                self.read(account, piece).await?;
+            } else {
+                self.reader.memory.offer_piece(piece, None);
             }
+            Ok(())
         });
-        steps.buffer_unordered((BYTES / STEP) as usize).try_collect().await
+        pieces.buffer_unordered((self.at_once / self.longest) as usize).try_collect().await
     }
 
-    /// Reads a range that searches read whole. Putting it together from pages takes several times as long as a count of its
-    /// segment, so memory keeps it in one piece if it can.
-    pub async fn whole(
-        &self,
-        account: &Arc<Account>,
-        object: (u128, u64),
-        range: Range<u64>,
-    ) -> Result<Bytes, StoreError> {
-        self.read(account, object, range, Reuse::Whole).await
+    /// Reads a range that searches read whole, and so must be one piece.
+    pub async fn whole(&self, account: &Arc<Account>, piece: Piece) -> Result<Bytes, StoreError> {
+        let (asked, piece) = (piece.range.clone(), in_pages(piece));
+        let (start, bytes) = (piece.range.start, self.read(account, piece).await?);
+        let at = |place: u64| bytes.len().min(place.saturating_sub(start) as usize);
+        Ok(bytes.slice(at(asked.start)..at(asked.end).max(at(asked.start))))
     }
 
-    async fn read(
-        &self,
-        account: &Arc<Account>,
-        object: (u128, u64),
-        range: Range<u64>,
-        reuse: Reuse,
-    ) -> Result<Bytes, StoreError> {
-        let len = range.end.saturating_sub(range.start);
-        let _turn = self.window.acquire_many(len.clamp(SHORTEST, BYTES) as u32).await;
-        let is_fetched = !self.reader.holds(object.0, &range);
-        let bytes = self.reader.read_ahead(account, object, range, reuse).await?;
+    /// Brings pieces back from the disk to memory, as far as that has room again. It asks nothing of the store.
+    pub async fn restore(&self, account_of: impl Fn(u32) -> Arc<Account>) {
+        for piece in self.reader.memory.absent() {
+            if self.reader.is_on_disk(piece.object.0, &piece.range) {
+                _ = self.read(&account_of(piece.team), piece).await;
+            }
+        }
+    }
+
+    async fn read(&self, account: &Arc<Account>, piece: Piece) -> Result<Bytes, StoreError> {
+        let (reader, Piece { object, range, .. }, len) = (&self.reader, &piece, piece.len() as u64);
+        let _turn = self.window.acquire_many(len.clamp(SHORTEST, self.at_once) as u32).await;
+        let is_fetched = reader.lacks(object.0, range);
+        let in_pages = if reader.plan.covers(object.0, range) { Reuse::Never } else { Reuse::Maybe };
+        let read = reader.read_pages(account, *object, from_ref(range), (in_pages, Reuse::Ahead), false);
+        let bytes = read.await?.pop().unwrap_or_default();
         self.fetched.fetch_add(if is_fetched { len } else { 0 }, Relaxed);
+        reader.memory.offer_piece(piece, Some(bytes.clone()));
         Ok(bytes)
     }
+}
+
+/// The same with all of its first page and its last.
+fn in_pages(piece: Piece) -> Piece {
+    let pages = pages_of(&piece.range);
+    let [start, end] = [pages.start, pages.end].map(|page| piece.object.1.min(page.saturating_mul(PAGE as u64)));
+    Piece { range: start..end, ..piece }
 }
 
 /// The plan's figures for `/metrics`.
@@ -87,11 +105,12 @@ impl Collector for PlanMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Some(prefetch) = self.0.upgrade() else { return Ok(()) };
         let reader = &prefetch.reader;
-        let held = reader.plan.ranges().into_iter().filter(|(id, range)| reader.holds(*id, range));
+        let held = reader.plan.ranges().into_iter().filter(|(id, range)| !reader.lacks(*id, range));
         for (name, about, bytes) in [
             ("tables_room_bytes", "What the caches can set aside for planned tables.", reader.room_for_plan()),
             ("tables_planned_bytes", "The tables that this node has set room aside for.", reader.plan.bytes()),
             ("tables_held_bytes", "Those of them that are cached.", held.map(|(_, it)| room_taken(&[it])).sum()),
+            ("tables_in_memory_bytes", "Those that are in memory.", reader.memory.piece_bytes() as u64),
         ] {
             encoder.encode_descriptor(name, about, None, MetricType::Gauge)?.encode_gauge(&(bytes as i64))?;
         }

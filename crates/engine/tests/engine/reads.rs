@@ -76,12 +76,12 @@ async fn a_planned_range_is_fetched_once_and_outlasts_what_searches_read() {
     let (engine, store, work) = start(Limits { memory_cache: Some(4 << 20), ..limits() }).await;
     let planned = 0..engine.room_for_plan() / 4 * 3;
     engine.plan(vec![(1, vec![planned.clone()])]);
-    engine.prefetch(1, (1, LEN), planned.clone()).await.unwrap();
+    engine.prefetch(1, (1, LEN), planned.clone(), 1).await.unwrap();
     for first in (4..20).map(|mib| mib * MIB as u64) {
         work.read(1, LEN, &[first..first + MIB as u64], Reuse::Always).await.unwrap();
     }
     store.take_reads();
-    engine.prefetch(1, (1, LEN), planned.clone()).await.unwrap();
+    engine.prefetch(1, (1, LEN), planned.clone(), 1).await.unwrap();
     assert!(store.take_reads().is_empty() && !work.lacks(1, &planned));
 }
 
@@ -91,18 +91,42 @@ async fn a_footer_is_prefetched_in_one_piece_and_takes_no_pages() {
     let (tables, footer) = (LEN - 3 * MIB as u64..LEN - MIB as u64, LEN - MIB as u64..LEN);
     engine.plan(vec![(1, vec![footer.clone(), tables.clone()])]);
     let prefetch = async || {
-        assert_eq!(engine.prefetch_whole(1, (1, LEN), footer.clone()).await.unwrap().len(), MIB);
-        engine.prefetch(1, (1, LEN), tables.clone()).await.unwrap();
+        assert_eq!(engine.prefetch_whole(1, (1, LEN), footer.clone(), 1).await.unwrap().len(), MIB);
+        engine.prefetch(1, (1, LEN), tables.clone(), 1).await.unwrap();
         store.take_reads().len()
     };
     prefetch().await;
-    assert!(work.lacks(1, &footer) && !work.lacks(1, &(tables.start..footer.start)));
+    assert!(!work.lacks(1, &(tables.start..LEN)));
+    assert!(crate::metric(&engine, "cache_bytes{cache=\"memory\"}") < 3.02 * MIB as f64);
+    let across = tables.start + 3..LEN - 5;
+    let bytes = work.read(1, LEN, std::slice::from_ref(&across), Reuse::Maybe).now_or_never().unwrap().unwrap();
+    assert!(bytes[0] == content(1, LEN as usize)[across.start as usize..across.end as usize]);
     let read = || work.read(1, LEN, std::slice::from_ref(&footer), Reuse::Whole).now_or_never().unwrap().unwrap();
     let [first, second] = [read(), read()];
     assert_eq!((first[0].as_ptr(), first[0].len()), (second[0].as_ptr(), MIB));
     let shared = |range| work.in_memory(1, range, Reuse::Whole).map(|bytes| bytes.as_ptr());
-    assert_eq!([&footer, &(tables.start..footer.start)].map(shared), [Some(first[0].as_ptr()), None]);
+    assert_eq!([&footer, &across].map(shared), [Some(first[0].as_ptr()), None]);
+    assert!(shared(&tables).is_some());
     assert_eq!(prefetch().await, 0);
+}
+
+#[tokio::test]
+async fn a_plan_that_gave_way_comes_back_to_memory_from_the_disk() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk_cache = Some((folder.path().to_owned(), 64 * MIB as u64));
+    let (engine, store, work) = start(Limits { disk_cache, inline: false, ..limits() }).await;
+    let (planned, last) = (0..LEN, LEN - 9..LEN);
+    engine.plan(vec![(1, vec![planned.clone()])]);
+    engine.prefetch(1, (1, LEN), planned.clone(), 1).await.unwrap();
+    drop(engine.charge(tidewrack_engine::Share::Tails, 1 << 30));
+    assert!(crate::metric(&engine, "tables_in_memory_bytes") < 9.0 * MIB as f64);
+    store.take_reads();
+    while crate::metric(&engine, "tables_in_memory_bytes") < LEN as f64 {
+        engine.restore_plan().await;
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert!(work.in_memory(1, &last, Reuse::Always).unwrap() == content(1, LEN as usize)[last.start as usize..]);
+    assert_eq!(store.take_reads(), []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,7 +146,7 @@ async fn cached_pages_need_no_wait_until_they_are_forgotten() {
     let (engine, store, work) = start(limits()).await;
     read(&work, &[1], Reuse::Never).await.unwrap();
     assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
-    engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64).await.unwrap();
+    engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64, 1).await.unwrap();
     store.take_reads();
     assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
     assert_eq!(engine.cached_objects(), [1].into());

@@ -74,6 +74,15 @@ impl Times {
 }
 
 impl Members {
+    /// Ends once a short message has been to a peer and back, on the connection of short calls, or has failed.
+    pub async fn echo(&self, peer: &Addr) {
+        _ = self
+            .cx
+            .network
+            .call(peer, Echo::SERVICE.number(self.cx.cluster), Lane::Call, frame(&Echo, Vec::new()))
+            .await;
+    }
+
     /// How much too long this node's messages take to any peer, beyond what its own work is late by.
     pub(in crate::members) fn link_delay(&self) -> Duration {
         self.excess(&self.health.echoes.answered)

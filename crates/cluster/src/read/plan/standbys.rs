@@ -16,8 +16,8 @@ use crate::{
     tails::succession,
 };
 
-/// The soonest that a writer is late. Its standbys can then still answer within a search's two rounds of reads.
-pub const STANDBYS_AFTER: Duration = Duration::from_millis(100);
+/// The soonest that a writer is late. Its standbys can then still answer within a search's first round of reads.
+pub const STANDBYS_AFTER: Duration = Duration::from_millis(50);
 /// A writer with more tails has a backlog of seals, and the older ones have no standbys.
 const MOST: usize = 3;
 

@@ -131,7 +131,7 @@ impl Attempt {
                 Ok(Some(Answer::StandIns(found)))
             })
         };
-        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.first_waves, REBUILD_AFTER));
+        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.first_waves, REBUILD_AFTER, None));
         let answer = reading.hedged(Hop { node, work: &self.work, until }, first, second).await;
         step.was(Stage::Tails);
         answer.ok()?

@@ -23,7 +23,7 @@ use crate::{
     members::{Placement, mix, takes},
     read::{
         Reading,
-        scatter::{Hop, Until},
+        scatter::{Hop, LAG, Until},
         wire::is_plain,
     },
 };
@@ -108,7 +108,7 @@ impl Reading {
                 Outcome::Ok((reply, queued))
             };
             let until = match is_first_try && request.is_light() && !caller.is_part() {
-                true => Until::Late(&self.coordinating, HEDGE_AFTER),
+                true => Until::Late(&self.coordinating, HEDGE_AFTER, Some(LAG)),
                 false => Until::Quiet,
             };
             let another = || {

@@ -1,4 +1,4 @@
-//! Asks a second node when the first fails, falls quiet or is late. Both answer for a snapshot that is valid for the
+//! Asks a second node when the first fails, falls quiet, lags or is late. Both answer for a snapshot that is valid for the
 //! request, so it doesn't matter which comes first. See `journal/failover.md`.
 
 use std::{future::pending, pin::pin, time::Duration};
@@ -7,7 +7,8 @@ use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tidewrack_engine::{Wait, Work};
 use tidewrack_mesh::Addr;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     base::fault::{Fault, Outcome},
@@ -17,6 +18,11 @@ use crate::{
 /// While calls usually take this long, a peer that is quiet is more likely starved than gone, and so are the others. A hedge
 /// would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
 const OVERLOADED: Duration = Duration::from_millis(500);
+
+/// A node *lags* if it takes this long to answer an echo. A call needs its event loop several times, so another that is as warm wins.
+pub const LAG: Duration = Duration::from_millis(50);
+/// If echoes usually take over one part in so many of that, it is this node that lags, or all do.
+const TIMES_USUAL: u32 = 4;
 
 /// A moving mean of how long calls of one kind take.
 #[derive(Default)]
@@ -44,8 +50,9 @@ pub struct Hop<'a> {
 /// When others are asked too. They always are once the call has failed.
 #[derive(Clone, Copy)]
 pub enum Until<'a> {
-    /// A short page waits for it, and any node could answer. This is its kind, and the soonest that it is late.
-    Late(&'a Usual, Duration),
+    /// A short page waits for it, and any node could answer. This is its kind, the soonest that it is late, and the least
+    /// [lag](LAG) that is not waited for.
+    Late(&'a Usual, Duration, Option<Duration>),
     /// Once the node leaves a ping unanswered, or loses all its weight.
     Quiet,
     /// Only once the node loses all its weight. Others would start cold, and read many times as much.
@@ -60,6 +67,28 @@ impl Reading {
     /// Whether new work that others can do as well should pass a node over, though it has not failed yet.
     pub fn is_doubtful(&self, node: &Addr) -> bool {
         self.cx.network.quiet(node) && !self.is_overloaded()
+    }
+
+    /// A call's own time says little until it has had all its rounds of reads, and a node that is slow still answers pings. So a call
+    /// that does not end at once is followed by echoes. Those have a task of their own, which waits for no turn.
+    async fn until_lagging(&self, node: &Addr, least: Option<Duration>) {
+        let Some(least) = least.filter(|_| *node != self.cx.me && !self.is_overloaded()) else {
+            return pending().await;
+        };
+        let (members, usual, node) = (self.members.clone(), self.echoes.clone(), node.clone());
+        let watch = async move {
+            sleep(least / 2).await;
+            loop {
+                let (began, patience) = (Instant::now(), least.max(*usual.0.lock() * TIMES_USUAL));
+                let echo = timeout(patience, members.echo(&node)).await;
+                usual.note(began.elapsed());
+                if echo.is_err() {
+                    return;
+                }
+                sleep(2 * least).await;
+            }
+        };
+        _ = AbortOnDropHandle::new(tokio::spawn(watch)).await;
     }
 
     /// `first` calls the hop's node, and also gives the time that the call queued there. `second` asks others.
@@ -78,15 +107,22 @@ impl Reading {
         };
         let mut first = pin!(async {
             let (answer, _) = first.await?;
-            if let Until::Late(usual, _) = until {
+            if let Until::Late(usual, ..) = until {
                 usual.note(began.elapsed());
             }
             Ok(answer)
         });
         let late = async {
-            let Until::Late(usual, least) = until else { return pending().await };
-            while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|left| !left.is_zero()) {
-                sleep(left).await;
+            let Until::Late(usual, least, lag) = until else { return pending().await };
+            let by_clock = async {
+                while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|it| !it.is_zero()) {
+                    sleep(left).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = by_clock => {}
+                () = self.until_lagging(node, lag) => {}
             }
             // A node that is only late is doing the work. One that is quiet is not, so its hedge adds no load, and needs no leave.
             if !work.may_hedge() {

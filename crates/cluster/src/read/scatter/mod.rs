@@ -12,7 +12,7 @@ use tidewrack_index::{Hit, Mark, Search};
 use tidewrack_mesh::Addr;
 use tokio::time::Instant;
 
-pub use self::hedge::{Hop, Until, Usual};
+pub use self::hedge::{Hop, LAG, Until, Usual};
 use super::{
     attempt::Attempt,
     wire::{Ask, Gathered, Hits, Kind, Operation, Operator, PageOfEach, Question, Response, Stored, Target, places},
@@ -23,6 +23,8 @@ use crate::base::fault::{Fault, Outcome};
 const HEDGE_AFTER: Duration = Duration::from_millis(270);
 /// With a large segment it would take five rounds and megabytes, so it is asked only if the first is far too slow.
 const HEDGE_LARGE_AFTER: Duration = Duration::from_millis(600);
+/// Or if it lags by so much, at each of the four or five times that a call needs its event loop.
+const LAG_IF_COLD: Duration = Duration::from_millis(120);
 const LARGE_TABLES: u64 = 1 << 20;
 const SLOW: Duration = Duration::from_millis(300);
 /// More targets than this are slow for their own reasons, and are hedged only if their node falls quiet.
@@ -129,6 +131,16 @@ impl Attempt {
         .boxed()
     }
 
+    /// Whether another node would have to read the tables of a large segment.
+    fn has_cold_stand_in(&self, ask: &Ask) -> bool {
+        let is_large = |target: &&Arc<Target>| match &target.stored {
+            Stored::Segment(segment) => segment.essentials().most >= LARGE_TABLES,
+            Stored::Volume { .. } | Stored::Extent { .. } => false,
+        };
+        let (searchers, catalog) = (self.searchers(), self.current.catalog());
+        ask.targets.iter().filter(is_large).any(|target| searchers.count(catalog.placed(target.tag)) == 1)
+    }
+
     async fn ask_or_pass_on(&self, node: Addr, ask: Ask, tried: &[Addr]) -> Outcome<Response> {
         let (reading, began, waited) = (&self.reading, Instant::now(), self.work.past().waited);
         let pass_on =
@@ -142,10 +154,11 @@ impl Attempt {
                 outcome => return outcome,
             }
         }
-        let has_large = ask.segments().any(|segment| segment.essentials().most >= LARGE_TABLES);
-        let least = if has_large { HEDGE_LARGE_AFTER } else { HEDGE_AFTER };
         let until = match tried.is_empty() && kind == Kind::Page && is_cheap_to_repeat(&ask) {
-            true => Until::Late(&reading.searching, least),
+            true if self.has_cold_stand_in(&ask) => {
+                Until::Late(&reading.searching, HEDGE_LARGE_AFTER, Some(LAG_IF_COLD))
+            }
+            true => Until::Late(&reading.searching, HEDGE_AFTER, Some(LAG)),
             false if is_dear => Until::Cut,
             false => Until::Quiet,
         };

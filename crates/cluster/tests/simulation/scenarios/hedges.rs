@@ -117,6 +117,34 @@ fn a_page_and_its_snippets_do_not_wait_for_a_writer_that_is_late_and_answers_pin
     });
 }
 
+/// The simulated network takes no node for quiet whose messages are only held.
+#[test]
+fn a_coordinator_that_lags_is_hedged_long_before_it_is_late() {
+    play(5, calm(), async |world| {
+        (0..3).for_each(|_| drop(world.add_machine()));
+        world.start_all().await;
+        wait(5_000).await;
+        world.save(TEAM, &[span(1), span(2)]).await;
+        let mut hedges = 0;
+        for via in world.machines() {
+            world.time(&via, false).await;
+            let (slow, before) = (Mutex::new(None), via.counter(HEDGES));
+            world.sim.intercept(move |message| {
+                let mut slow = slow.lock();
+                if is(message, Service::Coordinate) {
+                    slow.get_or_insert((message.from.clone(), message.to.clone()));
+                }
+                only_if(*slow == Some((message.from.clone(), message.to.clone())), Verdict::Hold)
+            });
+            let took = world.time(&via, false).await;
+            world.let_everything_pass();
+            assert!(took < HEDGE, "{took:?}");
+            hedges += via.counter(HEDGES) - before;
+        }
+        assert_eq!(hedges, 2, "two of the nodes are only gateways");
+    });
+}
+
 /// Its answers come 250 ms late. The first page earns no standby, and the next two do.
 #[test]
 fn a_late_writers_large_tail_is_asked_of_its_standby_and_never_rebuilt_for_a_page() {
