@@ -133,6 +133,9 @@ impl Writer<'_> {
         let opened = Proof::NAMES.into_iter().zip(parts.store.throttle.opened().map(|times| times as f64));
         let about = ("store_limits", "Times that the node began to limit its reads of an endpoint.");
         self.family(MetricType::Counter, about, "proof", opened)?;
+        let about = "Connections that were opened for reads of the store.";
+        let mut opened = self.0.encode_descriptor("store_connections", about, None, MetricType::Counter)?;
+        opened.encode_counter::<[(&str, &str); 0], _, u64>(&parts.store.connections_opened(), None)?;
         let about = ("uncopied_reads", "Reads of short pages that were sent without a second copy.");
         self.counters(about, "reason", &Vec::from_iter(Uncopied::NAMES.into_iter().zip(&store.uncopied)))?;
         let bytes = parts.store.costs.traffic().map(|(_, traffic)| traffic.bytes.load(Relaxed) as f64).sum();

@@ -106,8 +106,9 @@ pub(crate) struct Counters {
 #[derive(Clone, Copy)]
 pub(crate) enum Uncopied {
     Long,
-    /// Its endpoint is limited, or lags.
+    /// Its endpoint is limited, has lately asked for less, or lags.
     Endpoint,
+    Connections,
     Queue,
     Cpu,
     Slots,
@@ -115,7 +116,7 @@ pub(crate) enum Uncopied {
 }
 
 impl Uncopied {
-    pub const NAMES: [&str; 6] = ["long", "endpoint", "queue", "cpu", "slots", "allowance"];
+    pub const NAMES: [&str; 7] = ["long", "endpoint", "connections", "queue", "cpu", "slots", "allowance"];
 }
 
 pub(crate) struct Flights {
@@ -220,6 +221,10 @@ impl Flights {
         self.store.throttle.limits(self.store.endpoint_of(run.id))
     }
 
+    fn takes_copies(&self, run: &Run) -> bool {
+        self.store.throttle.takes_copies(self.store.endpoint_of(run.id))
+    }
+
     /// Joins the first flight that is launched with these pages. It may well have landed before this read's turn comes.
     async fn stand_by(&self, key: Key) -> watch::Receiver<Outcome> {
         let (call, called) = oneshot::channel();
@@ -255,11 +260,12 @@ impl Flights {
             self.counters.shared.fetch_add(1, Relaxed);
             call.send(sender.subscribe()).ok();
         }
-        let for_copy = (is_urgent && !key.is_background).then(|| self.slots_for_copy(&account, &run, &slots));
-        let withheld = |why: &Uncopied| _ = self.counters.uncopied[*why as usize].fetch_add(1, Relaxed);
-        let for_copy = for_copy.and_then(|slots| slots.inspect_err(withheld).ok());
         let (flights, payer) = (self.clone(), account.clone());
         let flight = async move {
+            // This is decided only now, when the flights before it have taken their connections.
+            let for_copy = (is_urgent && !key.is_background).then(|| flights.slots_for_copy(&account, &run, &slots));
+            let withheld = |why: &Uncopied| _ = flights.counters.uncopied[*why as usize].fetch_add(1, Relaxed);
+            let for_copy = for_copy.and_then(|slots| slots.inspect_err(withheld).ok());
             let first_turn = Mutex::new(Some(turn));
             let attempt = |patience, is_copy| {
                 flights.attempt(&account, &run, first_turn.lock().take(), patience, (cause, is_copy))
@@ -291,8 +297,10 @@ impl Flights {
     fn slots_for_copy(&self, account: &Arc<Account>, run: &Run, first: &Permit) -> Result<Permit, Uncopied> {
         if run.stored_len() > LONGEST_COPIED {
             return Err(Uncopied::Long);
-        } else if self.is_limited(run) || self.store.lag(run.id).is_some() {
+        } else if !self.takes_copies(run) || self.store.lag(run.id).is_some() {
             return Err(Uncopied::Endpoint);
+        } else if self.store.lacks_connections(run.id) {
+            return Err(Uncopied::Connections);
         } else if self.hedging.lock().is_queuing() {
             return Err(Uncopied::Queue);
         } else if self.pool.iter().any(|pool| pool.is_late()) {
@@ -358,6 +366,10 @@ impl Flights {
                     self.counters.failures.fetch_add(1, Relaxed);
                     failures += 1;
                     next = Instant::now() + self.store.backoff(run.id, failures);
+                    // Another copy will do until it is late, if the store has had too many.
+                    if !copies.is_empty() && !self.takes_copies(run) {
+                        next = next.max(sent + delay);
+                    }
                     if next > Instant::now() || copies.len() + 1 >= MOST_COPIES {
                         continue;
                     }
@@ -383,7 +395,7 @@ impl Flights {
 
     /// Whether a read that is late may be sent again now. If so, that is paid for.
     fn may_hedge(&self, run: &Run) -> bool {
-        !self.is_limited(run) && self.allowance.lock().hedge()
+        !self.is_limited(run) && !self.store.lacks_connections(run.id) && self.allowance.lock().hedge()
     }
 
     /// The same for a call, which may lead to reads of any endpoint.

@@ -12,6 +12,7 @@
 
 mod absence;
 mod conditions;
+mod connections;
 mod contact;
 mod copy;
 mod credentials;
@@ -69,11 +70,13 @@ use crate::{
 
 /// How often bytes must arrive damaged before it is not put down to the way that they took.
 pub(crate) const MOST_DAMAGED: u32 = 3;
-/// How often idle connections are tended: while some are kept ready, and otherwise.
-const CONNECT_EVERY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(5));
-/// They are kept ready for this long after a read. A searcher reads the tables of every new segment, so it is ready for as long as
-/// any of its teams sends spans.
-const READY_FOR: Duration = Duration::from_secs(600);
+/// How often idle connections are tended: while the store is in use, and otherwise.
+const TEND_EVERY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(400));
+/// It is in use for this long after a read. A searcher reads the tables of every new segment, so that is for as long as any of
+/// its teams sends spans. Afterwards only one in so many connections is kept ready.
+const IN_USE: (Duration, usize) = (Duration::from_secs(600), 4);
+/// A round's reads are of few objects, so they don't spread over the endpoints. Each gets so many times its share of connections.
+const CLUMPING: usize = 3;
 /// S3's name for the error with which it asks for less.
 const SLOW_DOWN: &str = "SlowDown";
 /// The pages in one request of a read that passes the caches by, and how many such requests are in flight.
@@ -356,22 +359,36 @@ impl Store {
         self.endpoints[self.endpoint_of(id)].backoff.after(failures)
     }
 
-    /// Keeps so many connections in all ready for a burst of reads, while the store is in use and has a handle.
-    pub(crate) fn stay_connected(&self, count: usize) {
-        let each = count.div_ceil(self.endpoints.len());
+    /// Keeps enough connections ready for so many reads in flight, for as long as the store has a handle.
+    pub(crate) fn stay_connected(&self, reads: usize) {
+        let each = reads.min((CLUMPING * reads).div_ceil(self.endpoints.len()));
         for endpoint in self.endpoints.iter() {
             let Some(client) = endpoint.ranged.as_ref().map(Arc::downgrade) else { continue };
             let contact = endpoint.contact.clone();
             tokio::spawn(async move {
-                while let Some(client) = client.upgrade() {
-                    let is_wanted =
-                        client.is_slow_to_connect() && contact.lock().asked.is_some_and(|at| at.elapsed() < READY_FOR);
-                    client.stay_connected(if is_wanted { each } else { 0 }).await;
-                    drop(client);
-                    tokio::time::sleep(if is_wanted { CONNECT_EVERY.0 } else { CONNECT_EVERY.1 }).await;
+                while let Some(connections) = client.upgrade().map(|client| client.connections.clone()) {
+                    let is_in_use = contact.lock().asked.is_some_and(|at| at.elapsed() < IN_USE.0);
+                    let (wanted, pause) = match connections.are_slow_to_open() {
+                        true if is_in_use => (each, TEND_EVERY.0),
+                        true => (each / IN_USE.1, TEND_EVERY.1),
+                        false => (0, Duration::from_secs(5)),
+                    };
+                    connections.tend(wanted).await;
+                    drop(connections);
+                    tokio::time::sleep(pause).await;
                 }
             });
         }
+    }
+
+    /// Whether reads of an object's endpoint wait for their turns to open a connection.
+    pub(crate) fn lacks_connections(&self, id: u128) -> bool {
+        self.endpoints[self.endpoint_of(id)].ranged.as_ref().is_some_and(|client| client.connections.are_short())
+    }
+
+    /// How many have been opened for reads of pages.
+    pub(crate) fn connections_opened(&self) -> u64 {
+        self.endpoints.iter().flat_map(|endpoint| &endpoint.ranged).map(|client| client.connections.opened()).sum()
     }
 
     /// Whether the store is taking fewer reads than it is asked for. A read that is sent only to save time then costs it.
@@ -392,20 +409,21 @@ impl Store {
         let (index, name) = self.name(id);
         let (endpoint, asked) = (&self.endpoints[index], Unanswered::new(id, &range));
         let bytes = (range.end - range.start) as usize;
-        let flying = self.throttle.send(endpoint.rank, bytes, cause.is_background());
+        // A wait for a connection is no sign of a queue at the store.
+        let mut flying = None;
+        let mut sending = || flying = Some(self.throttle.send(endpoint.rank, bytes, cause.is_background(), is_copy));
         let timed = endpoint.lags.time(endpoint.rank, transfer(bytes));
         endpoint.contact.lock().sent(&asked);
         let read = match &endpoint.ranged {
-            Some(client) => client.get(id, &name, range.clone()).await,
-            None => endpoint
-                .objects
-                .get_range(&endpoint.path(&name), range.clone())
-                .await
-                .map(|bytes| (bytes, Duration::ZERO))
-                .map_err(|error| match error {
-                    object_store::Error::NotFound { .. } => StoreError::Gone(id),
-                    error => StoreError::failed(error),
-                }),
+            Some(client) => client.get((id, &name), range.clone(), sending).await,
+            None => {
+                sending();
+                match endpoint.objects.get_range(&endpoint.path(&name), range.clone()).await {
+                    Ok(bytes) => Ok((bytes, Duration::ZERO)),
+                    Err(object_store::Error::NotFound { .. }) => Err(StoreError::Gone(id)),
+                    Err(error) => Err(StoreError::failed(error)),
+                }
+            }
         };
         drop(timed);
         let read = {
@@ -413,15 +431,15 @@ impl Store {
             contact.ended(&asked, read.is_ok());
             contact.unreadable.judge(id, &range, read)
         };
-        match &read {
-            Ok((bytes, queued)) => {
+        match (&read, flying) {
+            (Ok((bytes, queued)), Some(flying)) => {
                 traffic.bytes.fetch_add(bytes.len() as u64, Relaxed);
                 flying.answered(*queued);
             }
-            Err(StoreError::Unavailable(cause)) if cause.contains(SLOW_DOWN) => {
+            (Err(StoreError::Unavailable(cause)), Some(flying)) if cause.contains(SLOW_DOWN) => {
                 Box::pin(flying.refused()).await;
             }
-            Err(_) => {}
+            _ => {}
         }
         read.map(|(bytes, _)| bytes)
     }

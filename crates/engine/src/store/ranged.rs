@@ -4,18 +4,11 @@
 //! This one derives the signing key once a second, writes a request with one system call, reads the reply straight into
 //! its buffer, and keeps idle connections without a task or a buffer. See `journal/read-coalescing.md`.
 
-use std::{
-    collections::VecDeque,
-    io,
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use aws_lc_rs::{digest, hmac};
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use futures::{FutureExt, future::join_all};
 use object_store::{
     aws::{AwsCredential, AwsCredentialProvider},
     path::Path,
@@ -23,21 +16,19 @@ use object_store::{
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Url;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncWriteExt;
 
 use super::{
     SLOW_DOWN, StoreError,
+    connections::Connections,
     dial::{Connection, Dialer, queuing, round_trips, socket},
     reply::{self, Reply},
     retry::Backoff,
+    s3::within_amazon,
 };
 
-/// S3 closes connections that have been idle for about 20 s.
-const IDLE_LIMIT: Duration = Duration::from_secs(15);
-const STEPS_TO_FILL: usize = 32;
-const AFTER_FAILURE: Duration = Duration::from_secs(1);
-/// A plain connection is not worth opening ahead if its handshake takes less.
-const NEAR: Duration = Duration::from_micros(500);
+/// How long a connection is kept idle. Amazon closes one after about 20 s, and a firewall may forget one after a minute.
+const IDLE_LIMITS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(45));
 /// What a signed path escapes.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
@@ -90,15 +81,11 @@ pub(super) struct Client {
     region: String,
     /// As the `host` header has it.
     host: String,
-    dialer: Dialer,
+    pub connections: Arc<Connections>,
     backoff: Arc<Backoff>,
     /// The bucket and prefix, escaped, between slashes.
     folder: String,
     signer: Mutex<Option<Arc<Signer>>>,
-    /// Longest idle first.
-    idle: Mutex<VecDeque<(Instant, Connection)>>,
-    /// A moving mean of the first round trip of a connection.
-    handshake: Mutex<Duration>,
 }
 
 impl Client {
@@ -111,11 +98,12 @@ impl Client {
         backoff: Arc<Backoff>,
     ) -> io::Result<Self> {
         let host = url.host_str().unwrap_or_default();
+        let idle_limit = if within_amazon(host).is_some() { IDLE_LIMITS.0 } else { IDLE_LIMITS.1 };
         let host = url.port().map_or_else(|| host.to_owned(), |port| format!("{host}:{port}"));
         let prefix = utf8_percent_encode(prefix.as_ref(), ESCAPED).to_string();
         let folder = format!("/{bucket}/{prefix}{}", if prefix.is_empty() { "" } else { "/" });
-        let (region, dialer, (signer, idle, handshake)) = (region.to_owned(), Dialer::new(url)?, Default::default());
-        Ok(Self { keys, region, host, dialer, backoff, folder, signer, idle, handshake })
+        let (region, connections) = (region.to_owned(), Connections::new(Dialer::new(url)?, idle_limit));
+        Ok(Self { keys, region, host, connections, backoff, folder, signer: Mutex::default() })
     }
 
     async fn signer(&self) -> io::Result<Arc<Signer>> {
@@ -133,54 +121,17 @@ impl Client {
         self.signer().await.unwrap().to_sign.clone()
     }
 
-    /// The connection used last, if the server has not closed it.
-    fn reuse(&self) -> Option<Connection> {
-        loop {
-            let (since, mut connection) = self.idle.lock().pop_back()?;
-            if is_open(since, &mut connection) {
-                return Some(connection);
-            }
-        }
-    }
-
-    pub fn is_slow_to_connect(&self) -> bool {
-        self.dialer.has_tls() || *self.handshake.lock() > NEAR
-    }
-
-    async fn connect(&self) -> io::Result<Connection> {
-        let connection = self.dialer.connect().await?;
-        let ((_, first), mut mean) = (round_trips(&connection), self.handshake.lock());
-        *mean = (*mean * 7 + first) / 8;
-        Ok(connection)
-    }
-
-    /// Closes connections that have expired, and opens others until so many are idle. A burst comes after a quiet time, and
-    /// would spend its first moments on handshakes. These send no request, so they are not billed.
-    pub async fn stay_connected(&self, wanted: usize) {
-        let idle = {
-            let mut idle = self.idle.lock();
-            idle.retain_mut(|(since, connection)| is_open(*since, connection));
-            idle.len()
-        };
-        // A few at a time, so that they don't all expire together.
-        let open = async |_| match tokio::time::timeout(IDLE_LIMIT, self.connect()).await {
-            Ok(Ok(connection)) => self.keep(connection),
-            _ => tokio::time::sleep(AFTER_FAILURE).await,
-        };
-        join_all((idle..wanted).take(wanted.div_ceil(STEPS_TO_FILL)).map(open)).await;
-    }
-
-    fn keep(&self, connection: Connection) {
-        let mut idle = self.idle.lock();
-        idle.push_back((Instant::now(), connection));
-        let _closed_outside_the_lock = idle.pop_front_if(|(since, _)| since.elapsed() > IDLE_LIMIT);
-        drop(idle);
-    }
-
     /// One try at a range of an object. The reply is as long as the range, unless the object ends before it.
-    /// With it comes how long packets queue on the way.
-    pub async fn get(&self, id: u128, name: &str, range: Range<u64>) -> Result<(Bytes, Duration), StoreError> {
-        let (status, body, queued) = self.exchange(name, &range).await.map_err(StoreError::failed)?;
+    /// With it comes how long packets queue on the way. It calls `sending` once it has a connection.
+    pub async fn get(
+        &self,
+        (id, name): (u128, &str),
+        range: Range<u64>,
+        sending: impl FnOnce(),
+    ) -> Result<(Bytes, Duration), StoreError> {
+        let connection = self.connections.take().await.map_err(StoreError::failed)?;
+        sending();
+        let (status, body, queued) = self.exchange(connection, name, &range).await.map_err(StoreError::failed)?;
         self.backoff.observe(status);
         match (status, body) {
             (200 | 206, body) => Ok((body, queued)),
@@ -195,11 +146,12 @@ impl Client {
         }
     }
 
-    async fn exchange(&self, name: &str, range: &Range<u64>) -> io::Result<(u16, Bytes, Duration)> {
-        let mut connection = match self.reuse() {
-            Some(connection) => connection,
-            None => self.connect().await?,
-        };
+    async fn exchange(
+        &self,
+        mut connection: Connection,
+        name: &str,
+        range: &Range<u64>,
+    ) -> io::Result<(u16, Bytes, Duration)> {
         let request = self.signer().await?.request(&self.folder, name, range);
         let before = round_trips(&connection);
         connection.write_all(request.as_bytes()).await?;
@@ -212,15 +164,10 @@ impl Client {
         // S3 asks for a new connection after an error of its own, which then reaches another of its servers. Its limit on
         // reads is the same on all of them.
         if reusable && (status < 500 || asks_for_less(status, &body)) {
-            self.keep(connection);
+            self.connections.keep(connection);
         }
         Ok((status, body, queued))
     }
-}
-
-/// It is read through TLS, since a server sends its session tickets after the handshake.
-fn is_open(idle_since: Instant, connection: &mut Connection) -> bool {
-    idle_since.elapsed() < IDLE_LIMIT && connection.read(&mut [0]).now_or_never().is_none()
 }
 
 /// Some stores say it with a 429, and a proxy has no code for it. MinIO's code is `SlowDownRead`.
@@ -238,7 +185,7 @@ pub(super) fn error_code(body: &[u8]) -> Option<&str> {
 mod tests {
     use object_store::{CredentialProvider, StaticCredentialProvider};
     use tidewrack_store::{Args, Server};
-    use tokio::net::TcpListener;
+    use tokio::{io::AsyncReadExt, net::TcpListener};
 
     use super::*;
 
@@ -267,9 +214,9 @@ mod tests {
             Args { access_key: Some("new".into()), secret_key: Some("secret".into()), ..Args::local(folder.path()) };
         let server = Server::start(args).await.unwrap();
         let client = client(Arc::new(Renewing("old".into())), &server.url().parse().unwrap());
-        assert!(client.get(7, "name", 0..1).await.unwrap_err().to_string().contains("InvalidAccessKeyId"));
+        assert!(client.get((7, "name"), 0..1, || ()).await.unwrap_err().to_string().contains("InvalidAccessKeyId"));
         tokio::time::sleep(Duration::from_secs(1)).await;
-        assert_eq!(client.get(7, "name", 0..1).await, Err(StoreError::Gone(7)));
+        assert_eq!(client.get((7, "name"), 0..1, || ()).await, Err(StoreError::Gone(7)));
     }
 
     /// Reads from a server that gives this error as S3 does.
@@ -288,7 +235,7 @@ mod tests {
             stream.write_all(reply.as_bytes()).await.unwrap();
             stream
         };
-        tokio::join!(serve, client.get(7, "name", 0..1)).1.unwrap_err()
+        tokio::join!(serve, client.get((7, "name"), 0..1, || ())).1.unwrap_err()
     }
 
     #[tokio::test]
@@ -297,10 +244,10 @@ mod tests {
         let url = Url::parse(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
         let keys = AwsCredential { key_id: "a".into(), secret_key: "s".into(), token: None };
         let client = client(Arc::new(StaticCredentialProvider::new(keys)), &url);
-        client.stay_connected(1).await;
+        client.connections.tend(1).await;
         drop(listener.accept().await.unwrap());
         let mut stream = loop {
-            client.stay_connected(1).await;
+            client.connections.tend(1).await;
             if let Ok(accepted) = tokio::time::timeout(Duration::from_millis(10), listener.accept()).await {
                 break accepted.unwrap().0;
             }
@@ -311,7 +258,13 @@ mod tests {
                 assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
                 stream.write_all(b"HTTP/1.1 503 No\r\ncontent-length: 21\r\n\r\n<Code>SlowDown</Code>").await.unwrap();
             };
-            assert!(tokio::join!(serve, client.get(7, "name", 0..1)).1.unwrap_err().to_string().contains(SLOW_DOWN));
+            assert!(
+                tokio::join!(serve, client.get((7, "name"), 0..1, || ()))
+                    .1
+                    .unwrap_err()
+                    .to_string()
+                    .contains(SLOW_DOWN)
+            );
         }
     }
 

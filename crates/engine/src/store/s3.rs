@@ -34,7 +34,7 @@ pub(super) const PARTITIONS: [(&str, &str); 3] =
     [("cn-", ".amazonaws.com.cn"), ("eusc-", ".amazonaws.eu"), ("", ".amazonaws.com")];
 
 /// The name of one of Amazon's hosts, without its domain.
-fn within_amazon(host: &str) -> Option<&str> {
+pub(super) fn within_amazon(host: &str) -> Option<&str> {
     PARTITIONS.iter().find_map(|(_, domain)| host.strip_suffix(domain))
 }
 

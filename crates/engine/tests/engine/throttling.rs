@@ -55,8 +55,10 @@ enum Keeping {
     Recovering(&'static Keeping, f64, u64),
     /// It has no limit, but after a second each read takes up to so many milliseconds longer, and at least so many.
     Delaying(u64, u64),
-    /// It has no limit, but after a second reads take 240 ms longer for 0.7 s.
-    Spell,
+    /// It has no limit, but after a second reads take so many milliseconds longer for so many seconds.
+    Spell(u64, f64),
+    /// The same with 240 ms for 0.7 s, but that builds up as a queue would.
+    Creeping,
 }
 
 #[derive(Debug)]
@@ -86,8 +88,14 @@ impl Judge for Limit {
                 return Fate::Take(latency + Duration::from_secs_f64(-self.left / self.rate * luck));
             }
             Keeping::Recovering(_, _, millis) => return Fate::Take(latency + Duration::from_millis(millis)),
-            Keeping::Spell => {
-                return Fate::Take(latency + Duration::from_millis(240) * u32::from((1.0..1.7).contains(&now)));
+            Keeping::Spell(millis, lasting) => {
+                return Fate::Take(
+                    latency + Duration::from_millis(millis) * u32::from((1.0..1.0 + lasting).contains(&now)),
+                );
+            }
+            Keeping::Creeping => {
+                let delay = if (1.0..1.7).contains(&now) { (now - 1.0).min(0.24) } else { 0.0 };
+                return Fate::Take(latency + Duration::from_secs_f64(delay));
             }
             Keeping::Pausing(millis) => {
                 let left = if now < 1.0 { 0.0 } else { (1.0 + millis as f64 / 1e3 - now).max(0.0) };
@@ -120,6 +128,8 @@ struct Cluster {
     /// How many reads a round of a top-20 search makes.
     width: u64,
     reads: AtomicU64,
+    /// Whether reads are sent twice.
+    copies: bool,
 }
 
 impl Cluster {
@@ -130,7 +140,7 @@ impl Cluster {
         upload(&nodes[0], 1, PAGES as usize * PAGE).await;
         let limit = Limit { rate, keeping, left: f64::MAX, began: Instant::now(), last: 0.0, counts: counts.clone() };
         *store.judge.lock() = Some(Box::new(limit));
-        Self { nodes, counts, width, reads: 0.into() }
+        Self { nodes, counts, width, reads: 0.into(), copies: false }
     }
 
     /// One search in ten is a count, with nine times the reads.
@@ -149,6 +159,7 @@ impl Cluster {
             |late| if let Late::Overloaded(refusal) = late { refusal.retry_after } else { Duration::from_secs(1) };
         let part = async |node: &Engine, reads: u64| {
             let part = node.work(team, Class::Search).inherit(work.past());
+            let part = if self.copies { part.urgent() } else { part };
             let read = async |_| read_page(&part, self.reads.fetch_add(1, Relaxed) % PAGES).await;
             let read = part.within(try_join_all((0..reads).map(read))).await.map_err(hint)?;
             work.charge_remote(part.stats());
@@ -267,10 +278,38 @@ async fn a_store_that_stood_still_for_a_moment_is_not_limited_afterwards() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_slow_spell_of_the_store_holds_back_no_read_and_gets_no_search_refused() {
+    for (millis, lasting) in [(150, 0.3), (240, 0.7), (400, 0.5), (400, 2.0), (700, 0.9)] {
+        let cluster = Cluster::new(3, 16, 1e9, Keeping::Spell(millis, lasting)).await;
+        let search = async |number: u64| {
+            sleep(Duration::from_millis(5 * number)).await;
+            cluster.search(10 * number + 1, number as u32 % 20, 0).await
+        };
+        let refused = join_all((0..1_000).map(search)).await.iter().filter(|outcome| outcome.is_err()).count();
+        let limits = cluster.nodes.iter().map(|node| crate::metric(node, "store_limits_total{proof=\"probe\"}"));
+        assert_eq!((refused, limits.sum()), (0, 0.0), "{millis} ms more for {lasting} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_copies_are_given_up_before_any_read_or_search_is_held_back() {
+    // The store takes a third more than the first reads.
+    let cluster = Cluster { copies: true, ..Cluster::new(3, 16, 12_800.0, Keeping::Quickly(0.1)).await };
+    let search = async |number: u64| {
+        sleep(Duration::from_millis(5 * number + 10_000 * (number / 600))).await;
+        cluster.search(10 * number + 1, number as u32 % 20, 0).await
+    };
+    let refused = join_all((0..1_200).map(search)).await.iter().filter(|outcome| outcome.is_err()).count();
+    let limits = cluster.nodes.iter().map(|node| crate::metric(node, "store_limits_total{proof=\"refusals\"}"));
+    assert_eq!((refused, limits.sum()), (0, 0.0));
+    assert!(cluster.refused() < 0.02, "{}", cluster.refused());
+}
+
 /// How many searches are refused. A slow spell of the store ends during a probe, and so passes for a queue. From then on the
 /// node's host takes its cores for 150 ms in each 400.
 async fn refused_beside_a_busy_host(knows_its_pace: bool) -> usize {
-    let cluster = Cluster::new(1, 16, 1e9, Keeping::Spell).await;
+    let cluster = Cluster::new(1, 16, 1e9, Keeping::Creeping).await;
     let began = Instant::now();
     let _pace = knows_its_pace.then(|| tokio::spawn(cluster.nodes[0].clone().measure_pace(|| false, || ())));
     let stalls = async {

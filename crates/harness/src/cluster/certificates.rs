@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
+use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair, PKCS_ECDSA_P256_SHA256};
 use serde::{Deserialize, Serialize};
 
 /// Both in PEM.
@@ -20,7 +20,9 @@ impl Certificates {
         let mut params = CertificateParams::default();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         params.distinguished_name.push(DnType::CommonName, "one run of Tidewrack's harness");
-        let (authority, key) = (CertifiedIssuer::self_signed(params, KeyPair::generate()?)?, KeyPair::generate()?);
+        // A client takes a little longer to verify these than a chain of RSA, such as Amazon's.
+        let new_key = || KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256);
+        let (authority, key) = (CertifiedIssuer::self_signed(params, new_key()?)?, new_key()?);
         let certificate = CertificateParams::new(hosts)?.signed_by(&key, &authority)?;
         Ok(Certificates { authority: authority.pem(), identity: key.serialize_pem() + &certificate.pem() })
     }

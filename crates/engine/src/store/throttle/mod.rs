@@ -40,6 +40,10 @@ const READING: (u32, u32) = (256, 512);
 /// Those have yet to show what they read, and may do so on other nodes.
 const READS_NOTHING: (u8, usize) = (3, 8);
 
+/// While most endpoints are quick, the node's own link is not full, and a slow one is seldom slow by its doing. So that one may
+/// still have a page's round of reads in flight, which would otherwise take as many of its round trips.
+const ONE_ROUND: f64 = 64.0;
+
 /// The node's own delay is what its timers have lost in about this long. Any timer may be late by the second figure.
 const OWN_DELAY: (Duration, Duration) = (Duration::from_millis(500), Duration::from_millis(2));
 
@@ -113,6 +117,17 @@ struct State {
 }
 
 impl State {
+    fn limits_most(&mut self, now: Instant) -> bool {
+        self.limits.iter_mut().filter_map(|limit| limit.window.size(now)).count() > self.limits.len() / 2
+    }
+
+    /// How many reads an endpoint may have in flight, if that is limited.
+    fn size(&mut self, endpoint: usize, now: Instant) -> Option<f64> {
+        let size = self.limits[endpoint].window.size(now)?;
+        let is_strict = self.limits[endpoint].window.is_refused || self.limits_most(now);
+        Some(if is_strict { size } else { size.max(ONE_ROUND) })
+    }
+
     /// Shows each door the backlog that most endpoints have at least. Refusing a search would not make the others quicker.
     fn inform_doors(&mut self, now: Instant) {
         let half = self.limits.len() / 2;
@@ -190,9 +205,14 @@ impl Throttle {
         self.state.lock().limits[endpoint].window.size(Instant::now()).is_some()
     }
 
-    /// Whether that goes for most.
+    /// Whether an endpoint is sent second copies.
+    pub fn takes_copies(&self, endpoint: usize) -> bool {
+        self.state.lock().limits[endpoint].window.takes_copies(Instant::now())
+    }
+
+    /// Whether most endpoints' reads are limited.
     pub fn limits_most(&self) -> bool {
-        (0..self.turns.len()).filter(|&endpoint| self.limits(endpoint)).count() > self.turns.len() / 2
+        self.state.lock().limits_most(Instant::now())
     }
 
     pub fn is_congested(&self, endpoint: usize) -> bool {
@@ -256,8 +276,11 @@ impl Throttle {
     }
 
     /// Notes a request for so many bytes, until the result is dropped.
-    pub fn send(&self, endpoint: usize, bytes: usize, is_background: bool) -> Flying<'_> {
-        let read = self.change(endpoint, |limit, now| limit.window.send(is_background, now));
+    pub fn send(&self, endpoint: usize, bytes: usize, is_background: bool, is_copy: bool) -> Flying<'_> {
+        let read = self.change(endpoint, |Limit { window, .. }, now| {
+            window.last_copy = if is_copy { Some(now) } else { window.last_copy };
+            window.send(is_background, now)
+        });
         Flying { throttle: self, endpoint, read, is_background, transfer: transfer(bytes) }
     }
 
@@ -290,8 +313,9 @@ impl Throttle {
         state.limits[endpoints.clone()].iter_mut().for_each(|limit| limit.window.review(now));
         let result = change(&mut state, now);
         let mut was_or_is_limited = false;
-        for (limit, budget) in state.limits[endpoints.clone()].iter_mut().zip(&self.turns[endpoints]) {
-            let size = limit.window.size(now);
+        for (endpoint, budget) in endpoints.clone().zip(&self.turns[endpoints]) {
+            let size = state.size(endpoint, now);
+            let limit = &mut state.limits[endpoint];
             let turns = size.map_or(usize::MAX, |size| (size as usize).saturating_sub(limit.unpermitted).max(1));
             was_or_is_limited |= turns.min(limit.turns) < usize::MAX;
             if std::mem::replace(&mut limit.turns, turns) != turns {
@@ -328,7 +352,7 @@ impl Flying<'_> {
     /// Returns when the read may give up its turn.
     pub async fn refused(self) {
         self.throttle.refused.fetch_add(1, Relaxed);
-        let pause = self.throttle.change(self.endpoint, |limit, now| limit.window.refused(now));
+        let pause = self.throttle.change(self.endpoint, |limit, now| limit.window.refused(self.read, now));
         let pause = pause.saturating_sub(self.read.0.elapsed());
         drop(self);
         if !pause.is_zero() {

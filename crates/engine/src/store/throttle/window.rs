@@ -43,6 +43,8 @@ const STRAIN: (f64, f64) = (3.0, GAIN / 3.0);
 const PROOF_LASTS: Duration = Duration::from_secs(60);
 /// A read waits for its own node twice: to be sent, and to be taken in.
 const OWN_WAITS: u32 = 2;
+/// A store that has refused reads is sent no second copies for this long.
+const SPARED: Duration = Duration::from_secs(60);
 /// The usual time before any is known.
 const FIRST_USUAL: Duration = Duration::from_millis(100);
 
@@ -89,6 +91,11 @@ pub(super) struct Window {
     last_full: Instant,
     last_proof: Instant,
     is_down: bool,
+    /// When a second copy was last sent, and when the store last refused more reads than chance would.
+    pub last_copy: Option<Instant>,
+    last_refusal: Option<Instant>,
+    /// Second copies were given up for it at this time. What becomes of the reads until then says nothing about later ones.
+    spared: Option<Instant>,
 }
 
 impl Window {
@@ -114,6 +121,9 @@ impl Window {
             last_full: now,
             last_proof: now,
             is_down: false,
+            last_copy: None,
+            last_refusal: None,
+            spared: None,
         }
     }
 
@@ -125,6 +135,10 @@ impl Window {
             self.lift();
         }
         self.probe.as_ref().map(|probe| probe.size(now)).or(self.size)
+    }
+
+    pub fn takes_copies(&mut self, now: Instant) -> bool {
+        self.size(now).is_none() && self.last_refusal.is_none_or(|at| now - at > SPARED)
     }
 
     /// How many times longer than usual answers take.
@@ -221,8 +235,8 @@ impl Window {
     /// Notes an answer, whose request's round trip `queued` for so long. Windows grow by how many rounds of reads wait for
     /// them, so they settle where all nodes' reads wait alike.
     pub fn answered(&mut self, read: Sent, took: Duration, queued: Duration, waiting: usize, now: Instant) {
-        self.reads.answered(read, now);
         let (kept, overdue, is_queued) = (self.age(now), self.overdue(), queued > NOISE + self.own_delay);
+        self.reads.answered(read, overdue - NOISE, now);
         self.useful += took.min(MEMORY).div_duration_f64(MEMORY);
         self.latency = (self.latency * 15 + took) / 16;
         (self.last_answer, self.is_down) = (now, false);
@@ -256,12 +270,20 @@ impl Window {
     }
 
     /// Returns how long the read should keep its place, if the window can't shrink.
-    pub fn refused(&mut self, now: Instant) -> Duration {
+    pub fn refused(&mut self, read: Sent, now: Instant) -> Duration {
         self.age(now);
+        if Some(read.0) <= self.spared {
+            return Duration::ZERO;
+        }
         self.add_strain(1.0, now);
         self.debt = (self.debt + 1.0).min(ONSET);
+        // Second copies are half of the reads, and the store may well take the others.
+        if self.debt >= ONSET && self.takes_copies(now) && self.last_copy.is_some_and(|at| now - at < self.in_time()) {
+            (self.debt, self.last_refusal, self.spared) = (0.0, Some(now), Some(now));
+            return Duration::ZERO;
+        }
         if self.debt >= ONSET {
-            self.probe = None;
+            (self.probe, self.last_refusal) = (None, Some(now));
         }
         if self.debt >= ONSET || self.is_refused {
             self.last_proof = now;
