@@ -25,7 +25,8 @@ use drain::Drain;
 use shelf::{Shelf, cpu_time};
 use tidewrack_index::directory::{Directory, Lookup};
 use tidewrack_index::{
-    Keep, Search, Segment, Source, Tail, Visible, merge, merge_memory_within, seal, stack_memory, try_stack,
+    Keep, Object, Output, Search, Segment, Source, Tail, Visible, merge, merge_memory_within, seal, stack_memory,
+    try_stack,
 };
 use tidewrack_spans::otlp;
 use tidewrack_spans::query::Query;
@@ -34,6 +35,27 @@ type Level = Vec<(Segment, Directory)>;
 
 #[global_allocator]
 static HEAP: peak_alloc::PeakAlloc = peak_alloc::PeakAlloc;
+
+/// An output that counts its own time. Its copies would be a tenth of a merge.
+struct Untimed<'a>(&'a Shelf, Duration);
+
+impl Output for Untimed<'_> {
+    async fn write(&mut self, bytes: bytes::Bytes) -> tidewrack_index::Result<()> {
+        let start = cpu_time();
+        self.0.write(bytes).await.map(|()| self.1 += cpu_time() - start)
+    }
+
+    async fn finish(&mut self) -> tidewrack_index::Result<Object> {
+        self.0.finish().await
+    }
+}
+
+/// Adds what a job makes to a level, and returns its time.
+fn timed(shelf: &Shelf, level: &mut Level, job: impl FnOnce(&mut Untimed) -> Level) -> Duration {
+    let (start, mut out) = (cpu_time(), Untimed(shelf.output(), Duration::ZERO));
+    level.extend(job(&mut out));
+    cpu_time() - start - out.1
+}
 
 fn mix(agents: usize) {
     let parse = |line: String| otlp::parse(otlp::json_to_protobuf(line.as_bytes()).unwrap().into()).unwrap().spans;
@@ -117,9 +139,9 @@ fn seal_all(file: &str, [writers, tail_mb, lag]: [usize; 3]) {
                 times[0] += cpu_time() - start;
             }
             if is_due {
-                let (saved, start) = (vec![1; tail.batches() as usize], cpu_time());
-                level.extend(shelf.run(seal(tail, &saved, &keep(), &mut shelf.output())).unwrap().segments);
-                times[1] += cpu_time() - start;
+                let saved = vec![1; tail.batches() as usize];
+                times[1] +=
+                    timed(&shelf, &mut level, |out| shelf.run(seal(tail, &saved, &keep(), out)).unwrap().segments);
                 *tail = Tail::new();
             }
         }
@@ -138,14 +160,12 @@ fn merge_all(file: &str, fan_in: usize, out: &str, format: usize) {
     let (shelf, mut time, mut level, mut lexicon) = (Shelf::default(), Duration::ZERO, Level::new(), None);
     for (inputs, keep) in load(&shelf, file).chunks(if fan_in == 0 { usize::MAX } else { fan_in }).map(inputs_of) {
         let keep = Keep { is_interim: fan_in > 0, has_parts: format >= 7, ..keep };
-        let merged = |keep: &Keep| shelf.run(merge(&shelf, &inputs, keep, &mut shelf.output())).unwrap().segments;
+        let merged = |keep: &Keep, out: &mut Untimed| shelf.run(merge(&shelf, &inputs, keep, out)).unwrap().segments;
         // This stands for the team's earlier segments.
         if lexicon.is_none() && keep.is_interim && keep.has_parts {
-            lexicon = Some(merged(&keep).remove(0).0);
+            lexicon = Some(merged(&keep, &mut Untimed(shelf.output(), Duration::ZERO)).remove(0).0);
         }
-        let start = cpu_time();
-        level.extend(merged(&Keep { lexicon: lexicon.clone(), ..keep }));
-        time += cpu_time() - start;
+        time += timed(&shelf, &mut level, |out| merged(&Keep { lexicon: lexicon.clone(), ..keep }, out));
     }
     save(&shelf, &level, out, time);
     if fan_in == 0 {

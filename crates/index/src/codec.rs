@@ -41,6 +41,24 @@ pub(crate) fn varint_word(value: u32) -> (u64, usize) {
     (spread | 0x8080_8080 >> (32 - 8 * more), 1 + more as usize)
 }
 
+/// The varint of up to five bytes that a word starts with, and its length. That is above five if it has more.
+#[inline(always)]
+pub(crate) fn varint_in(word: u64) -> (u64, usize) {
+    let ends = !word & 0x8080_8080_8080_8080;
+    let word = word & (ends ^ ends.wrapping_sub(1));
+    ((0..5).fold(0, |value, at| value | (word >> at & 0x7f << (7 * at))), ends.trailing_zeros() as usize / 8 + 1)
+}
+
+/// The eight bytes from `at` on as a little-endian word, with zeros past the end.
+#[inline(always)]
+pub(crate) fn word_at(bytes: &[u8], at: usize) -> u64 {
+    match (bytes[at..].first_chunk(), bytes.last_chunk()) {
+        (Some(word), _) => u64::from_le_bytes(*word),
+        (None, Some(last)) => u64::from_le_bytes(*last).unbounded_shr(8 * (at + 8 - bytes.len()) as u32),
+        (None, None) => bytes[at..].iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    }
+}
+
 /// Appends numbers of such lengths.
 #[inline]
 pub(crate) fn put_varints(out: &mut Vec<u8>, values: impl ExactSizeIterator<Item = u32>) {
@@ -109,20 +127,16 @@ impl<'a> Cursor<'a> {
         self.array().map(|[byte]| byte)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn u64(&mut self) -> Result<u64> {
         if let [byte @ ..0x80, rest @ ..] = self.0 {
             self.0 = rest;
             return Ok(u64::from(*byte));
         }
         // Without a branch for each byte, which would often be mispredicted.
-        if let Some(word) = self.0.first_chunk().map(|word| u64::from_le_bytes(*word))
-            && let ends @ 1.. = !word & 0x80_8080_8080
-        {
-            let len = ends.trailing_zeros() / 8 + 1;
-            self.0 = &self.0[len as usize..];
-            let word = word & !(u64::MAX << (8 * len));
-            return Ok((0..5).fold(0, |value, at| value | (word >> at & 0x7f << (7 * at))));
+        if let Some((value, len @ ..=5)) = self.0.first_chunk().map(|word| varint_in(u64::from_le_bytes(*word))) {
+            self.0 = &self.0[len..];
+            return Ok(value);
         }
         self.long_u64()
     }
@@ -140,7 +154,7 @@ impl<'a> Cursor<'a> {
         Err(corrupt("a varint does not end"))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn u32(&mut self) -> Result<u32> {
         u32::try_from(self.u64()?).map_err(|_| corrupt("a number is too large"))
     }

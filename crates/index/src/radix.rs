@@ -1,9 +1,14 @@
 //! Sorts uniform hashes of a known width.
 //!
 //! General radix sorts take a pass for each byte. Digits of up to twelve bits halve that, and still fit the CPU's cache.
+//! Two of them sort all but a few numbers of any width, and those are put right as repeats are dropped.
 //! Dense numbers are not sorted at all, but marked in a bitmap and read off it.
 
+use std::ops::Range;
+
 const MAX_DIGIT_BITS: u32 = 12;
+/// This bounds how far a number is moved afterwards, whatever the hashes.
+const MAX_UNSORTED_BITS: u32 = 8;
 const DIGITS: usize = 1 << MAX_DIGIT_BITS;
 /// Numbers are dense if there is one for every so many values.
 const DENSE: usize = 32;
@@ -23,8 +28,11 @@ impl Sorter {
         match numbers.len() {
             0..256 => numbers.sort_unstable(),
             len if 1u64 << bits <= (DENSE * len).min(MAX_BITMAP) as u64 => return self.sort_dense(numbers, bits),
-            _ if bits <= 2 * MAX_DIGIT_BITS => self.sort::<2>(numbers, bits),
-            _ => self.sort::<3>(numbers, bits),
+            len => {
+                // Few of the numbers agree in seven bits more than it takes to count them.
+                let unsorted = bits.saturating_sub(len.ilog2() + 7).min(MAX_UNSORTED_BITS);
+                self.sort(numbers, unsorted.max(bits.saturating_sub(2 * MAX_DIGIT_BITS))..bits);
+            }
         }
         dedup(numbers);
     }
@@ -36,11 +44,13 @@ impl Sorter {
         read_marks(&self.bitmap, numbers);
     }
 
-    fn sort<const PASSES: usize>(&mut self, numbers: &mut Vec<u32>, bits: u32) {
-        let width = bits.div_ceil(PASSES as u32);
+    /// Sorts by some of the bits.
+    fn sort(&mut self, numbers: &mut Vec<u32>, bits: Range<u32>) {
+        const PASSES: usize = 2;
+        let width = (bits.end - bits.start).div_ceil(PASSES as u32);
         let mask = ((1 << width) - 1) % DIGITS;
-        let digit = |number: u32, pass: usize| (number >> (pass as u32 * width)) as usize & mask;
-        self.counts.resize(self.counts.len().max(PASSES), [0; DIGITS]);
+        let digit = |number: u32, pass: usize| (number >> (bits.start + pass as u32 * width)) as usize & mask;
+        self.counts.resize(PASSES, [0; DIGITS]);
         let counts = &mut self.counts[..PASSES];
         counts.iter_mut().for_each(|counts| counts[..=mask].fill(0));
         for &number in &*numbers {
@@ -88,16 +98,33 @@ pub(crate) fn read_marks(bitmap: &[u64], numbers: &mut Vec<u32>) {
     numbers.truncate(len);
 }
 
-/// [`Vec::dedup`] without its branch, which repeats at random would keep mispredicting.
+/// [`Vec::dedup`] without its branch, which repeats at random would keep mispredicting. A few numbers may be out of order.
 pub(crate) fn dedup(sorted: &mut Vec<u32>) {
     let Some(mut before) = sorted.first().copied() else { return };
     let (numbers, mut last) = (&mut sorted[..], 0);
     for at in 1..numbers.len() {
         let next = numbers[at];
+        if next < before {
+            last += usize::from(insert(&mut numbers[..last + 2], next));
+            continue;
+        }
         last += usize::from(next != before);
         (numbers[last], before) = (next, next);
     }
     sorted.truncate(last + 1);
+}
+
+/// Adds a number to sorted ones that have a spare place after them, unless they have it.
+#[cold]
+fn insert(numbers: &mut [u32], number: u32) -> bool {
+    let len = numbers.len() - 1;
+    let at = len - numbers[..len].iter().rev().take_while(|&&other| other >= number).count();
+    let is_new = numbers[at] != number;
+    if is_new {
+        numbers[len] = number;
+        numbers[at..].rotate_right(1);
+    }
+    is_new
 }
 
 #[cfg(test)]

@@ -92,7 +92,7 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
     let mut outdated: Vec<_> = free.extract_if(.., |sealed| sealed.segment.is_outdated()).collect();
     let may_join = |sealed: &&Sealed| !view.settings.keeps_apart(sealed.expiring()) && !apart.contains(&sealed.id());
     let together = Vec::from_iter(free.iter().copied().filter(may_join));
-    let runs = runs(&together, view.settings.compact_through, caps);
+    let runs = runs(&together, view, caps);
     busy.extend(runs.iter().flatten());
     // A merge of segments reads their filters, and leaves them of no use.
     let read = view
@@ -117,11 +117,11 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
 }
 
 /// Runs of segments of one tier that are neighbours in time. Spans that are dated ahead of the clock stay apart, as do notes.
-fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
+fn runs(free: &[&Sealed], view: &View, caps: &Caps) -> Vec<Vec<u128>> {
     let mut tiers = BTreeMap::<(Tier, bool, bool), Vec<&Segment>>::new();
     for segment in free.iter().map(|sealed| &sealed.segment).filter(|segment| !caps.is_final(segment)) {
         let lower = TIERS.partition_point(|&(end, ..)| end < segment.text_bytes);
-        let tier = if segment.last_saved <= compact_through {
+        let tier = if segment.last_saved <= view.settings.compact_through {
             Tier::Compacted
         } else if lower < TIERS.len() && caps.fit(slice::from_ref(segment), TOP_INPUTS) {
             Tier::Lower(lower)
@@ -135,6 +135,7 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
     let mut runs = Vec::new();
     for ((tier, ..), mut segments) in tiers {
         let (times, enough, least_text, most_text) = match tier {
+            Tier::Compacted if compaction_gets_more(view, caps) => (1, MAX_INPUTS, 0, MAX_TEXT),
             Tier::Compacted => (1, 2, 0, MAX_TEXT),
             Tier::Lower(at) => (TOP_LEAST_INPUTS, TIERS[at].1, TIERS[at].2, KEPT_TEXT),
             Tier::Top => (1, MAX_INPUTS, 0, MAX_TEXT),
@@ -153,15 +154,25 @@ fn runs(free: &[&Sealed], compact_through: u64, caps: &Caps) -> Vec<Vec<u128>> {
     runs
 }
 
+/// Whether a merge is under way whose output a compaction will merge again. What it has merged meanwhile would be, too.
+fn compaction_gets_more(view: &View, caps: &Caps) -> bool {
+    view.jobs.values().any(|job| {
+        let Inputs::Segments(ids) = &job.inputs else { return false };
+        let inputs = Vec::from_iter(ids.iter().filter_map(|id| Some(view.layout.segments.get(id)?.segment.clone())));
+        let is_compacted = inputs.iter().all(|segment| segment.last_saved <= view.settings.compact_through);
+        inputs.len() > 1 && is_compacted && caps.fit(&inputs, 2)
+    })
+}
+
 fn writers(view: &View) -> BTreeSet<&Addr> {
     view.fresh.extents.open().filter_map(|(_, extent)| extent.replicas.first()).collect()
 }
 
-/// Whether a merge of these segments will itself be merged, and not lie idle for long. A team with one writer and no
-/// full segment may never send that much.
+/// Whether a merge of these segments will itself be merged, and not lie idle for long. A team that has no
+/// full segment and has stopped writing may never send that much.
 pub fn is_interim(view: &View, segments: &[Segment], caps: &Caps) -> bool {
     let is_growing =
-        writers(view).len() > 1 || view.layout.segments.values().any(|sealed| caps.is_final(&sealed.segment));
+        !writers(view).is_empty() || view.layout.segments.values().any(|sealed| caps.is_final(&sealed.segment));
     let is_compacted = segments.iter().all(|segment| segment.last_saved <= view.settings.compact_through);
     is_growing && !is_compacted && caps.fit(segments, TOP_LEAST_INPUTS)
 }

@@ -24,7 +24,7 @@ const BUCKET_INSERTIONS: u64 = 16 << 10;
 const MAX_BUCKET_BITS: u32 = 8;
 /// The least and the most entries of the table of recent hashes. Larger ones cost more in cache misses
 /// than they save in sorting.
-const RECENT: (u64, u64) = (1 << (MAX_BUCKET_BITS + 1), 1 << 16);
+const RECENT: (u64, u64) = (1 << (MAX_BUCKET_BITS + 1), 1 << 14);
 /// Inherited hashes are joined about this many at a time, within the CPU's cache.
 const JOINED: u64 = 32 << 10;
 
@@ -93,20 +93,25 @@ impl KeySet {
         self.pending.len().trailing_zeros()
     }
 
-    /// Adds hashes, using their slice as scratch space.
-    pub fn insert(&mut self, hashes: &mut [u64]) {
+    /// Gives it another budget. It must come before any insertion.
+    pub fn allow(&mut self, budget: usize) {
+        self.share = budget / self.pending.len();
+    }
+
+    /// Adds those of some hashes that are marked true. `fresh` is scratch space for them all.
+    #[inline(never)]
+    pub fn insert(&mut self, hashes: impl IntoIterator<Item = (u64, bool)>, fresh: &mut [u64]) {
         // Many are repeats, and which ones can't be predicted, so they are weeded out without a branch.
         let recent = &mut self.recent[..];
-        let (index_bits, mut fresh) = (recent.len().trailing_zeros(), 0);
-        for at in 0..hashes.len() {
-            prefetch(recent, hashes.get(at + 16).map_or(0, |&later| split(later, index_bits).0));
-            // The index and the tag together cover every bit that is kept, and no tag is zero like an unused entry.
-            let (hash, (index, tag)) = (hashes[at], split(hashes[at], index_bits));
-            let seen = std::mem::replace(&mut recent[index], tag | 1) == tag | 1;
-            hashes[fresh] = hash;
-            fresh += usize::from(!seen);
+        let (index_bits, mut count) = (recent.len().trailing_zeros(), 0);
+        for (hash, is_key) in hashes {
+            // The index and the tag together cover every bit that is kept, and only a key's tag is odd.
+            let (index, tag) = split(hash, index_bits);
+            let tag = tag & !1 | u32::from(is_key);
+            fresh[count] = hash;
+            count += (tag & u32::from(std::mem::replace(&mut recent[index], tag) != tag)) as usize;
         }
-        self.insert_distinct(&hashes[..fresh]);
+        self.insert_distinct(&fresh[..count]);
     }
 
     /// Adds hashes that are unlikely to be in the set.

@@ -27,6 +27,9 @@ const SCALES: RangeInclusive<usize> = 4..=160;
 /// Tokens wait until they are this many, and then go to one set after another. The tables of one set fit the CPU's cache, and
 /// those of all, beside whatever else a merge is doing, don't.
 const BATCH: Threshold = Threshold::new(1 << 18, 40);
+/// Up to so many all wait until the filter is written, if there is room. Each set is then made in the memory of the one before, and touching
+/// new memory costs about as much as sorting what it holds.
+const ALL_WAIT: Threshold<u64> = Threshold::new(256 << 20, 0);
 /// Their runs are hashed this many at a time.
 const STEP: usize = 1024;
 /// Stands between values. It is like an id, so no run holds it.
@@ -39,6 +42,8 @@ pub enum Detail {
     Words,
     /// Words, and roughly their triples.
     Triples,
+    /// Words, their triples, and the long runs of common ones. It takes half the time of a full one, and tells nearly as much of a small segment.
+    LongRuns,
     /// Words, and their runs of every length.
     Full,
 }
@@ -51,6 +56,8 @@ pub struct Keys {
     long_runs: Option<KeySet>,
     /// The digests of the tokens whose runs the sets still lack, after those of the [`Keys::CONTEXT`] before them.
     waiting: Vec<u32>,
+    /// If all tokens can wait: how many they may be, and the budget that each set then has.
+    if_all_wait: Option<(usize, usize)>,
     common: Common,
     lists_spans: bool,
 }
@@ -70,7 +77,16 @@ impl Keys {
         let fits = |&scale: &usize| memory_at(scale, tokens_at_most) <= memory;
         let scale = SCALES.rev().find(fits).unwrap_or(*SCALES.start());
         let set = |section: usize| KeySet::new(tokens_at_most, RARITY[section], budget(section, scale, tokens_at_most));
+        let sizes =
+            (1..BUDGET.len()).map(|section| KeySet::memory(budget(section, scale, tokens_at_most), tokens_at_most));
+        let left = sizes.sum::<usize>().saturating_sub(size_of::<u32>().saturating_mul(tokens_at_most as usize));
+        // That leaves room for sorting.
+        let alone = left - left / 4;
+        let can_wait = tokens_at_most <= ALL_WAIT.get()
+            && KeySet::memory(alone, tokens_at_most) <= left
+            && alone >= budget(SHORT_RUNS - 1, scale, tokens_at_most).min(3 * tokens_at_most as usize);
         Keys {
+            if_all_wait: can_wait.then_some((tokens_at_most as usize, alone)),
             words: set(0),
             runs: std::array::from_fn(|at| Some(set(at + 1))),
             long_runs: Some(set(LONG_RUNS)),
@@ -131,6 +147,9 @@ impl Keys {
         if !self.has_runs() {
             return;
         }
+        if let Some((tokens, _)) = self.if_all_wait {
+            self.waiting.reserve_exact((tokens + Keys::CONTEXT).saturating_sub(self.waiting.len()));
+        }
         if self.waiting.capacity() <= self.waiting.len() + digests.len() {
             self.waiting.reserve_exact(digests.len().max(self.waiting.len().min(BATCH.usual / 2)) + 1);
         }
@@ -143,8 +162,14 @@ impl Keys {
 
     /// Hashes the runs that wait, if they are enough. [`Keys::memory`] allows for a block of text between two calls.
     pub async fn catch_up(&mut self) {
-        if self.waiting.len() >= BATCH.get() {
-            self.flush().await;
+        if self.waiting.len() >= self.if_all_wait.map_or(BATCH.get(), |(tokens, _)| tokens + 2 * Keys::CONTEXT) {
+            self.if_all_wait = None;
+            for (set, section) in self.runs.iter_mut().chain([&mut self.long_runs]).zip(1..) {
+                if let Some(set) = set {
+                    add_runs((&self.waiting, &self.common), section, set).await;
+                }
+            }
+            self.waiting.drain(..self.waiting.len() - Keys::CONTEXT);
         }
     }
 
@@ -153,29 +178,9 @@ impl Keys {
         self.runs.iter().any(Option::is_some)
     }
 
-    async fn flush(&mut self) {
-        let mut pace = Pace::default();
-        let mut hashes = vec![0; LONG.count() * STEP.min(self.waiting.len())];
-        for (set, section) in self.runs.iter_mut().chain([&mut self.long_runs]).zip(1..) {
-            let Some(set) = set else { continue };
-            for first in (Keys::CONTEXT..self.waiting.len()).step_by(STEP) {
-                let digests = &self.waiting[first - Keys::CONTEXT..self.waiting.len().min(first + STEP)];
-                let count = match section {
-                    1 => short_runs::<2>(digests, &mut hashes),
-                    2 => short_runs::<3>(digests, &mut hashes),
-                    3 => short_runs::<4>(digests, &mut hashes),
-                    _ => self.common.long_runs(digests, &mut hashes),
-                };
-                set.insert(&mut hashes[..count]);
-                pace.spent(4 * STEP + set.take_nanos()).await;
-            }
-        }
-        self.waiting.drain(..self.waiting.len() - Keys::CONTEXT);
-    }
-
     /// Notes that the segment holds a span of this trace.
     pub fn add_trace(&mut self, trace: TraceId) {
-        self.words.insert(&mut [Key::trace(trace).hash]);
+        self.words.insert([(Key::trace(trace).hash, true)], &mut [0]);
     }
 
     /// Notes that the segment holds a span with this id. It must be told of all its spans, or of none.
@@ -187,15 +192,21 @@ impl Keys {
     /// Notes that the segment holds a value of this field.
     pub fn add_field(&mut self, stored: &str) {
         let name = tidewrack_spans::query::Role::key_of(stored, false).unwrap_or(stored);
-        self.words.insert(&mut [Key::field(name).hash]);
+        self.words.insert([(Key::field(name).hash, true)], &mut [0]);
     }
 
     /// Leaves out what the filter need not know. It saves most before any run is added.
     pub fn limit(&mut self, detail: Detail) {
         if detail != Detail::Full {
-            self.long_runs = None;
+            // These sets take less than the tokens would.
+            self.if_all_wait = None;
             let [_, triples, _] = std::mem::take(&mut self.runs);
-            self.runs[1] = triples.filter(|_| detail == Detail::Triples).map(|set| set.coarsened(COARSE_RARITY));
+            self.long_runs.take_if(|_| detail != Detail::LongRuns);
+            self.runs[1] = match detail {
+                Detail::Words => None,
+                Detail::Triples => triples.map(|set| set.coarsened(COARSE_RARITY)),
+                _ => triples,
+            };
         }
     }
 
@@ -217,17 +228,22 @@ impl Keys {
     }
 
     async fn write_sections<'a>(
-        mut self,
+        self,
         inherited: impl Fn(usize) -> Vec<Hashes<'a>>,
         out: &mut impl Output,
     ) -> Result<Directory> {
-        self.flush().await;
         out.write(HEADER).await?;
         let mut sections = Vec::new();
         for set in std::iter::once(Some(self.words)).chain(self.runs).chain([self.long_runs]) {
             let offset = section::end(&sections);
             sections.push(match set {
-                Some(set) => set.write(inherited(sections.len()), offset, out).await?,
+                Some(mut set) => {
+                    if !sections.is_empty() {
+                        self.if_all_wait.iter().for_each(|&(_, budget)| set.allow(budget));
+                        add_runs((&self.waiting, &self.common), sections.len(), &mut set).await;
+                    }
+                    set.write(inherited(sections.len()), offset, out).await?
+                }
                 None => Writer::new(offset, 0).finish(vec![LEFT_OUT], out).await?,
             });
         }
@@ -236,14 +252,30 @@ impl Keys {
     }
 }
 
-/// Writes the hash of each run of `N` tokens that ends after the first [`Keys::CONTEXT`], and returns their number.
-fn short_runs<const N: usize>(digests: &[u32], hashes: &mut [u64]) -> usize {
-    let mut count = 0;
-    for run in digests[Keys::CONTEXT + 1 - N..].array_windows::<N>() {
-        hashes[count] = Key::run(run).hash;
-        count += usize::from(!key::is_id(run.iter().fold(0, |any, digest| any | digest)));
+/// Gives the set of a section the runs that end after the first [`Keys::CONTEXT`] tokens.
+async fn add_runs((digests, common): (&[u32], &Common), section: usize, set: &mut KeySet) {
+    let (mut pace, most) = (Pace::default(), LONG.count() * STEP.min(digests.len()));
+    let (mut long, mut fresh) = (vec![0; most], vec![0; most]);
+    for first in (Keys::CONTEXT..digests.len()).step_by(STEP) {
+        let digests = &digests[first - Keys::CONTEXT..digests.len().min(first + STEP)];
+        match section {
+            1 => set.insert(short_runs::<2>(digests), &mut fresh),
+            2 => set.insert(short_runs::<3>(digests), &mut fresh),
+            3 => set.insert(short_runs::<4>(digests), &mut fresh),
+            _ => {
+                let count = common.long_runs(digests, &mut long);
+                set.insert(long[..count].iter().map(|&hash| (hash, true)), &mut fresh);
+            }
+        }
+        pace.spent(4 * STEP + set.take_nanos()).await;
     }
-    count
+}
+
+/// The hash of each run of `N` tokens that ends after the first [`Keys::CONTEXT`], and whether it is a key.
+#[inline(always)]
+fn short_runs<const N: usize>(digests: &[u32]) -> impl Iterator<Item = (u64, bool)> {
+    let runs = digests[Keys::CONTEXT + 1 - N..].array_windows::<N>();
+    runs.map(|run| (Key::run(run).hash, !key::is_id(run.iter().fold(0, |any, digest| any | digest))))
 }
 
 fn memory_at(scale: usize, tokens: u64) -> usize {

@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{Error, Io, Object, Output, Result, Reuse, with_shrunk_thresholds};
 
-const DETAILS: [Detail; 3] = [Detail::Triples, Detail::Full, Detail::Words];
+const DETAILS: [Detail; 4] = [Detail::Triples, Detail::Full, Detail::Words, Detail::LongRuns];
 
 /// Finished objects, numbered from 0.
 #[derive(Default)]
@@ -662,7 +662,7 @@ fn a_trace_id_prunes_even_when_the_query_cannot() {
 fn a_set_over_its_budget_gets_coarser_and_loses_nothing() {
     const BUDGET: usize = 3 << 20;
     let mut set = KeySet::new(4_000_000, 12, BUDGET);
-    (0..4_000_000).for_each(|index| set.insert(&mut [random(1, index)]));
+    (0..4_000_000).for_each(|index| set.insert([(random(1, index), true)], &mut [0]));
     let mut shelf = Shelf::default();
     let section = shelf.add(async |_, out| set.write(Vec::new(), 0, out).await).unwrap();
     let len = section.len();
@@ -693,7 +693,7 @@ fn a_set_with_under_two_bits_for_each_hash_sorts_few_of_them_and_lists_them_exac
     let (mut set, mut late_nanos) = (KeySet::new(HASHES, 8, 5 << 18), 0);
     let hashes = |first| (first..first + 1000).map(|index| random(1, index));
     for first in (0..HASHES).step_by(1000) {
-        set.insert(&mut Vec::from_iter(hashes(first)));
+        set.insert(hashes(first).map(|hash| (hash, true)), &mut vec![0; hashes(first).count()]);
         late_nanos += set.take_nanos() * usize::from(first > 2 * HASHES / 3);
     }
     assert_eq!(late_nanos, 0);

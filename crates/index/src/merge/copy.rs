@@ -3,7 +3,8 @@
 //! Rows and slots keep their order, so their new numbers are known before the tables are written, and no table need be held back.
 
 use super::feed::Inputs;
-use super::stack::{add_moved, members};
+use super::sets::{Mover, SIDE};
+use super::stack::members;
 use super::tables::{NONE, Slots};
 use crate::budget::Pace;
 use crate::codec::corrupt;
@@ -31,15 +32,22 @@ pub(super) async fn sets<I: Io>(
     }
     let (mut replaced, mut block) = (Bits::with_size(rows), Vec::new());
     kept.iter().filter(|(_, is_replaced)| *is_replaced).for_each(|&(old, _)| _ = replaced.insert(moved[old as usize]));
-    while let Some((number, stored)) = sets.next().await? {
-        let mut set = Bits::with_size(rows);
-        add_moved(&reader.decode_set(&stored)?, &moved, &mut set);
-        if !set.is_empty() {
+    let (blocks, mut mover) = (reader.footer.index(Table::Sets).blocks(), Mover::new(rows));
+    for first in (0..blocks).step_by(SIDE) {
+        let mut own = Vec::with_capacity(SIDE);
+        while own.len() < SIDE
+            && let Some((_, stored)) = sets.next().await?
+        {
+            own.push(reader.decode_set(&stored)?);
+            writer.spent(500 + moved.len() / 8).await?;
+        }
+        mover.add(own, &moved).await;
+        for (number, set) in (first..blocks).zip(mover.take().await).filter(|(_, set)| !set.is_empty()) {
             block.clear();
             encode_set(&set, has_slots, &mut block);
             writer.tables.add_set(&reader.set_term(number), set.count_outside(&replaced) as u32, &block);
+            writer.spent(500 + moved.len() / 4).await?;
         }
-        writer.spent(1000 + moved.len()).await?;
     }
     Ok(if has_slots { Slots::Given(kept.iter().map(|&(old, _)| moved[old as usize]).collect()) } else { Slots::None })
 }

@@ -8,9 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::positions_at_most;
 use super::terms::Lists;
-use crate::budget::{Pace, reserve_tightly};
-use crate::codec::{Cursor, varint_word};
+use crate::budget::Pace;
+use crate::codec::{varint_in, varint_word, word_at};
 use crate::prefetch::prefetch;
+use crate::search::Bits;
 use crate::segment::SegmentWriter;
 use crate::segment::grams::{self, Grams, Word};
 use crate::term::Term;
@@ -36,7 +37,7 @@ pub(super) const WINDOW_MEMORY: usize = 16;
 /// The positions before a window that its triples reach.
 const REACH: usize = grams::LONGEST - 1;
 /// A list is written this many positions at a time.
-const RUN: usize = 2048;
+const RUN: usize = 8192;
 /// Beside the budget, one part in so many of it is for splitting a pair's list into those of triples.
 const SPLITTING: usize = 48;
 /// A list's memory grows by an eighth, and at least by this much.
@@ -68,6 +69,54 @@ pub(super) fn window(text_bytes: u64) -> usize {
 struct Positions {
     deltas: Vec<u8>,
     last: u32,
+}
+
+/// A run of a pair's list.
+#[derive(Default)]
+struct Decoded {
+    positions: Vec<u32>,
+    /// If there are triples, the stored rank of the word before each pair.
+    ranks: Vec<u8>,
+    /// How much of the list has been read, and the last position there.
+    used: usize,
+    last: u32,
+}
+
+impl Decoded {
+    fn restart(&mut self) {
+        (self.used, self.last) = (0, 0);
+    }
+
+    /// Takes the next run, if there is one. `stored` has the stored rank for each.
+    fn read(&mut self, deltas: &[u8], stored: Option<&[u8; WORDS + 1]>) -> bool {
+        let (mut used, mut last, mut count) = (self.used, self.last, 0);
+        let Some(most) = Some(RUN.min(deltas.len() - used)).filter(|&most| most > 0) else { return false };
+        self.positions.resize(most, 0);
+        self.ranks.resize(most, 0);
+        for (position, rank) in self.positions.iter_mut().zip(&mut self.ranks) {
+            if used == deltas.len() {
+                break;
+            }
+            let word = word_at(deltas, used);
+            let (delta, len) = varint_in(word);
+            last += delta as u32;
+            (*position, *rank) = (last, stored.map_or(0, |stored| stored[usize::from((word >> (8 * len)) as u8)]));
+            (used, count) = (used + len + usize::from(stored.is_some()), count + 1);
+        }
+        self.positions.truncate(count);
+        self.ranks.truncate(if stored.is_some() { count } else { 0 });
+        (self.used, self.last) = (used, last);
+        true
+    }
+
+    /// Puts each position at the next place of its triple.
+    fn split(&self, places: &mut [u32; WORDS + 1], triples: &mut [u32]) {
+        for (&position, &rank) in self.positions.iter().zip(&self.ranks) {
+            let place = &mut places[usize::from(rank)];
+            triples[*place as usize] = position;
+            *place += 1;
+        }
+    }
 }
 
 pub(super) struct Collector {
@@ -259,10 +308,10 @@ impl Collector {
         }
     }
 
-    /// What is kept free of the budget to split the longest list. A position takes two bytes or more there, and five once split.
+    /// What is kept free of the budget to split the longest list. A position takes two bytes or more there, and four once split.
     fn to_split(&self) -> usize {
         let longest = usize::from(self.has_triples) * self.longest.min(self.memory);
-        longest.max((5 * longest / 2).saturating_sub(self.budget / SPLITTING))
+        longest.max((2 * longest).saturating_sub(self.budget / SPLITTING))
     }
 
     fn keep_budget(&mut self) {
@@ -284,39 +333,52 @@ impl Collector {
         // The words were chosen before deleted traces were dropped, so only those that still occur are named.
         let mut named = [Word::default(); WORDS + 1];
         let mut name = |rank: u8| named[usize::from(rank)] = self.words[usize::from(own(rank))];
-        let (mut triples, mut positions) = (vec![Vec::new(); self.ranked.into()], Vec::new());
+        let (mut run, mut triples) = (Decoded::default(), Vec::new());
         for [first, second] in (0..=u16::MAX).map(u16::to_be_bytes).filter(|pair| pair[0].max(pair[1]) < self.ranked) {
-            let list = std::mem::take(&mut self.lists[list_of(own(first), own(second))]);
-            if list.deltas.is_empty() {
+            let deltas = std::mem::take(&mut self.lists[list_of(own(first), own(second))]).deltas;
+            if deltas.is_empty() {
                 continue;
             }
             [first, second].into_iter().for_each(&mut name);
-            let term = grams::pair(first, second);
-            let (mut deltas, mut position) = (Cursor(&list.deltas), 0);
-            while !deltas.is_empty() {
-                positions.clear();
-                while !deltas.is_empty() && positions.len() < RUN {
-                    position += deltas.u32()?;
-                    positions.push(position);
-                    if self.has_triples
-                        && let Some(triple) = triples.get_mut(usize::from(stored[usize::from(deltas.byte()?)]))
-                    {
-                        reserve_tightly(triple, 16);
-                        triple.push(position);
-                    }
+            // How many positions each triple has, by stored rank, and then where its next one goes.
+            let (mut places, mut present, mut runs) = ([0u32; WORDS + 1], [0u64; 4], 0);
+            run.restart();
+            while run.read(&deltas, self.has_triples.then_some(&stored)) {
+                for &before in &run.ranks {
+                    places[usize::from(before)] += 1;
+                    present[usize::from(before / 64)] |= 1 << (before % 64);
                 }
-                lists.push(writer, &term, &positions).await?;
+                lists.push(writer, &grams::pair(first, second), &run.positions).await?;
+                runs += 1;
             }
-            lists.allow(list.deltas.capacity());
-            drop(list);
-            for (before, triple) in (0..=u8::MAX).zip(&mut triples).filter(|(_, triple)| !triple.is_empty()) {
+            let (present, mut total) = (Bits(present.into()).some_from(0, usize::MAX), 0);
+            for &before in &present {
+                total += std::mem::replace(&mut places[before as usize], total);
+            }
+            triples.clear();
+            triples.reserve_exact(total as usize);
+            triples.resize(total as usize, 0);
+            if runs == 1 {
+                run.split(&mut places, &mut triples);
+            } else if self.has_triples {
+                run.restart();
+                while run.read(&deltas, Some(&stored)) {
+                    run.split(&mut places, &mut triples);
+                    writer.spent(4 * RUN).await?;
+                }
+            }
+            lists.allow(deltas.capacity());
+            drop(deltas);
+            let mut start = 0;
+            for before in present.into_iter().map(|before| before as u8).filter(|&before| before < self.ranked) {
                 name(before);
-                for positions in triple.chunks(RUN) {
+                let end = places[usize::from(before)] as usize;
+                for positions in triples[std::mem::replace(&mut start, end)..end].chunks(RUN) {
                     lists.push(writer, &grams::triple(before, first, second), positions).await?;
                 }
-                triple.clear();
-                triple.shrink_to(RUN / 2);
             }
+            triples.clear();
+            triples.shrink_to(RUN);
         }
         writer.tables.grams = Some(Grams { heavy: WORDS, words: named.concat().into(), has_triples: self.has_triples });
         Ok(())

@@ -58,7 +58,7 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 const SMALL_INPUT: Threshold<u64> = Threshold::new(512 << 10, 0);
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
 const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
-/// With more text than this it has nearly every triple of common words, and so gets a full filter sooner. Not so if its text
+/// With more text than this it has nearly every triple of common words, and so gets their long runs too. Not so if its text
 /// hardly repeats: that would double the cost of sealing what is the dearest input already.
 const CROWDED_TEXT: Threshold<u64> = Threshold::new(16 << 20, 10_000);
 /// A merge that needs more for its filter is a top merge, which mostly inherits its runs. It asks only for the least.
@@ -103,10 +103,12 @@ pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
     let is_interim = sum(|part| part.spans.into()) <= u64::from(keep.max_spans / 2)
         && merge_memory(&[parts, parts].concat()) <= keep.memory;
     let text = sum(|part| part.text_bytes);
-    if text > CROWDED_TEXT.get() && 2 * text <= sum(|part| part.input_bytes) {
-        return Detail::Full;
+    let is_crowded = text > CROWDED_TEXT.get() && 2 * text <= sum(|part| part.input_bytes);
+    match INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most) {
+        Some((_, detail)) if !is_crowded => detail,
+        Some(_) if keep.has_parts => Detail::LongRuns,
+        _ => Detail::Full,
     }
-    INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most).map_or(Detail::Full, |(_, detail)| detail)
 }
 
 /// What a merge has the memory for.
@@ -161,6 +163,7 @@ impl Shares {
             + grams
             + WordWriter::memory(remembered)
             + remap::PIECE_MEMORY * pieces
+            + remap::memory(positions)
             + (census::ROW_MEMORY + stack::ROW_MEMORY + RowWriter::ROW_MEMORY + SlotOrder::ROW_MEMORY) * rows;
         // Moving an input's sets takes a read of its slots.
         let slots = sum(|input| u64::from(input.parts.has(Part::Slots)) * 8 * u64::from(input.spans));

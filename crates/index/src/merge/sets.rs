@@ -3,8 +3,12 @@
 //! A term marks the cells of the [`Map`] that it is in, and a row has the terms of the cells that it holds. Terms go through
 //! the map a batch at a time, each in one bit of a mask.
 
+mod squares;
+
 use std::collections::VecDeque;
 
+use self::squares::transposed;
+pub(super) use self::squares::{Mover, SIDE};
 use super::map::Map;
 use super::tables::Rest;
 use crate::budget::Pace;
@@ -17,7 +21,7 @@ use crate::term::Term;
 use crate::threshold::Threshold;
 use crate::{Output, Result};
 
-const LANES: usize = 4;
+const LANES: usize = 8;
 /// One bit for each term of a batch.
 type Mask = [u64; LANES];
 
@@ -27,8 +31,6 @@ const ROWS_PER_POSITION: usize = 64;
 const MOST_SETS: usize = 1 << 18;
 /// The search for a position's cell starts from that of every so many positions.
 const STRIDE: u32 = 256;
-/// In the map of more strides than this, each step misses the CPU's cache.
-const LARGE_MAP: Threshold = Threshold::new(1 << 18, 0);
 
 /// The memory for the map of a stream, and for the marks of a batch.
 #[derive(Clone, Copy)]
@@ -250,24 +252,21 @@ fn give_to_rows<'a>(
 fn mark(map: &Map, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
     // So many ends are compared at once, which mostly leaves no branch to mispredict.
     const NEAR: usize = 4;
-    // In a large map, many are fetched before any is used.
-    let (batch, is_large) = (64, first_cells.len() > LARGE_MAP.get());
-    for positions in positions.chunks(batch) {
-        if is_large {
-            positions.iter().for_each(|&position| prefetch(first_cells, (position / STRIDE) as usize));
-            for &first in positions.iter().filter_map(|&position| first_cells.get((position / STRIDE) as usize)) {
-                prefetch(&map.ends, first as usize);
-                prefetch(&map.starts, first as usize);
-            }
+    // No cache holds the map, so many cells are fetched before any is used.
+    let mut firsts = [0; 64];
+    for positions in positions.chunks(firsts.len()) {
+        for (first, &position) in firsts.iter_mut().zip(positions) {
+            *first = first_cells.get((position / STRIDE) as usize).map_or(map.ends.len(), |&first| first as usize);
+            prefetch(&map.ends, *first);
+            prefetch(&map.starts, *first);
         }
-        for &position in positions {
-            let Some(&first) = first_cells.get((position / STRIDE) as usize) else { continue };
-            let ends = &map.ends[first as usize..];
+        for (&first, &position) in firsts.iter().zip(positions) {
+            let ends = &map.ends[first..];
             let passed = match ends.first_chunk::<NEAR>() {
-                Some(near) if near[NEAR - 1] > position => near.iter().filter(|&&end| end <= position).count(),
-                _ => ends.iter().take_while(|&&end| end <= position).count(),
+                Some(near) if near[NEAR - 1] > position => near.iter().map(|&end| u32::from(end <= position)).sum(),
+                _ => ends.iter().take_while(|&&end| end <= position).count() as u32,
             };
-            let cell = first as usize + passed;
+            let cell = first + passed as usize;
             marks[cell / 64] |= u64::from(map.starts.get(cell).is_some_and(|&start| start <= position)) << (cell % 64);
         }
     }
@@ -276,20 +275,4 @@ fn mark(map: &Map, first_cells: &[u32], positions: &[u32], marks: &mut [u64]) {
 #[inline(always)]
 fn union(a: Mask, b: &Mask) -> Mask {
     std::array::from_fn(|lane| a[lane] | b[lane])
-}
-
-/// Bit `j` of word `i` becomes bit `i` of word `j`, by swapping ever smaller squares.
-fn transposed(mut words: [u64; 64]) -> [u64; 64] {
-    let mut low_halves = u64::MAX;
-    for size in [32, 16, 8, 4, 2, 1] {
-        low_halves ^= low_halves << size;
-        for both in words.chunks_exact_mut(2 * size) {
-            let (upper, lower) = both.split_at_mut(size);
-            for (upper, lower) in upper.iter_mut().zip(lower) {
-                let differ = (*upper >> size ^ *lower) & low_halves;
-                (*upper, *lower) = (*upper ^ differ << size, *lower ^ differ);
-            }
-        }
-    }
-    words
 }

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 
 use super::feed::Inputs;
 use super::grams::{UNRANKED, WORDS};
-use super::sets::{SetBuilder, least_positions};
+use super::sets::{Mover, SIDE, SetBuilder, least_positions};
 use super::tables::{NONE, Rest};
 use crate::budget::Pace;
 use crate::codec::corrupt;
@@ -22,8 +22,8 @@ use crate::{Io, Output, Result};
 /// Of every 256 words that an input ranks, a stack keeps so many at least. Otherwise the grams are collected again.
 const LEAST_SHARED: Threshold = Threshold::new(240, 0);
 
-/// The memory for each row: its [lineage](super::sheet::Lineage), its old slot and its new one.
-pub(super) const ROW_MEMORY: usize = 16;
+/// The memory for each row: its [lineage](super::sheet::Lineage), its old slot and its new one, and its part in moving sets.
+pub(super) const ROW_MEMORY: usize = 16 + Mover::MEMORY;
 
 /// The output's rank for each of an input's.
 pub(super) struct Ranks([u8; 1 << u8::BITS]);
@@ -130,24 +130,29 @@ impl SharedSets {
     ) -> Result<()> {
         let (mut feeds, moved) = (opened.feeds(Table::Sets).await?, moved_members(opened, rest).await?);
         let (least, mut block) = (least_positions(rest, positions), Vec::new());
-        for (term, _) in self.terms.into_iter().filter(|&(_, positions)| positions >= least) {
-            if let Some(built) = &mut built {
-                built.write_until(Some(&term), writer).await?;
-            }
-            let mut set = Bits::with_size(rest.origins.len() as u32);
+        let (mut terms, mut mover) = (self.terms, Mover::new(rest.origins.len() as u32));
+        terms.retain(|&(_, positions)| positions >= least);
+        for terms in terms.chunks(SIDE) {
             for (input, (feed, moved)) in feeds.iter_mut().zip(&moved).enumerate() {
-                let own = loop {
+                let mut own = Vec::with_capacity(SIDE);
+                while let Some(&(term, _)) = terms.get(own.len()) {
                     let (number, stored) = feed.next().await?.ok_or_else(|| corrupt("sets are out of order"))?;
                     if grams.ranks(input).term(feed.reader.set_term(number)) == Some(term) {
-                        break feed.reader.decode_set(&stored)?;
+                        own.push(feed.reader.decode_set(&stored)?);
+                        writer.spent(500 + moved.len() / 8).await?;
                     }
-                };
-                add_moved(&own, moved, &mut set);
-                writer.spent(500 + moved.len()).await?;
+                }
+                mover.add(own, moved).await;
             }
-            block.clear();
-            encode_set(&set, rest.order.is_some(), &mut block);
-            writer.tables.add_set(&term, set.count_outside(&rest.replaced) as u32, &block);
+            for ((term, _), set) in terms.iter().zip(mover.take().await) {
+                if let Some(built) = &mut built {
+                    built.write_until(Some(term), writer).await?;
+                }
+                block.clear();
+                encode_set(&set, rest.order.is_some(), &mut block);
+                writer.tables.add_set(term, set.count_outside(&rest.replaced) as u32, &block);
+                writer.spent(500 + rest.origins.len() / 4).await?;
+            }
         }
         Ok(())
     }
@@ -174,19 +179,4 @@ pub(super) async fn members<I: Io>(reader: &SegmentReader<'_, I>) -> Result<Vec<
         slotted.visit_slots(&all, |row, slot| members[row as usize] = slot).await?;
     }
     Ok(members)
-}
-
-/// Adds each member of an input's set under its new number. That of a dropped one is past the end.
-pub(super) fn add_moved(own: &Bits, moved: &[u32], set: &mut Bits) {
-    // Neighbours mostly stay neighbours, so a word is gathered before it is stored.
-    let (mut index, mut word) = (usize::MAX, 0);
-    let mut store = |index: usize, word| set.0.get_mut(index).into_iter().for_each(|stored| *stored |= word);
-    own.each_in(0..moved.len() as u32, |member| {
-        let new = moved[member as usize] as usize;
-        if new / 64 != index {
-            store(std::mem::replace(&mut index, new / 64), std::mem::take(&mut word));
-        }
-        word |= 1 << (new % 64);
-    });
-    store(index, word);
 }

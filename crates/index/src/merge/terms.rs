@@ -1,70 +1,23 @@
 //! The terms pass of a merge.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
+mod source;
+mod tournament;
 
-use bytes::Bytes;
-
-use super::feed::{Feed, Inputs};
+use self::source::Source;
+use self::tournament::Tournament;
+use super::feed::Inputs;
 use super::grams::Collector;
 use super::remap::Remap;
 use super::sets::SetBuilder;
-use super::stack::{Ranks, SharedGrams, SharedSets};
+use super::stack::{SharedGrams, SharedSets};
 use super::tables::Rest;
-use crate::budget::Pace;
-use crate::codec::{Cursor, corrupt};
-use crate::segment::grams::{is_gram, ranks};
-use crate::segment::{Entries, SegmentWriter, Table, TermWriter, decode_positions};
+use crate::segment::grams::ranks;
+use crate::segment::{SegmentWriter, Table, TermWriter};
 use crate::term::Term;
 use crate::{Io, Output, Result};
 
-/// One input's entries, with the next one decoded.
-struct Source<'a, I: Io> {
-    feed: Feed<'a, I>,
-    remap: &'a Remap,
-    /// Without them, the output has grams of its own words, or none.
-    ranks: Option<&'a Ranks>,
-    block: Bytes,
-    used: usize,
-    /// The entry's term, as the input has it and as the output does.
-    stored: Term,
-    term: Term,
-    positions: Vec<u32>,
-}
-
-impl<I: Io> Source<'_, I> {
-    /// Moves to the next entry that has positions in the output. Returns false at the end.
-    async fn advance(&mut self) -> Result<bool> {
-        let mut pace = Pace::default();
-        while !self.advance_in_block()? {
-            // All of a deleted span's terms may be passed over here.
-            pace.spent(10 * self.block.len()).await;
-            let Some((_, block)) = self.feed.next().await? else { return Ok(false) };
-            (self.block, self.used) = (block, 0);
-        }
-        Ok(true)
-    }
-
-    #[inline]
-    fn advance_in_block(&mut self) -> Result<bool> {
-        let mut entries = Entries(Cursor(&self.block[self.used..]));
-        self.positions.clear();
-        while self.positions.is_empty() && !entries.0.is_empty() {
-            let (shared, rest, chunk) = entries.next_entry()?;
-            self.stored = self.stored.with_suffix(shared, rest);
-            self.term = match is_gram(self.stored.as_bytes()).then(|| self.ranks?.gram(&self.stored)) {
-                Some(Some(gram)) => gram,
-                Some(None) => continue,
-                None => self.stored,
-            };
-            decode_positions(chunk, &mut self.positions)?;
-            self.remap.move_positions(ranks(&self.term).skip(1).count() as u32, &mut self.positions);
-        }
-        self.used = self.block.len() - entries.0.0.len();
-        Ok(!self.positions.is_empty())
-    }
-}
+/// A term's lists are joined until they have so many positions, and then written together.
+const JOINED: usize = 1024;
 
 /// Where the output's lists go.
 pub(super) struct Lists<'a> {
@@ -127,36 +80,25 @@ pub(super) async fn merge<I: Io>(
     if let Some(grams) = shared.filter(|_| rest.is_some()) {
         lists.shared = SharedSets::new(opened, grams).await;
     }
-    let (mut sources, mut heap) = (Vec::new(), BinaryHeap::new());
+    let (mut sources, mut joined) = (Vec::new(), Vec::new());
     for (input, (feed, remap)) in opened.feeds(Table::Terms).await?.into_iter().zip(remaps).enumerate() {
-        let mut source = Source {
-            feed,
-            remap,
-            ranks: shared.map(|grams| grams.ranks(input)),
-            block: Bytes::new(),
-            used: 0,
-            stored: Term::default(),
-            term: Term::default(),
-            positions: Vec::new(),
-        };
-        if source.advance().await? {
-            heap.push(Reverse((source.term.sort_key(), sources.len())));
-        }
-        sources.push(source);
+        sources.push(Source::new(feed, remap, shared.map(|grams| grams.ranks(input))));
+        sources[input].fill().await?;
     }
-    while let Some(mut least) = heap.peek_mut() {
-        let source = &mut sources[least.0.1];
-        if source.positions.iter().zip(&source.positions[1..]).fold(false, |any, (a, b)| any | (a >= b)) {
-            return Err(corrupt("positions are out of order"));
+    let mut tournament = Tournament::new(sources.iter().map(Source::term));
+    while let Some(&term) = tournament.winner().and_then(|at| sources[at].term()) {
+        while joined.len() < JOINED
+            && let Some(source) = tournament.winner().map(|at| &mut sources[at]).filter(|it| it.term() == Some(&term))
+        {
+            joined.extend_from_slice(source.take());
+            if source.term().is_none() {
+                source.fill().await?;
+            }
+            tournament.advance(source.term());
         }
-        ranks(&source.term).for_each(|rank| is_used[usize::from(rank)] = true);
-        lists.push(writer, &source.term, &source.positions).await?;
-        if source.advance_in_block()? || source.advance().await? {
-            least.0.0 = source.term.sort_key();
-            drop(least);
-        } else {
-            PeekMut::pop(least);
-        }
+        ranks(&term).for_each(|rank| is_used[usize::from(rank)] = true);
+        lists.push(writer, &term, &joined).await?;
+        joined.clear();
     }
     lists.terms.finish(&mut writer.tables);
     writer.write_words().await?;

@@ -1,92 +1,29 @@
 //! The text pass of a merge: drops unused and repeated pieces, and feeds the filter with the rest.
 
-use std::hash::BuildHasher;
+mod seen;
+
 use std::ops::Range;
 
-use foldhash::HashMap;
 use tidewrack_spans::text::Tokenizer;
-use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use self::seen::{Identity, Seen};
 use super::census::Kept;
 use super::feed::Inputs;
 use super::grams::{Collector, WINDOW_MEMORY, window};
 use super::heritage::Heritage;
-use super::remap::{Fate, Remap};
+use super::remap::Remap;
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
 use crate::segment::{NewPiece, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
 use crate::term::{CONTEXT, Lead, MAX_POSITIONS, Term};
-use crate::threshold::Threshold;
 use crate::{Io, Output, Result};
-
-/// One generation of [`Seen`] holds at least so many pieces, and one for every so many bytes of the inputs' text. Pieces
-/// of conversations are a little over half as long, so none of them is forgotten in two generations.
-const GENERATION: (Threshold, u64) = (Threshold::new(450_000, 8), 1 << 10);
 
 /// A block stays whole if no more than one part in so many of it is repeats. Dropping them would compress it again.
 const TOLERATED: usize = 24;
 
-/// The slots of a hash table that holds so many entries.
-fn slots(entries: usize) -> usize {
-    (entries * 8 / 7 + 1).next_power_of_two()
-}
-
-/// How many pieces one generation holds: all that its table has room for.
-fn generation(text_bytes: u64) -> usize {
-    slots(GENERATION.0.get().max((text_bytes / GENERATION.1) as usize)) / 8 * 7
-}
-
 /// The memory that the pass takes for so many pieces, of this length together.
 pub(super) fn memory(pieces: usize, text_bytes: u64) -> usize {
-    const SLOT: usize = size_of::<(Identity, u32)>() + 1;
-    let generation = generation(text_bytes);
-    WINDOW_MEMORY * window(text_bytes)
-        + SLOT * if pieces > generation { 2 * slots(generation - 1) } else { slots(pieces) }
-}
-
-/// A seeded 128-bit hash of a piece's context, form and text.
-type Identity = [u32; 4];
-
-/// Where the pieces that were written lately start. A conversation comes again in its writer's next seal, which is
-/// after those of all the team's other writers, so "lately" must span most of a merge. Forgetting costs only size.
-struct Seen {
-    young: HashMap<Identity, u32>,
-    old: HashMap<Identity, u32>,
-    generation: usize,
-    seed: u64,
-}
-
-impl Seen {
-    fn identity(&self, context: &[Term], piece: &StoredPiece) -> Identity {
-        // A skeleton may have the very bytes of a text that has tokens.
-        let kind = u128::from(piece.form.0) << 32 | u128::from(piece.tokens);
-        let mut key = [[[0; 16]; 2]; 1 + CONTEXT];
-        key[0] = [xxh3_128_with_seed(piece.text, self.seed), kind].map(u128::to_le_bytes);
-        for (part, word) in key[1..].iter_mut().zip(context) {
-            *part = <[_; 2]>::from(word.sort_key()).map(u128::to_be_bytes);
-        }
-        let hash = xxh3_128_with_seed(key.as_flattened().as_flattened(), self.seed);
-        [0, 32, 64, 96].map(|shift| (hash >> shift) as u32)
-    }
-
-    fn has(&self, identity: &Identity) -> bool {
-        self.young.contains_key(identity) || self.old.contains_key(identity)
-    }
-
-    /// Where the piece is, if it was written. If not, notes that it will be at `start`.
-    fn find_or_add(&mut self, identity: Identity, start: u32) -> Option<u32> {
-        if let Some(&known) = self.young.get(&identity) {
-            return Some(known);
-        }
-        let known = self.old.get(&identity).copied();
-        if self.young.len() == self.generation {
-            std::mem::swap(&mut self.young, &mut self.old);
-            self.young.clear();
-            self.young.reserve(self.generation);
-        }
-        self.young.insert(identity, known.unwrap_or(start));
-        known
-    }
+    WINDOW_MEMORY * window(text_bytes) + Seen::memory(pieces, text_bytes)
 }
 
 /// The state of the pass within one input.
@@ -166,10 +103,7 @@ pub(super) async fn copy<I: Io>(
     writer: &mut SegmentWriter<'_, impl Output>,
 ) -> Result<(Vec<Remap>, u32)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
-    let generation = generation(remembered);
-    let young = HashMap::with_capacity_and_hasher(pieces.min(generation), Default::default());
-    let seed = foldhash::quality::RandomState::default().hash_one(0);
-    let seen = Seen { young, old: HashMap::default(), generation, seed };
+    let seen = Seen::new(pieces, remembered).await;
     let mut copier = Copier {
         text: TextWriter::default(),
         seen,
@@ -183,8 +117,15 @@ pub(super) async fn copy<I: Io>(
         let (mut feed, is_inherited) = (feed.in_turn(), is_inherited || !writer.keys.has_runs());
         let index = feed.reader.footer.index(Table::Text);
         let used = kept.positions.as_deref();
-        let mut input =
-            Input { remap: Remap::new(), used, position: 0, words: Vec::new(), value: 0, kept_end: None, is_inherited };
+        let mut input = Input {
+            remap: Remap::default(),
+            used,
+            position: 0,
+            words: Vec::new(),
+            value: 0,
+            kept_end: None,
+            is_inherited,
+        };
         while used.is_none_or(|used| !used.is_empty())
             && let Some((number, frame)) = feed.next().await?
         {
@@ -221,11 +162,9 @@ impl Copier<'_> {
         input.value = 0;
         let mut read = Vec::with_capacity(pieces.len());
         pieces.iter().try_for_each(|piece| self.read(input, piece).map(|it| read.push(it)))?;
-        // Each look-up misses the CPU's cache, and in a loop of their own the misses overlap.
-        let is_repeat = Vec::from_iter(read.iter().map(|read| read.identity.is_some_and(|it| self.seen.has(&it))));
         let mut repeats = 0;
-        for ((piece, read), is_repeat) in pieces.iter().zip(&read).zip(is_repeat) {
-            if is_repeat {
+        for (piece, read) in pieces.iter().zip(&read) {
+            if read.identity.is_some_and(|it| self.seen.has(&it)) {
                 repeats += piece.text.len();
             } else if !read.digests.is_empty() {
                 writer.keys.add_run(&self.digests[read.digests.clone()]);
@@ -240,17 +179,13 @@ impl Copier<'_> {
             if start.saturating_add(piece.tokens) >= MAX_POSITIONS {
                 return Err(corrupt("a segment has more tokens than its record says"));
             }
-            let mut is_kept = false;
-            if let Some(identity) = read.identity {
-                match self.seen.find_or_add(identity, start).filter(|_| !keeps_repeats) {
-                    Some(known) => input.remap.push(input.position, Fate::Duplicate, piece.start, known),
-                    None => is_kept = true,
-                }
-            } else {
-                input.remap.push(input.position, Fate::Unused, 0, 0);
-            }
-            if is_kept {
-                input.remap.push(piece.start, Fate::Kept { context: words as u8 }, piece.start, start);
+            let known = read.identity.map(|it| self.seen.find_or_add(it, start).filter(|_| !keeps_repeats));
+            if let Some(Some(known)) = known {
+                input.remap.repeat(input.position..piece.extent().end, piece.start, known);
+            } else if known.is_some() {
+                let follows = input.kept_end == Some(input.position);
+                let first = if follows { input.position } else { piece.start.saturating_sub(words as u32) };
+                input.remap.keep(first..piece.extent().end, piece.start, start);
                 is_intact &= (gap, words) == read.stored;
                 position = start + piece.tokens.max(1);
                 input.kept_end = Some(piece.extent().end);
@@ -313,21 +248,5 @@ impl Copier<'_> {
         let all = piece.tokens as usize;
         let is_right = (wanted.unwrap_or(all).min(all)..=all).contains(&count);
         if is_right { Ok(()) } else { Err(corrupt("a piece has other tokens than were indexed")) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_merge_remembers_a_piece_past_the_seals_of_forty_writers() {
-        // A seal has 40 MiB of text, in pieces of about 600 bytes.
-        let (between, generation) = (40 * (40 << 20) / 600, generation(3 << 30));
-        let (young, old) = Default::default();
-        let mut seen = Seen { young, old, generation, seed: 0 };
-        (0..=between).for_each(|piece| _ = seen.find_or_add([piece; 4], piece));
-        assert_eq!(seen.find_or_add([0; 4], between + 1), Some(0));
-        assert!(seen.young.capacity() * size_of::<(Identity, u32)>() < memory(between as usize, 3 << 30));
     }
 }

@@ -1,8 +1,8 @@
-//! Filters that take their runs from those of a merge's inputs.
+//! The filters of segments that are merged again, and those that take their runs from them.
 
 use fastrand::Rng;
 use tidewrack_index::directory::{Directory, Inheritance, Keys, Lookup};
-use tidewrack_index::{Keep, Segment, merge};
+use tidewrack_index::{Keep, Segment, Tail, merge, seal};
 use tidewrack_spans::TraceId;
 use tidewrack_spans::text::Token;
 
@@ -111,4 +111,32 @@ fn filters_that_take_several_reads_are_joined_whole() {
     for run in texts.iter().flat_map(|text| text.chunks(4).step_by(200)) {
         assert!(passes(&shelf, &joined, &Vec::from_iter(run.iter().map(|&word| vocabulary[word].clone()))));
     }
+}
+
+#[test]
+fn a_large_seal_rules_out_phrases_of_common_words_by_their_long_runs_in_a_shorter_filter() {
+    let (shelf, mut rng, mut tail) = (Shelf::default(), Rng::with_seed(4), Tail::new());
+    // Nearly every triple of these occurs, and few runs of six.
+    let common = |rng: &mut Rng, count| {
+        Vec::from_iter((0..count).map(|_| format!("word{}", ('a'..='t').nth(rng.usize(..20)).unwrap())))
+    };
+    let sentence =
+        |rng: &mut Rng| [common(rng, 6), Vec::from_iter((0..6).map(|_| format!("id{}", rng.u32(1000..9999))))].concat();
+    let texts = Vec::from_iter((0..50).map(|_| Vec::from_iter((0..5_000).flat_map(|_| sentence(&mut rng)))));
+    for (words, at) in texts.iter().zip((1..).step_by(3)) {
+        let thrice = (at..at + 3).map(|at| draft(at, at, vec![text("a", words.join(" "))]));
+        shelf.run(tail.append(&spans(thrice.collect())));
+    }
+    shelf.run(tail.index());
+    let [before, now] = [false, true].map(|has_parts| {
+        let (saved, keep) = (vec![1; texts.len()], Keep { has_parts, ..Keep::default() });
+        shelf.run(seal(&tail, &saved, &keep, &mut shelf.output())).unwrap().segments.remove(0).1
+    });
+    assert!(now.stored() < before.stored());
+    for (words, len) in texts.iter().zip((1..=8).cycle()) {
+        assert!(passes(&shelf, &now, &words[1200..1200 + len]));
+    }
+    let others = Vec::from_iter((0..300).map(|_| common(&mut rng, 6)));
+    let passed = |filter| others.iter().filter(|words| passes(&shelf, filter, words)).count();
+    assert!(passed(&now) <= passed(&before) + 3 && passed(&now) < 10, "{} against {}", passed(&now), passed(&before));
 }

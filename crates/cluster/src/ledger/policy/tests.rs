@@ -204,8 +204,23 @@ fn a_small_merge_goes_to_the_writer_that_keeps_least_and_is_interim_if_the_team_
     let first = |count| Inputs::Segments(segments[..count].iter().map(|segment| segment.object.id).collect());
     assert_eq!(keepers(&team.view, &first(7)), [&Addr::from("b"), &Addr::from("a")]);
     assert!(keepers(&team.view, &first(8)).is_empty(), "its filter is too large to be kept");
-    assert!(is_interim(&team.view, &segments, &CAPS));
-    assert!(!is_interim(&sending(8, &["a"]).view, &segments, &CAPS));
+    assert!(is_interim(&sending(8, &["a"]).view, &segments, &CAPS));
+    assert!(!is_interim(&sending(8, &[]).view, &segments, &CAPS));
+}
+
+#[test]
+fn a_compaction_waits_for_a_merge_under_way_and_then_merges_each_byte_once() {
+    let mut team = sending(10, &[]);
+    let [first] = &merges(&team.view, &CAPS)[..] else { panic!("seven seals are due") };
+    let first = first.clone();
+    Arc::make_mut(&mut team.view.jobs)
+        .insert(1, crate::ledger::Job { inputs: first.clone(), worker: "a".into(), ticket: 0 });
+    Arc::make_mut(&mut team.view.settings).compact_through = 1;
+    assert_eq!(merges(&team.view, &CAPS), []);
+    team.view.jobs = Arc::default();
+    team.finish(first);
+    let due = merges(&team.view, &CAPS);
+    assert!(due.iter().any(|inputs| matches!(inputs, Inputs::Segments(ids) if ids.len() == 4)), "{due:?}");
 }
 
 #[test]

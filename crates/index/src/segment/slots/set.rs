@@ -9,6 +9,7 @@
 
 use crate::Result;
 use crate::codec::{Cursor, compress, corrupt, put_len, put_varints};
+use crate::radix::read_marks;
 use crate::search::Bits;
 use crate::segment::frame::{self, FRAME, Frame};
 
@@ -23,11 +24,14 @@ pub(crate) fn write_set(set: &Bits, out: &mut Vec<u8>) {
     let mut carry = 0;
     let edges =
         Bits(set.0.iter().map(|&word| word ^ (word << 1 | std::mem::replace(&mut carry, word >> 63))).collect());
-    if edges.count() > MOST_EDGES * set.0.len() {
+    let count = edges.count();
+    if count > MOST_EDGES * set.0.len() {
         out.push(BITMAP);
         return compress(&set.to_bytes(), LEVEL, out);
     }
-    let mut edges = edges.some_from(0, usize::MAX);
+    let (marks, mut edges) = (edges, Vec::with_capacity(count + 8));
+    edges.resize(count, 0);
+    read_marks(&marks.0, &mut edges);
     edges.extend((edges.len() % 2 == 1).then_some(64 * set.0.len() as u32));
     out.push(RUNS);
     put_len(out, edges.len() / 2);
