@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join3};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::join_all, stream::FuturesUnordered};
 use tidewrack_spans::TraceId;
 
 use super::{
@@ -28,6 +28,11 @@ const GUIDE_PIECES: (u64, usize) = (64 << 10, 2);
 
 /// A row of a wide directory takes tens of microseconds, so more keys than this are decoded over several steps.
 const KEYS_PER_STEP: usize = 32;
+
+/// A round lasts until its slowest read. So in a directory of this many columns a look ends once half of its keys have come, if
+/// the last two of those have left the same two columns or fewer.
+const WIDE: usize = 16;
+const SETTLED: usize = 2;
 
 /// Every key of a first look, for when they cost no request.
 const FREE: Ranks = [FIRST_LOOK as u16; _];
@@ -129,6 +134,20 @@ impl Directory {
         [runs as u16, 2, 2, doubt as u16, runs as u16]
     }
 
+    /// Reads some ranges, of which the damaged or missing ones give `None`.
+    async fn read_intact(&self, io: &impl Io, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Option<Bytes>>> {
+        let intact = |read| match read {
+            Err(Error::Corrupt(_) | Error::Gone(_)) => Ok(None),
+            read => Result::map(read, Some),
+        };
+        if let Some(all) = intact(self.read(io, ranges, reuse).await)? {
+            return Ok(all.into_iter().map(Some).collect());
+        }
+        let singly = ranges.chunks(1).filter(|_| ranges.len() > 1 && self.outlives_damage());
+        let reads = join_all(Vec::from_iter(singly.map(|range| self.read(io, range, reuse)))).await;
+        reads.into_iter().map(|read| Ok(intact(read)?.and_then(|mut one| one.pop()))).collect()
+    }
+
     /// Leaves out the purposes that no column has.
     fn useful(&self, mut depths: Ranks) -> Ranks {
         let [triples, longest] = [SHORT_RUNS - 2, SHORT_RUNS - 1].map(|section| &self.sections[section].slot_bits);
@@ -184,7 +203,7 @@ impl<'a> Look<'a> {
             Some((key, section.guide.as_ref()?.locate(&row))).filter(|(_, cells)| !self.directory.lacks(io, cells))
         };
         let (keys, places): (Vec<_>, Vec<_>) = keys.iter().filter_map(place).unzip();
-        for (key, cells) in keys.into_iter().zip(self.read_intact(io, &places, Reuse::Always).await?) {
+        for (key, cells) in keys.into_iter().zip(self.directory.read_intact(io, &places, Reuse::Always).await?) {
             self.cells[key] = cells.unwrap_or_default();
         }
         Ok(())
@@ -201,20 +220,6 @@ impl<'a> Look<'a> {
         keys.iter().filter_map(piece).take(GUIDE_PIECES.1).collect()
     }
 
-    /// Reads some ranges, of which the damaged or missing ones give `None`.
-    async fn read_intact(&self, io: &impl Io, ranges: &[Range<u64>], reuse: Reuse) -> Result<Vec<Option<Bytes>>> {
-        let intact = |read| match read {
-            Err(Error::Corrupt(_) | Error::Gone(_)) => Ok(None),
-            read => Result::map(read, Some),
-        };
-        if let Some(all) = intact(self.directory.read(io, ranges, reuse).await)? {
-            return Ok(all.into_iter().map(Some).collect());
-        }
-        let singly = ranges.chunks(1).filter(|_| ranges.len() > 1 && self.directory.outlives_damage());
-        let reads = join_all(Vec::from_iter(singly.map(|range| self.directory.read(io, range, reuse)))).await;
-        reads.into_iter().map(|read| Ok(intact(read)?.and_then(|mut one| one.pop()))).collect()
-    }
-
     /// Reads some keys in one round, unless no column is left, and applies them.
     async fn read<I: Io>(&mut self, io: &I, mut keys: Vec<usize>, claim: &mut Claim<'_, I>) -> Result<()> {
         let section = |key: &usize| self.lookup.keys[*key].0.section;
@@ -229,12 +234,34 @@ impl<'a> Look<'a> {
         let guides = self.missed_guides(&keys);
         let bytes: u64 = of_common.iter().chain(&of_rest).chain(&guides).map(|range| range.end - range.start).sum();
         claim.grow(bytes as usize + keys.len() * self.passes.len())?;
-        let read = |ranges, reuse| self.read_intact(io, ranges, reuse);
-        let (first, second, _) =
-            try_join3(read(&of_common, Reuse::Always), read(&of_rest, Reuse::Maybe), read(&guides, Reuse::Always))
-                .await?;
-        for (key, frames) in common.into_iter().zip(first).chain(rest.into_iter().zip(second)) {
-            self.frames[key] = frames;
+        let directory = self.directory;
+        let is_raced =
+            directory.columns() >= WIDE && guides.is_empty() && (2 * SETTLED..=KEYS_PER_STEP).contains(&rest.len());
+        let together = if is_raced { 1 } else { rest.len().max(1) };
+        let groups =
+            rest.chunks(together).zip(of_rest.chunks(together)).map(|(keys, ranges)| (keys, ranges, Reuse::Maybe));
+        let groups =
+            groups.chain([(&common[..], &of_common[..], Reuse::Always), (&[][..], &guides[..], Reuse::Always)]);
+        let mut reads = FuturesUnordered::new();
+        for (keys, ranges, reuse) in groups.filter(|(_, ranges, _)| !ranges.is_empty()).collect::<Vec<_>>() {
+            reads.push(directory.read_intact(io, ranges, reuse).map_ok(move |frames| (keys, frames)));
+        }
+        let (mut steady, mut left) = (0, usize::MAX);
+        while let Some(first) = reads.next().await {
+            let mut next = Some(first);
+            while let Some((keys, frames)) = next.transpose()? {
+                keys.iter().zip(frames).for_each(|(&key, frames)| self.frames[key] = frames);
+                steady += 1;
+                next = reads.next().now_or_never().flatten();
+            }
+            if is_raced {
+                self.narrow(&mut |_, _| ())?;
+                let before = std::mem::replace(&mut left, self.passes.iter().filter(|&&passes| passes).count());
+                steady *= usize::from(left == before);
+                if left == 0 || (left <= SETTLED && steady >= SETTLED && 2 * reads.len() <= rest.len()) {
+                    return Ok(());
+                }
+            }
         }
         for keys in keys.chunks(KEYS_PER_STEP).skip(1) {
             keys.iter().try_for_each(|&key| self.holders(key).map(drop))?;
