@@ -21,6 +21,11 @@ pub fn in_format<T>(format: u8, code: impl FnOnce() -> T) -> T {
     code()
 }
 
+/// The format of the record that this thread is reading or writing.
+pub fn format() -> u8 {
+    FORMAT.get()
+}
+
 macro_rules! since {
     ($name:ident, $first:literal) => {
         #[doc = concat!("For a field that formats before ", $first, " lack.")]

@@ -51,6 +51,7 @@ pub use numbers::{Measured, NumberList, Numbers, Sortable};
 pub use repeats::{CallFacets, CallListing, CallRecord, CallSummary, CallWindow, Verdict, verdicts};
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
+pub use search::Preview;
 pub use segment::{Burial, Dead, Essentials, Fingerprint, Part, Parts, Segment, Written};
 pub use sightings::{Sighting, Sightings};
 pub use source::Source;

@@ -129,6 +129,11 @@ impl<'a> Judge<'a> {
         self.phrase.fields.as_ref()
     }
 
+    /// Whether other leaves rule out most of the rows that hold a candidate without the phrase.
+    pub fn is_guarded(&self) -> bool {
+        !self.phrase.windows.is_empty()
+    }
+
     /// The anchors, if each is a match for whoever the map says holds it.
     pub fn plain_matches(&self) -> Option<&'a [u32]> {
         (self.exact && self.phrase.is_one_window() && !self.phrase.needs_runs_for_fields()).then_some(self.whole)

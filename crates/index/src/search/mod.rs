@@ -39,6 +39,7 @@ mod measure;
 mod narrowing;
 mod numbers;
 mod plan;
+mod preview;
 mod probes;
 mod reach;
 mod reader;
@@ -74,6 +75,8 @@ use self::lookups::Lookups;
 use self::masks::Left;
 pub(crate) use self::numbers::NumberTerms;
 use self::plan::Plan;
+use self::preview::Foreseen;
+pub use self::preview::Preview;
 pub(crate) use self::reader::{
     Blocks, Check, Columns, List, Opened, PieceText, Pieces, Postings, Reader, Rows, Sweep, Text, recipes_in_rows,
 };
@@ -90,6 +93,16 @@ use crate::budget::Claim;
 use crate::{Found, Order, Result, Search};
 
 pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'_>) -> Result<Found> {
+    with_snippets(reader, search, find(reader, search, gate, None).await?).await
+}
+
+/// If it has somewhere to note what is `foreseen`, it reads no rows and gives no hits.
+async fn find<R: Reader>(
+    reader: &R,
+    search: &Search,
+    gate: &Gate<'_>,
+    foreseen: Option<&mut Foreseen>,
+) -> Result<Found> {
     let mut claim = Claim::new(reader.io(), Plan::memory(&search.query))?;
     claim.grow(if gate.asks_for_labels() { reader.rows() as usize / 4 } else { 0 })?;
     let labelled = masks::labelled(reader, gate).await?;
@@ -102,8 +115,7 @@ pub(crate) async fn search<R: Reader>(reader: &R, search: &Search, gate: &Gate<'
     if scout::may_improve(reader, &plan) {
         Box::pin(scout::improve(reader, gate, &mut plan)).await?;
     }
-    let found = follow(reader, search, gate, &plan, labelled.as_ref()).await?;
-    with_snippets(reader, search, found).await
+    follow(reader, search, gate, &plan, labelled.as_ref(), foreseen).await
 }
 
 /// Adds the hits' snippets if their text is at hand.
@@ -124,6 +136,7 @@ async fn follow<R: Reader>(
     gate: &Gate<'_>,
     plan: &Plan,
     labelled: Option<&Bits>,
+    foreseen: Option<&mut Foreseen>,
 ) -> Result<Found> {
     if plan.plenty() == 0 {
         return Ok(Found::default());
@@ -132,7 +145,7 @@ async fn follow<R: Reader>(
         return Ok(found);
     }
     let mut scope = plan.narrow(reader.scope(gate).await?);
-    let mut walk = Walk::new(reader, search, gate, plan);
+    let mut walk = Walk::new(reader, search, gate, plan, foreseen);
     let every_row = walk.needs_every_row();
     let mut size = if every_row { u64::MAX } else { first_wave(reader, search, plan, &scope) };
     let Left { one_in, is_cut } = masks::apply(reader, (plan, gate), labelled, &mut scope).await?;

@@ -15,7 +15,7 @@ use super::probes::{self, Probe, SHORT_PHRASE, Window, rarest_window};
 use super::selection::{Selection, Selections};
 use super::subjects::RowSet;
 use super::unlisted::NumberPlan;
-use super::{Bits, Effort, List, Reader, Sifted, schedule};
+use super::{Bits, Effort, List, Reader, Sifted, schedule, scout};
 use crate::Search;
 use crate::term::{Term, TermRange};
 use crate::threshold::Threshold;
@@ -87,6 +87,8 @@ pub(super) struct PhrasePlan {
     pub lists: Arc<[List]>,
     /// Whether the source has a map that knows fields.
     pub has_classes: bool,
+    /// The windows all over a passage that are read at once, if it is [found by those](scout).
+    pub windows: Arc<[Window]>,
 }
 
 impl PhrasePlan {
@@ -115,6 +117,7 @@ impl PhrasePlan {
             set: None,
             lists,
             has_classes: false,
+            windows: Arc::default(),
         };
         plan.found_by(window)
     }
@@ -181,6 +184,7 @@ struct Planner<'a, 'l, R: Reader> {
     shown: Vec<&'a Phrase>,
     shown_inspections: Vec<&'a Inspection>,
     is_only_counted: bool,
+    has_few_passages: bool,
     leaves: Vec<Leaf>,
     /// A phrase that comes twice, and is shown both times or neither, is looked for once.
     known: HashMap<(Phrase, bool), Option<Node>>,
@@ -196,6 +200,7 @@ impl Plan {
             shown,
             shown_inspections: if search.limit > 0 { search.query.shown_inspections() } else { Vec::new() },
             is_only_counted: search.limit == 0,
+            has_few_passages: scout::has_few_passages(&search.query),
             leaves: Vec::new(),
             known: HashMap::default(),
         };
@@ -218,6 +223,14 @@ impl Plan {
     pub fn of_phrases(phrases: Vec<PhrasePlan>) -> Plan {
         let root = Node::And((0..phrases.len()).map(Node::Leaf).collect());
         Plan { root, leaves: phrases.into_iter().map(Leaf::Phrase).collect() }
+    }
+
+    /// Has a leaf's rows hold some phrases too, which all its matches do.
+    pub fn guard(&mut self, leaf: usize, guards: impl Iterator<Item = PhrasePlan>) {
+        let first = self.leaves.len();
+        self.leaves.extend(guards.map(Leaf::Phrase));
+        self.root
+            .replace(leaf, &Node::And([leaf].into_iter().chain(first..self.leaves.len()).map(Node::Leaf).collect()));
     }
 
     /// The fewest positions that give every match of a node a snippet, if any phrases do.
@@ -370,6 +383,15 @@ impl Plan {
 }
 
 impl Node {
+    fn replace(&mut self, leaf: usize, by: &Node) {
+        match self {
+            Node::Leaf(own) if *own == leaf => *self = by.clone(),
+            Node::Leaf(_) | Node::Never => {}
+            Node::Not(inner) => inner.replace(leaf, by),
+            Node::And(parts) | Node::Or(parts) => parts.iter_mut().for_each(|part| part.replace(leaf, by)),
+        }
+    }
+
     pub fn evaluate<W: Word>(&self, leaf: &impl Fn(usize) -> Truth<W>) -> Truth<W> {
         let fold = |parts: &[Node], start, is_and: bool| {
             let combine = |a: W, b: W| if is_and { a & b } else { a | b };
@@ -526,6 +548,12 @@ impl<R: Reader> Planner<'_, '_, R> {
             return Some(self.leaf(Leaf::Set(set)));
         }
         let plan = PhrasePlan { fields, shown, set, ..PhrasePlan::new(self.reader, &words)? };
+        if let Some(plan) = (self.has_few_passages && !self.is_only_counted)
+            .then(|| scout::spread_for_page(self.reader, &plan))
+            .flatten()
+        {
+            return Some(self.leaf(Leaf::Phrase(plan)));
+        }
         let anchor = plan.before as usize;
         let whole = self.leaf(Leaf::Phrase(plan));
         if words.len() <= SHORT_PHRASE || self.is_only_counted {

@@ -34,6 +34,7 @@ pub(super) struct Probe {
 pub(super) type Vouching = (List, RangeInclusive<usize>);
 
 /// Some neighbouring tokens, and the lists that are read for a phrase that is found by them. Some may be of other tokens.
+#[derive(Debug, Clone)]
 pub(super) struct Window {
     pub tokens: Range<usize>,
     pub lists: Vec<Vouching>,

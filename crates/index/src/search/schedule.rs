@@ -75,8 +75,11 @@ impl Schedule {
 
 /// Whether each of a phrase's lists is best read at once, given how many of a list's positions are in reach.
 pub(super) fn early(phrase: &PhrasePlan, effort: Effort, share: impl Fn(u32) -> u64) -> impl Iterator<Item = bool> {
-    let short =
-        if phrase.is_probed_whole() && effort != Effort::Exhaustive { SHORT_LIST.get() } else { TINY_LIST.get() };
+    let short = if (phrase.is_probed_whole() || !phrase.windows.is_empty()) && effort != Effort::Exhaustive {
+        SHORT_LIST.get()
+    } else {
+        TINY_LIST.get()
+    };
     let (sifting, mut candidates) = (if phrase.is_probed_whole() { SIFTING } else { PASSAGE_SIFTING }, None);
     // A word that comes again costs no further read.
     let mut read = Vec::new();

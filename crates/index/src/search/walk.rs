@@ -8,13 +8,14 @@ use tidewrack_spans::TraceId;
 use super::facets::{self, NoteLister};
 use super::findings::Possible;
 use super::plan::Plan;
+use super::preview::Foreseen;
 use super::subjects::RowSet;
-use super::{Bits, Findings, Gate, Reader, Subject, count, verify};
+use super::{Bits, Findings, Gate, Reader, Subject, count, stretch_of, verify};
 use crate::budget::{Claim, Pace};
 use crate::recipe::Owner;
 use crate::row::Row;
 use crate::threshold::Threshold;
-use crate::{Error, Found, Hit, Result, Search};
+use crate::{Error, Found, Hit, Order, Result, Search};
 
 /// The most rows that are read together.
 const MAX_BATCH: Threshold = Threshold::new(4096, 3);
@@ -33,6 +34,8 @@ pub(super) struct Walk<'a, R: Reader> {
     tally: Tally<'a>,
     /// How many rows that may match its waves have left.
     untaken: usize,
+    /// If it is a preview, which takes rows without reading them.
+    foreseen: Option<&'a mut Foreseen>,
     claim: Claim<'a, R::Io>,
 }
 
@@ -50,13 +53,19 @@ struct Tally<'a> {
 }
 
 impl<'a, R: Reader> Walk<'a, R> {
-    pub fn new(reader: &'a R, search: &'a Search, gate: &'a Gate, plan: &'a Plan) -> Self {
+    pub fn new(
+        reader: &'a R,
+        search: &'a Search,
+        gate: &'a Gate,
+        plan: &'a Plan,
+        foreseen: Option<&'a mut Foreseen>,
+    ) -> Self {
         let (limit, asked) = (search.limit, search.facets.as_ref());
         let (found, traces) = Default::default();
         let lister = asked.and_then(NoteLister::new);
         let measured = asked.filter(|asked| facets::are_asked(asked)).map(|_| Bits::with_size(reader.rows()));
         let tally = Tally { search, found, limit, traces, lister, measured, memory: 0 };
-        Walk { reader, gate, plan, tally, untaken: 0, claim: Claim::empty(reader.io()) }
+        Walk { reader, gate, plan, tally, untaken: 0, foreseen, claim: Claim::empty(reader.io()) }
     }
 
     pub fn needs_every_row(&self) -> bool {
@@ -88,6 +97,12 @@ impl<'a, R: Reader> Walk<'a, R> {
 
     /// Takes rows in growing batches, until it has enough.
     pub async fn through(&mut self, mut findings: Findings<'a, R::Io>, mut rows_left: Possible) -> Result<()> {
+        if let Some(foreseen) = &mut self.foreseen {
+            let taken = foreseen.add::<R>((self.tally.search, self.plan), &findings, rows_left);
+            self.tally.limit = self.tally.limit.saturating_sub(taken);
+            return Ok(());
+        }
+        let is_last = self.drop_unwanted(&findings.scope, &mut rows_left.all).await?;
         let mut pace = Pace::default();
         let (mut spare, mut counted_unread, mut tried) = (4, false, 0);
         let known = self.tally.found.hits.len();
@@ -116,8 +131,8 @@ impl<'a, R: Reader> Walk<'a, R> {
             let unsure = rows.iter().filter(|&&row| missing > 0 && !sure.has(row)).count();
             let is_cheap = findings.leaves.iter().all(|owners| owners.candidates.need_no_text());
             let more = unsure.min(MAX_BATCH.get() / 8) * if is_cheap { 8 } else { 2 };
-            let is_last = unsure > 0 && possible.count() <= (4 * more).min(MOST_AHEAD.get() / 4);
-            rows.extend(possible.take(if is_last { usize::MAX } else { more }, self.tally.search.order));
+            let takes_all = unsure > 0 && possible.count() <= (4 * more).min(MOST_AHEAD.get() / 4);
+            rows.extend(possible.take(if takes_all { usize::MAX } else { more }, self.tally.search.order));
             if rows.is_empty() {
                 break;
             }
@@ -149,7 +164,21 @@ impl<'a, R: Reader> Walk<'a, R> {
             pace.spent(100 * rows.len()).await;
         }
         self.untaken += if rows_left.all.is_empty() { 0 } else { rows_left.count() };
+        self.tally.limit *= usize::from(!is_last);
         Ok(())
+    }
+
+    /// Drops a wave's rows that lie past the search's `until`, if the gate has left those in. Returns whether its scope has any.
+    async fn drop_unwanted(&self, scope: &[Range<u32>], rows: &mut RowSet) -> Result<bool> {
+        let wanted = Gate::new(self.tally.search, self.gate.visible);
+        if wanted.times == self.gate.times {
+            return Ok(false);
+        }
+        let wanted = stretch_of(&self.reader.scope(&wanted).await?);
+        let within = RowSet::of_ranges(std::slice::from_ref(&wanted));
+        rows.keep(|word| within.word(word));
+        let scope = stretch_of(scope);
+        Ok(if self.tally.search.order == Order::Newest { scope.start < wanted.start } else { scope.end > wanted.end })
     }
 
     /// Rules unsure rows out together, if at least `worth.start` are left. No more than `worth.end` would be settled.

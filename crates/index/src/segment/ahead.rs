@@ -38,6 +38,8 @@ pub(super) struct Ahead {
     pub has_hits: bool,
     /// Whether snippets are wanted, which will need the text that matches are checked on.
     keeps_text: bool,
+    /// Whether the hits are likely to stay on their page, so that no second call should be needed for their snippets.
+    are_hits_wanted: bool,
 }
 
 impl<I: Io> Drop for SegmentReader<'_, I> {
@@ -47,6 +49,11 @@ impl<I: Io> Drop for SegmentReader<'_, I> {
 }
 
 impl<I: Io> SegmentReader<'_, I> {
+    /// From now on it always reads its hits' text with their rows.
+    pub(crate) fn want_hits(&self) {
+        self.ahead.lock().are_hits_wanted = true;
+    }
+
     /// Reads some rows, their recipes and the text at some positions together, if that spares a round.
     pub(super) async fn read_ahead_for(&self, rows: &[u32], text: &[Range<u32>]) -> Result<()> {
         self.ahead.lock().keeps_text = true;
@@ -68,7 +75,8 @@ impl<I: Io> SegmentReader<'_, I> {
             || self.lacks(Table::RowOrigins, &holding(Table::RowOrigins, &rows))?;
         let text = self.footer.index(Table::Text).covering(text);
         let lacks_text = self.segment.text_bytes >= LARGE_TEXT.get() && self.lacks(Table::Text, &text)?;
-        if lacks_rows || lacks_text || self.lacks(Table::Recipes, &recipes().await?)? {
+        let are_wanted = self.ahead.lock().are_hits_wanted;
+        if are_wanted || lacks_rows || lacks_text || self.lacks(Table::Recipes, &recipes().await?)? {
             let recipes = async { self.keep(Table::Recipes, recipes().await?).await };
             futures::try_join!(self.keep(Table::Rows, row_blocks), recipes, self.keep(Table::Text, text))?;
         }

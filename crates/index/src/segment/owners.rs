@@ -81,7 +81,10 @@ impl<I: Io> SegmentReader<'_, I> {
                 Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => gathered.push(*judge),
                 Some(_) => mapped.push(*judge),
                 None if findings.is_rough => mapped.push(*judge),
-                None if !findings.is_exhaustive && lacks_holders()? && self.map_will_do(judge, findings).await? => {
+                None if !findings.is_exhaustive
+                    && lacks_holders()?
+                    && (judge.is_guarded() || self.map_will_do(judge, findings).await?) =>
+                {
                     mapped.push(*judge)
                 }
                 None => judged.push(*judge),

@@ -8,8 +8,9 @@ use prost::Message;
 use regex::Regex;
 use tidewrack_index::{
     Breakdown, Dimension, Facets, GroupKey, Grouping, Groups, Hit, Keep, Mark, Measured, Order, Scalar, Search,
-    Snippet, Sortable, Source, Visible,
+    Segment, Snippet, Sortable, Source, Visible,
 };
+use tidewrack_spans::SpanKey;
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Span, Value};
 use tidewrack_spans::query::{Comparison, Equality, Fields, Inspection, Pattern, Phrase, Picker, Query, Test};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer};
@@ -308,6 +309,12 @@ pub fn check_as_cached(shelf: &Shelf, source: Source, copies: &[Copy], search: &
         false => search.after.is_none_or(|after| is_past(copy, after)),
     });
     matches.truncate(search.limit);
+    if let Source::Segment(segment) = source
+        && (1..=64).contains(&search.limit)
+        && !(search.count || search.by_trace || search.facets.is_some())
+    {
+        check_preview(shelf, segment, &matches, search, visible);
+    }
     // Hits past the hint may be left out, but only from the end.
     let needed = matches.iter().filter(|copy| search.until.is_none_or(|until| !is_past(copy, until))).count();
     matches.truncate(found.hits.len().max(needed));
@@ -344,6 +351,23 @@ pub fn check_as_cached(shelf: &Shelf, source: Source, copies: &[Copy], search: &
         }
     }
     total
+}
+
+/// A preview bounds the first of a page's matches, and the page can then be cut at any.
+fn check_preview(shelf: &Shelf, segment: &Segment, page: &[&Copy], search: &Search, visible: &Visible) {
+    let first = shelf.run(segment.preview(shelf, search, visible)).unwrap().first;
+    if let Some(copy) = page.first() {
+        let bound = SpanKey { start: first.expect("a preview misses all matches"), ..copy.span.key };
+        assert!(search.order.compare(&bound, &copy.span.key).is_le(), "{search:?}");
+    }
+    let kept = page.len().div_ceil(2);
+    let cut = Search { until: page[..kept].last().map(|copy| copy.span.key), ..search.clone() };
+    let hits = shelf.run(segment.search_previewed(shelf, &cut, visible)).unwrap().hits;
+    let expected = page.iter().take(kept.max(hits.len()));
+    assert!(hits.iter().map(|hit| hit.key).eq(expected.map(|copy| copy.span.key)), "{cut:?}");
+    for (hit, copy) in hits.iter().zip(page) {
+        hit.snippets.iter().for_each(|snippets| copy.check_hit(hit, snippets, &search.query));
+    }
 }
 
 /// Asks for the counts by each of some fields, for their numbers, and for the first two's combinations, with room for all.

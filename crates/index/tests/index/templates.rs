@@ -1,10 +1,10 @@
 //! Passages of templated text, which many spans nearly hold, against the oracle.
 
 use fastrand::Rng;
-use tidewrack_index::{Filter, Order, Search, Source};
-use tidewrack_spans::query::Query;
+use tidewrack_index::{Filter, Keep, Order, Search, Segment, Source, merge, with_shrunk_thresholds};
+use tidewrack_spans::{otlp::Span, query::Query};
 
-use crate::corpus::{draft, json_array, sealed, spans, tail_of, text};
+use crate::corpus::{draft, json_array, prose, sealed, spans, tail_of, text};
 use crate::oracle::{Copy, check, everything, phrase};
 use crate::shelf::Shelf;
 
@@ -18,16 +18,27 @@ fn conversation(templates: &[Vec<String>], rng: &mut Rng) -> String {
     json_array(&Vec::from_iter(templates.iter().map(message)))
 }
 
+fn conversations(count: u64, rng: &mut Rng) -> Vec<Span> {
+    let template = |_| Vec::from_iter((0..70).map(|_| format!("word{}", rng.u32(..40) / rng.u32(1..4))));
+    let templates: Vec<_> = (0..3).map(template).collect();
+    let span = |start| draft(start, start, vec![text("input.value", conversation(&templates, rng))]);
+    spans((0..count).map(span).collect())
+}
+
+/// The same spans with a map from places to rows.
+fn mapped(shelf: &Shelf, segment: &Segment) -> Segment {
+    let keep = Keep { has_parts: true, gram_bytes: Some(4 << 20), ..Keep::default() };
+    shelf.run(merge(shelf, std::slice::from_ref(segment), &keep, &mut shelf.output())).unwrap().segments.remove(0).0
+}
+
 #[test]
 fn passages_across_the_seams_of_templates_are_found_exactly() {
     let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(9));
-    let template = |_| Vec::from_iter((0..70).map(|_| format!("word{}", rng.u32(..40) / rng.u32(1..4))));
-    let templates: Vec<_> = (0..3).map(template).collect();
-    let span = |start| draft(start, start, vec![text("input.value", conversation(&templates, &mut rng))]);
-    let spans = spans((0..1500).map(span).collect());
+    let spans = conversations(1500, &mut rng);
     let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
     let (tail, _) = tail_of(&shelf, std::slice::from_ref(&spans));
     let segment = sealed(&shelf, spans, 1);
+    let mapped = mapped(&shelf, &segment);
     let mut matched = [0; 3];
     for _ in 0..120 {
         let copy = rng.choice(&copies).unwrap();
@@ -49,6 +60,34 @@ fn passages_across_the_seams_of_templates_are_found_exactly() {
             let matches = check(&shelf, source, &copies, &search, &everything());
             matched[usize::from(matches > 0) + usize::from(matches > 60)] += 1;
         }
+        // With shrunk thresholds, the segment counts as large.
+        with_shrunk_thresholds(rng.u64(..), || {
+            check(&shelf, Source::Segment(&mapped), &copies, &search, &everything())
+        });
     }
     assert!(matched.iter().all(|&searches| searches >= 20), "none, few and many matches: {matched:?}");
+}
+
+/// Each message is in many rows, and only their combination is rare.
+#[test]
+fn a_passage_of_common_parts_takes_one_round_to_preview_and_few_more_to_find() {
+    let (shelf, mut rng) = (Shelf::default(), Rng::with_seed(3));
+    let messages = Vec::from_iter((0..900).map(|seed| prose(seed, 400)));
+    let mut span = |start| {
+        let own = (0..3).map(|_| rng.choice(&messages).unwrap().clone()).chain([prose(1000 + start, 800)]);
+        draft(start, start, vec![text("input.value", json_array(&Vec::from_iter(own)))])
+    };
+    let spans = spans((0..6000).map(&mut span).collect());
+    let copies: Vec<Copy> = spans.iter().step_by(300).map(|span| Copy::new(span, 1)).collect();
+    let segment = mapped(&shelf, &sealed(&shelf, spans, 1));
+    for copy in &copies {
+        let value = copy.values.iter().find(|value| value.field == "input.value").unwrap();
+        let search =
+            Search { snippets: true, ..Search::new(phrase(value.spaced.split_whitespace().skip(20).take(100)), 20) };
+        shelf.cache_essentials(&segment);
+        let (preview, first) = shelf.measure(segment.preview(&shelf, &search, &everything()));
+        let (found, second) = shelf.measure(segment.search_previewed(&shelf, &search, &everything()));
+        assert!(preview.unwrap().first.is_some() && found.unwrap().hits.iter().any(|hit| hit.key == copy.span.key));
+        assert!(first.rounds == 1 && second.rounds <= 2 && second.requests <= 12, "{first:?} {second:?}");
+    }
 }
