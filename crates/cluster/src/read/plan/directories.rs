@@ -41,8 +41,6 @@ use crate::{
 
 /// A keeper answers from its caches. After this long the store is likely to be quicker.
 const KEEPER_PATIENCE: Duration = Duration::from_millis(45);
-/// A call to a keeper has a list of traces for each place where it stands in the query. With more in all, the store is asked.
-const MOST_TRACES_SENT: usize = 8_192;
 
 pub struct Directories<'a> {
     attempt: &'a Attempt,
@@ -50,6 +48,7 @@ pub struct Directories<'a> {
     started: Arc<Started>,
     /// If the query has a phrase of several words: how much beyond a directory's words a node like this one would cache.
     room_for_runs: Option<u64>,
+    /// Format 6 would send a list of traces for each place where it stands in the query.
     asks_keepers: bool,
     pub lookup: Arc<Lookup>,
     /// For each of the catalog's directories, which columns may match.
@@ -67,12 +66,9 @@ impl<'a> Directories<'a> {
     pub fn new(attempt: &'a Attempt, search: &Arc<Search>, started: &Arc<Started>) -> Option<Self> {
         let lookup = started.lookup.get_or_init(|| Lookup::new(&search.query, &search.filter).map(Arc::new));
         let has_runs = search.query.phrases().iter().any(|phrase| phrase.tokens.len() > 1);
-        let listed = |leaf: &Query| match leaf {
-            Query::InTraces(Traces::Among(traces)) => traces.len(),
-            _ => 0,
-        };
+        let lists = search.query.leaves().filter(|leaf| matches!(leaf, Query::InTraces(Traces::Among(_))));
         Some(Self {
-            asks_keepers: search.query.leaves().map(listed).sum::<usize>() <= MOST_TRACES_SENT,
+            asks_keepers: tidewrack_format::current() >= 7 || lists.count() <= 1,
             lookup: lookup.clone()?,
             attempt,
             search: search.clone(),

@@ -49,7 +49,7 @@ impl<'a> Plan<'a> {
     /// The same, and it takes over what has been started, if that is the same search.
     pub fn resuming(attempt: &'a Attempt, search: Search, early: Option<Early>) -> Self {
         let filter = attempt.retained(&search.filter);
-        let spacing = Waves::new(&search, Vec::new()).spacing();
+        let spacing = Waves::first_spacing(&search);
         let mut search = Search { filter, count: false, facets: None, spacing, ..search };
         // Only the cutoff may differ. A longer retention lowers it, and the tails' answers would then lack spans.
         let covers = |Early(early, _): &Early| {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::{pending, ready},
+    mem::take,
     ops::RangeInclusive,
     pin::pin,
     sync::Arc,
@@ -10,14 +11,15 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tidewrack_engine::Work;
-use tidewrack_index::{Order, Search, volume::Volume};
+use tidewrack_index::{self as index, Order, Search, volume::Volume};
+use tidewrack_spans::{SpanId, SpanKey, TraceId};
 
 use super::{
     Early, Plan,
     directories::{Directories, Sifting},
     early_snippets::EarlySnippets,
     failures::{Failed, Failures},
-    waves::{Matches, Source, Waves},
+    waves::{Matches, Previewing, Source, Step, Waves},
 };
 use crate::{
     Caller,
@@ -26,7 +28,7 @@ use crate::{
         Reading,
         attempt::Attempt,
         memory::{Best, Room, hits_memory},
-        wire::{Bounds, Hits, Page, Question, Response, SHORT_PAGE, is_plain},
+        wire::{Bounds, Hits, Operation, Page, Preview, Previewed, Question, Response, SHORT_PAGE, is_plain},
     },
 };
 
@@ -34,7 +36,9 @@ use crate::{
 enum Event<'a> {
     /// The hits of some sources.
     Searched(Vec<u32>, Hits),
-    /// The same for the tails of the first wave, of which some were not answered for.
+    /// What some segments' lists say.
+    Previewed(Vec<(u32, index::Preview)>),
+    /// The hits of the tails of the first wave, of which some were not answered for.
     FirstWave {
         tails: Vec<u32>,
         hits: Hits,
@@ -168,11 +172,16 @@ impl Plan<'_> {
             events.extend(directories.read_early().into_iter().map(|at| look(directories, at)));
         }
         for (sources, wave) in started.take_waves(attempt, search) {
-            waves.asked(&sources);
+            let spacing = wave.preview().map(|search| search.spacing);
+            match spacing {
+                Some(spacing) => waves.asked_for_previews(&sources, spacing),
+                None => waves.asked(&sources),
+            }
             attempt.read.lock().extend(&sources);
             let hits = async move {
-                match wave.hits(&sources).await {
-                    Some(hits) => Ok(Event::Searched(sources, hits)),
+                match wave.reply(&sources).await {
+                    Some(reply) if spacing.is_some() => previewed(&sources, reply.previews),
+                    Some(reply) => Ok(Event::Searched(sources, reply.hits)),
                     None => self.ask(attempt.question(Page((**search).clone())), sources).await,
                 }
             };
@@ -200,13 +209,63 @@ impl Plan<'_> {
 
     fn ask(&self, question: Arc<Question>, sources: Vec<u32>) -> Coming<'_> {
         async move {
-            let hits = match self.early {
-                Some(last) => Ok(self.started.wave(last, &question, &sources).await?),
-                None => self.attempt.scatter_question(&question, &sources).await.map(|response| response.hits),
+            let reply = match self.early {
+                Some(last) => {
+                    let reply = self.started.wave(last, &question, &sources).await?;
+                    Ok((reply.hits.clone(), reply.previews.clone()))
+                }
+                None => self.attempt.scatter_question(&question, &sources).await.map(|it| (it.hits, it.previews)),
             };
-            self.searched(sources, hits).await
+            match reply {
+                Ok((_, previews)) if matches!(question.operation, Operation::Preview(_)) => {
+                    previewed(&sources, previews)
+                }
+                reply => self.searched(sources, reply.map(|(hits, _)| hits)).await,
+            }
         }
         .boxed()
+    }
+
+    /// Makes a step's calls for segments. Each searcher's answer counts as it comes, so the page waits for no segment that it turns out not to need.
+    fn ask_segments(&self, step: &mut Step, until: Option<SpanKey>) -> Vec<Coming<'_>> {
+        let (search, spacing, mut calls) = (&*self.search, step.spacing, Vec::new());
+        let mut ask = |operation: Operation, segments| {
+            let question = self.attempt.question(operation);
+            let parts = self.attempt.by_searcher(&question, segments);
+            calls.extend(parts.map(|segments| match question.operation {
+                Operation::Bounds(_) => self.ask_volumes(question.clone(), segments),
+                _ => self.ask(question.clone(), segments),
+            }));
+        };
+        let cut = step.cut.map(|rank| last_key(search.order, rank));
+        let cut = cut.into_iter().chain(until).min_by(|a, b| search.order.compare(a, b));
+        for (spacing, segments) in take(&mut step.previewed) {
+            ask(Previewed(Search { until: cut, spacing, ..search.clone() }).into(), segments);
+        }
+        if !step.wave.is_empty() {
+            let search = Search { until, spacing: if until.is_some() { 0 } else { spacing }, ..search.clone() };
+            // Where there are previews, a segment goes without one only if its hits are likely to stay.
+            let has_previews = self.previewing() != Previewing::Never;
+            ask(if has_previews { Previewed(search).into() } else { Page(search).into() }, take(&mut step.wave));
+        }
+        if !step.previews.is_empty() {
+            ask(Preview(Search { spacing, ..search.clone() }).into(), take(&mut step.previews));
+        }
+        if !step.volumes.is_empty() {
+            ask(Bounds(search.clone()).into(), take(&mut step.volumes));
+        }
+        calls
+    }
+
+    /// Previews are for short pages of what lists can tell.
+    fn previewing(&self) -> Previewing {
+        let Search { query, filter, limit, by_trace, .. } = &*self.search;
+        match self.early {
+            _ if tidewrack_format::current() < 7 || *by_trace || *limit > SHORT_PAGE => Previewing::Never,
+            _ if !Volume::can_count(query, filter) => Previewing::Never,
+            Some(_) => Previewing::Uncut,
+            None => Previewing::Cut,
+        }
     }
 
     /// The page does without an answer that fails.
@@ -236,31 +295,20 @@ impl Plan<'_> {
         // What volumes rule out in the last view may be in the confirmed one.
         let has_volumes = self.early.is_none() && Volume::can_count(&search.query, &search.filter);
         let sources = self.extents.iter().chain(&self.segments).filter_map(|&id| self.source(id, search, has_volumes));
-        let (mut waves, mut best) = (Waves::new(search, sources.collect()), Best::new(search));
+        let (mut waves, mut best) = (Waves::new(search, sources.collect(), self.previewing()), Best::new(search));
         let mut room = Room::new(&self.attempt.reading.cx.engine, &self.attempt.work, search.limit);
         let (mut snippets, mut events) = (EarlySnippets::new(self.attempt, search), self.open(&mut waves));
         let mut head_start = pin!(self.started.head_start(search));
         // The calls to keepers that are awaited, and the directories that are left alone meanwhile.
         let (mut keepers, mut kept) = (0, BTreeSet::new());
         let mut failures = Failures::default();
-        while let Some(step) = waves.step() {
+        while let Some(mut step) = waves.step() {
             // The hits of the last view may be gone from the confirmed one, so nothing that outlasts it may rest on them.
             let (until, page) = if self.early.is_some() { (None, &[][..]) } else { (best.until(), best.kept()) };
             snippets.fetch(page, waves.likely_to_stay());
+            events.extend(self.ask_segments(&mut step, until));
             if !step.tails.is_empty() {
-                events.push(self.ask_tails(Search { until, spacing: waves.spacing(), ..search.clone() }, step.tails));
-            }
-            if !step.wave.is_empty() {
-                let spacing = if until.is_some() { 0 } else { waves.spacing() };
-                let question = self.attempt.question(Page(Search { until, spacing, ..search.clone() }));
-                // Each searcher's answer counts as it comes, so the page waits for no segment that it turns out not to need.
-                let parts = self.attempt.by_searcher(&question, step.wave);
-                events.extend(parts.map(|sources| self.ask(question.clone(), sources)));
-            }
-            if !step.volumes.is_empty() {
-                let question = self.attempt.question(Bounds(search.clone()));
-                let parts = self.attempt.by_searcher(&question, step.volumes);
-                events.extend(parts.map(|segments| self.ask_volumes(question.clone(), segments)));
+                events.push(self.ask_tails(Search { until, spacing: step.spacing, ..search.clone() }, step.tails));
             }
             if let Some(directories) = &self.directories {
                 if !step.directories.is_empty() {
@@ -300,7 +348,19 @@ impl Plan<'_> {
                         event = Some(Ok(Event::Searched(tails, hits)));
                         continue;
                     }
-                    Event::Searched(sources, hits) => {
+                    Event::Previewed(previews) => {
+                        for (segment, index::Preview { first, mut likely }) in previews {
+                            likely.iter_mut().for_each(|start| *start = rank(search.order, *start));
+                            waves.previewed(segment, first.map(|start| rank(search.order, start)), &likely);
+                        }
+                    }
+                    Event::Searched(sources, mut hits) => {
+                        // A segment that was cut too early is read again.
+                        if search.limit <= SHORT_PAGE {
+                            hits.retain(|(source, hit)| {
+                                !best.kept().iter().any(|it| (it.0, it.1.key) == (*source, hit.key))
+                            });
+                        }
                         best.add(hits);
                         room.cover(hits_memory(best.kept()))?;
                         let page = best.kept().iter().map(|(_, hit)| rank(search.order, hit.key.start));
@@ -348,9 +408,10 @@ impl Plan<'_> {
             let (first, last) = self.attempt.bounds(id).starts;
             let (edge, end) = ranks(search, first..=last)?;
             let (spans, matches) = (extent.content.spans, Matches::Unknown);
-            return Some(Source { id, edge, end, bulk: 0, spans, text: None, column: None, matches });
+            return Some(Source { id, edge, end, bulk: 0, spans, text: None, column: None, is_kept: false, matches });
         }
-        let segments = &self.attempt.current.catalog().segments;
+        let catalog = self.attempt.current.catalog();
+        let segments = &catalog.segments;
         let outline = &segments.outlines()[id as usize];
         let (first, last) = outline.bounds.starts;
         let (mut edge, mut end) = ranks(search, first..=last)?;
@@ -367,13 +428,28 @@ impl Plan<'_> {
             spans: outline.spans.into(),
             text: Some(outline.text_bytes),
             column: outline.column.filter(|_| self.directories.is_some()),
-            matches: if has_volumes && outline.volume.is_some() { Matches::Unasked } else { Matches::Unknown },
+            is_kept: outline.column.is_some_and(|(directory, _)| catalog.kept[directory as usize].is_some()),
+            matches: outline
+                .volume
+                .filter(|_| has_volumes)
+                .map_or(Matches::Unknown, |(volume, _)| Matches::Unasked(volume)),
         })
     }
 }
 
 fn look<'a>(directories: &'a Directories<'_>, at: u32) -> Coming<'a> {
     directories.look(at).map(move |passes| Ok(Event::Listed(at, passes?))).boxed()
+}
+
+/// A searcher must answer for each segment.
+fn previewed<'a>(segments: &[u32], previews: Vec<(u32, index::Preview)>) -> Outcome<Event<'a>> {
+    if previews.len() == segments.len() { Ok(Event::Previewed(previews)) } else { Err(Fault::garbled()) }
+}
+
+/// The last key with a rank.
+fn last_key(order: Order, last: u64) -> SpanKey {
+    let byte = if order == Order::Newest { 0 } else { u8::MAX };
+    SpanKey { start: rank(order, last), trace: TraceId([byte; 16]), span: SpanId([byte; 8]) }
 }
 
 /// A start time, counted in the order of results.
@@ -393,8 +469,6 @@ fn ranks(search: &Search, starts: RangeInclusive<u64>) -> Option<(u64, u64)> {
 
 #[cfg(test)]
 mod tests {
-    use tidewrack_spans::SpanKey;
-
     use tidewrack_index::Filter;
     use tidewrack_spans::query::Query;
 

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | a directory's answer | always |
 //! | a tail's hits | as far as the confirmed view [shows](super::tails) them |
-//! | a searcher's hits | if each of its segments shows the same spans in both views |
+//! | a searcher's hits or previews | if each of its segments shows the same spans in both views |
 //!
 //! What has failed is asked again, so an old view can fail no search.
 
@@ -35,7 +35,7 @@ use crate::{
     base::fault::Outcome,
     read::{
         attempt::Attempt,
-        wire::{FirstWave, Hits, OfTails, Question, Response},
+        wire::{FirstWave, OfTails, Operation, Preview, Question, Response},
     },
 };
 
@@ -73,7 +73,7 @@ pub struct EarlyWave {
     attempt: Arc<Attempt>,
     question: Arc<Question>,
     sources: Vec<u32>,
-    hits: Pending<Hits>,
+    reply: Pending<Arc<Response>>,
 }
 
 impl Started {
@@ -157,19 +157,19 @@ impl Started {
     }
 
     /// Asks segments of the last view.
-    pub fn wave(&self, attempt: &Arc<Attempt>, question: &Arc<Question>, sources: &[u32]) -> Pending<Hits> {
+    pub fn wave(&self, attempt: &Arc<Attempt>, question: &Arc<Question>, sources: &[u32]) -> Pending<Arc<Response>> {
         let copy = || (attempt.clone(), question.clone(), sources.to_vec());
         let (attempt, question, sources) = copy();
-        let hits = async move { Ok(attempt.scatter_question(&question, &sources).await?.hits) }.boxed().shared();
+        let reply = async move { Ok(Arc::new(attempt.scatter_question(&question, &sources).await?)) }.boxed().shared();
         let (attempt, question, sources) = copy();
-        self.waves.lock().push(EarlyWave { attempt, question, sources, hits: hits.clone() });
-        hits
+        self.waves.lock().push(EarlyWave { attempt, question, sources, reply: reply.clone() });
+        reply
     }
 
-    /// The waves that hold in the confirmed view, each with its segments' numbers there. The others are dropped.
+    /// The waves that hold in the confirmed view, the last first, each with its segments' numbers there. The others are dropped.
     pub fn take_waves(&self, confirmed: &Attempt, search: &Search) -> Vec<(Vec<u32>, EarlyWave)> {
         let waves = std::mem::take(&mut *self.waves.lock());
-        waves.into_iter().filter_map(|wave| Some((wave.sources_in(confirmed, search)?, wave))).collect()
+        waves.into_iter().rev().filter_map(|wave| Some((wave.sources_in(confirmed, search)?, wave))).collect()
     }
 
     /// Drops what is unanswered, unless somebody else waits for it. Nothing would poll it, and it may hold memory.
@@ -181,9 +181,14 @@ impl Started {
 }
 
 impl EarlyWave {
+    /// Its search, if it asks for previews.
+    pub fn preview(&self) -> Option<&Search> {
+        if let Operation::Preview(Preview(search)) = &self.question.operation { Some(search) } else { None }
+    }
+
     /// A searcher gives only the first hits of all its segments together, so none of them may have changed.
     fn sources_in(&self, confirmed: &Attempt, search: &Search) -> Option<Vec<u32>> {
-        let early = self.question.operation.search()?;
+        let early = self.preview().or(self.question.operation.search())?;
         let (old, new) = (self.attempt.current.catalog(), confirmed.current.catalog());
         let unchanged = |&source: &u32| {
             let now = new.segments.find(old.segments.outlines()[source as usize].object.id)?;
@@ -195,9 +200,12 @@ impl EarlyWave {
         sources.filter(|_| self.question.deleted == confirmed.deleted())
     }
 
-    /// Its hits, as those of these sources.
-    pub async fn hits(self, sources: &[u32]) -> Option<Hits> {
-        let renumbered = |(old, hit)| Some((sources[self.sources.iter().position(|&source| source == old)?], hit));
-        self.hits.await.ok()?.into_iter().map(renumbered).collect()
+    /// Its hits and previews, as those of these sources.
+    pub async fn reply(self, sources: &[u32]) -> Option<Response> {
+        let reply = self.reply.await.ok()?;
+        let new = |old: &u32| Some(sources[self.sources.iter().position(|source| source == old)?]);
+        let hits = reply.hits.iter().map(|(old, hit)| Some((new(old)?, hit.clone()))).collect::<Option<_>>()?;
+        let previews = reply.previews.iter().map(|(old, it)| Some((new(old)?, it.clone()))).collect::<Option<_>>()?;
+        Some(Response { hits, previews, ..Response::default() })
     }
 }

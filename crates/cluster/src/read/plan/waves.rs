@@ -1,48 +1,46 @@
 //! Decides which sources a page needs, and how many to search at once. It does no I/O and has no clock.
 //!
 //! Sources are taken in the order of results. Each one that is added to a wave makes another wave less likely, and is
-//! wasted if those before it fill the page. A wave ends where the expected loss from both is least. Volumes tell the matches of
-//! the next segments, where the directories say too little.
+//! wasted if those before it fill the page. A wave ends where the expected loss from both is least.
+//!
+//! In format 7 a wave first reads only its segments' lists. Those [`previews`] show where the page ends, so the wave can be wide, and
+//! its second round reads no hit in vain. The first few go beside the directories, and often fill the page in two rounds.
+//! If matches prove too scarce for one wave, volumes say which of the further segments have any.
 
+mod odds;
+mod previews;
 #[cfg(test)]
 mod tests;
 mod unread;
+mod volumes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewrack_index::{Search, directory::Lookup};
-use tidewrack_spans::Status;
 
-use self::unread::Unread;
+use self::{
+    odds::{Ahead, Odds},
+    previews::Previews,
+    unread::Unread,
+};
 
 /// What sparing a wave is worth. The unit of cost is one store request, or about 32 KB read.
 const ROUND: f64 = 500.0;
-/// The cost up to which segments are searched before any directory has answered. They may fill the page, and are evidence if not.
-const BLIND: f64 = 7.0;
+/// The cost up to which segments are searched before their directories have answered, and up to which they are previewed. They may
+/// fill the page, and are evidence if not.
+const BLIND: (f64, f64) = (7.0, 16.0);
+/// None is previewed like that whose chance of being needed is less.
+const WORTH_BLIND: f64 = 0.2;
 /// A wave that follows a failed one costs at least and at most so many times all before it.
 const GROWTH: (f64, f64) = (2.0, 8.0);
 /// The most cost that is under way at once.
 const BUDGET: f64 = 16_000.0;
-/// Text comes again in later turns of a conversation, so one occurrence is in about this many spans.
-const REPEATS: f64 = 3.0;
-/// A query that the directories find everywhere is taken to occur once in this many spans.
-const DENSEST: f64 = 50.0;
-/// The share of spans that are taken to be errors, or slow. Directories know nothing of that.
-const UNUSUAL: f64 = 0.02;
-/// The promise of the directories counts for so many hits, against those that are then found or not.
-const TRUST: f64 = 1.0;
 /// A few long traces stretch a source over hours. Most of its spans are taken to overlap with only so many others.
 const OVERLAP: usize = 8;
 /// Sources that all end at nearly the same moment do overlap. So none is taken to be stretched more than so many times.
 const MOST_STRETCH: u64 = 25;
-/// A segment that was passed need not wait for the directories of so many that come before it.
-const OVERTAKEN: usize = 64;
-/// Volumes are asked about so many segments beside the directories, if matches may be few in each. Once segments have passed in vain,
-/// they are asked in place of a wave: about so many, or so many times all before.
-const REACH: (usize, usize, usize) = (24, 256, 16);
+/// A segment that was passed need not wait for the directories of so many that come before it, or for any if matches are scarce.
+const OVERTAKEN: usize = 256;
 
 /// A tail or a segment.
 #[derive(Clone, Copy)]
@@ -58,6 +56,8 @@ pub struct Source {
     pub text: Option<u64>,
     /// A directory that has not answered yet, and the segment's column in it.
     pub column: Option<(u32, u32)>,
+    /// Whether that has a keeper, who answers without a round.
+    pub is_kept: bool,
     pub matches: Matches,
 }
 
@@ -66,7 +66,8 @@ pub struct Source {
 pub enum Matches {
     /// It has no volume, or that could not tell.
     Unknown,
-    Unasked,
+    /// It has the volume with this number.
+    Unasked(u32),
     /// Neither it nor any after it is searched until its volume has answered.
     Awaited,
     Exactly(u64),
@@ -86,6 +87,10 @@ impl Source {
     fn cost(&self) -> f64 {
         self.text.map_or(0.0, visit_cost)
     }
+
+    fn is_askable(&self) -> bool {
+        matches!(self.matches, Matches::Unasked(_))
+    }
 }
 
 /// What searching a segment costs: 3 with 4 MiB of text, and 30 with 3 GiB.
@@ -103,6 +108,13 @@ pub fn may_be_rare(search: &Search) -> bool {
 pub struct Step {
     pub tails: Vec<u32>,
     pub wave: Vec<u32>,
+    /// About how many spans there are for each match.
+    pub spacing: u32,
+    /// The segments to preview. Call [`Waves::previewed`] for each.
+    pub previews: Vec<u32>,
+    /// Those that were previewed and are now to be read, by the spacings that they had, and the rank up to which they are.
+    pub previewed: BTreeMap<u32, Vec<u32>>,
+    pub cut: Option<u64>,
     pub directories: BTreeSet<u32>,
     /// The segments whose volumes are to be asked. Call [`Waves::bounded`] for each, whatever comes of it.
     pub volumes: Vec<u32>,
@@ -110,9 +122,18 @@ pub struct Step {
     pub is_head_start: bool,
 }
 
+/// Whether segments are previewed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Previewing {
+    Never,
+    /// Each is then read whole. On a view that is not confirmed, no answer may rest on where the page seems to end.
+    Uncut,
+    Cut,
+}
+
 pub struct Waves {
     limit: usize,
-    hits_per_occurrence: f64,
+    previewing: Previewing,
     /// The ranks of the best hits so far, in order.
     page: Vec<u64>,
     /// The tails and the segments that have not been asked, by edge.
@@ -121,61 +142,66 @@ pub struct Waves {
     tails_allowed: usize,
     tails_under_way: BTreeSet<u32>,
     unread: Unread,
+    /// The places of those that their directories have passed, while they are few.
+    scarce: Vec<u32>,
     asked: Vec<Source>,
+    previews: Previews,
+    /// Those whose hits or previews have come.
     searched: Vec<Source>,
-    /// The cost of all that has been asked.
-    spent: f64,
-    /// How many segments the directories have passed, and how many spans they have ruled out.
-    passed: u64,
-    ruled_out: u64,
-    segments_ruled_out: u64,
+    /// The cost of those that were asked before their directories had answered.
+    blind: f64,
+    /// Once a large one of them has answered, the directories are about to.
+    is_past_blind: bool,
+    /// What the directories and volumes have said.
+    odds: Odds,
     may_be_rare: bool,
+    is_telling: bool,
     /// The directories that have answered, until they are asked again.
     trusted: BTreeSet<u32>,
     is_head_start: bool,
     has_asked_directories: bool,
     have_keepers_answered: bool,
-    /// Whether the first step that reads is to ask volumes too.
-    counts_first: bool,
-    /// The places of the segments whose volumes are being asked, and how many have been in all.
+    /// Whether a volume is still to be asked beside the directories, unless the first sources have matches.
+    wants_sample: bool,
+    /// While it is, the rank past which it is too soon to plan.
+    sampling: Option<u64>,
+    /// The places of the segments whose volumes are being asked.
     bounding: BTreeMap<u32, u32>,
-    bounded: usize,
-    /// The matches that they have counted, and in how many segments.
-    counted: (u64, u64),
 }
 
 impl Waves {
-    pub fn new(search: &Search, mut unread: Vec<Source>) -> Self {
+    pub fn new(search: &Search, mut unread: Vec<Source>, previewing: Previewing) -> Self {
         unread.sort_by_key(|source| source.edge);
         for at in OVERLAP..unread.len() {
             let Source { edge, end, bulk, .. } = unread[at - OVERLAP];
             unread[at - OVERLAP].end = unread[at].edge.clamp(edge + bulk.min(end - edge) / MOST_STRETCH, end);
         }
-        let is_unusual = search.filter.status == Some(Status::Error) || search.filter.min_duration_ns > 0;
-        let repeats = if search.by_trace { 1.0 } else { REPEATS };
+        let tails = unread.extract_if(.., |source| source.text.is_none()).collect();
+        let odds = Odds::new(search, &unread);
         Self {
             limit: search.limit,
-            hits_per_occurrence: if is_unusual { REPEATS * UNUSUAL } else { repeats },
+            previewing,
             page: Vec::new(),
-            tails: unread.extract_if(.., |source| source.text.is_none()).collect(),
+            tails,
             tails_allowed: 1,
             tails_under_way: BTreeSet::new(),
+            odds,
             unread: Unread::new(unread),
+            scarce: Vec::new(),
             asked: Vec::new(),
+            previews: Previews::default(),
             searched: Vec::new(),
-            spent: 0.0,
-            passed: 0,
-            ruled_out: 0,
-            segments_ruled_out: 0,
+            blind: 0.0,
+            is_past_blind: false,
             may_be_rare: may_be_rare(search),
+            is_telling: Lookup::is_telling(&search.query),
             trusted: BTreeSet::new(),
             is_head_start: true,
             has_asked_directories: false,
             have_keepers_answered: false,
-            counts_first: (may_be_rare(search) || is_unusual) && !search.by_trace && !Lookup::is_telling(&search.query),
+            wants_sample: odds.is_narrowed,
+            sampling: None,
             bounding: BTreeMap::new(),
-            bounded: 0,
-            counted: (0, 0),
         }
     }
 
@@ -186,7 +212,25 @@ impl Waves {
         let segments = self.unread.iter().filter(|(_, source)| sources.contains(&source.id)).map(|(place, _)| place);
         let places = Vec::from_iter(segments.take(sources.len() - (self.asked.len() - before)));
         self.asked.extend(places.into_iter().map(|place| self.unread.take(place)));
-        self.spent += self.asked[before..].iter().map(Source::cost).sum::<f64>();
+        self.blind += self.asked[before..].iter().filter(|it| !it.is_passed()).map(|it| self.cost(it)).sum::<f64>();
+    }
+
+    /// The same for previews. Those that have been asked already are left as they are.
+    pub fn asked_for_previews(&mut self, segments: &[u32], spacing: u32) {
+        let before = self.asked.len();
+        self.asked(segments);
+        self.asked[before..].iter().for_each(|source| self.previews.ask(source, spacing));
+    }
+
+    /// A preview has come, with the least rank that a match can have and those of the likely ones.
+    pub fn previewed(&mut self, id: u32, first: Option<u64>, likely: &[u64]) {
+        let at = self.asked.iter().position(|source| source.id == id).filter(|_| self.previews.is_awaited(id));
+        if let Some(source) = at.map(|at| self.asked.remove(at)) {
+            self.is_past_blind |= self.previews.answered(source, first, likely) && self.odds.is_large(&source);
+            self.searched
+                .push(Source { matches: Matches::Exactly(likely.len().max(first.iter().len()) as u64), ..source });
+            self.last_rank().into_iter().for_each(|last| self.end_at(last));
+        }
     }
 
     /// Some of those tails, in order of their numbers, are to be asked again if the page needs them.
@@ -199,7 +243,10 @@ impl Waves {
     pub fn landed(&mut self, wave: &[u32], page: Vec<u64>) {
         self.ended(wave);
         let wave = BTreeSet::from_iter(wave);
-        self.searched.extend(self.asked.extract_if(.., |source| wave.contains(&source.id)));
+        for source in self.asked.extract_if(.., |source| wave.contains(&source.id)) {
+            self.searched.extend((!self.previews.is_foreseen(source.id)).then_some(source));
+            self.previews.landed(&source);
+        }
         self.page = page;
         if let Some(last) = self.last_rank() {
             self.end_at(last);
@@ -216,14 +263,20 @@ impl Waves {
 
     /// Some sources that were asked prove to have no match.
     pub fn rule_out(&mut self, sources: &[u32]) {
-        self.asked.retain(|source| !sources.contains(&source.id));
+        self.retain(|source| !sources.contains(&source.id));
     }
 
     /// No hit past this rank can be on the page.
     pub fn end_at(&mut self, last: u64) {
         self.tails.truncate(self.tails.partition_point(|tail| tail.edge <= last));
         self.unread.end_at(last);
-        self.asked.retain(|source| source.edge <= last);
+        self.retain(|source| source.edge <= last);
+    }
+
+    /// Keeps some of the sources that have been asked and are still needed.
+    fn retain(&mut self, keep: impl Fn(&Source) -> bool) {
+        self.asked.retain(&keep);
+        self.previews.retain(&self.asked, |source| keep(source));
     }
 
     /// The rank of the page's last hit, if it is full.
@@ -238,19 +291,23 @@ impl Waves {
 
     /// A directory has answered, for each column, whether it may match. One that it leaves out may.
     pub fn listed(&mut self, directory: u32, passes: &[bool]) {
-        let mut judge = |source: &mut Source| {
-            let Some((_, column)) = source.column.take_if(|(own, _)| *own == directory) else { return true };
-            let passed = passes.get(column as usize) != Some(&false);
-            self.passed += u64::from(passed);
-            if !passed {
-                self.ruled_out += source.spans;
-                self.segments_ruled_out += 1;
-            }
-            passed
+        let verdict = |source: &mut Source| {
+            let (_, column) = source.column.take_if(|(own, _)| *own == directory)?;
+            Some(passes.get(column as usize) != Some(&false))
         };
-        self.unread.retain_of(directory, |_, source| judge(source));
-        self.asked.retain_mut(&mut judge);
-        self.searched.retain_mut(judge);
+        let (odds, scarce, limit) = (&mut self.odds, &mut self.scarce, self.limit);
+        let judge =
+            |odds: &mut Odds, source: &mut Source| verdict(source).inspect(|&it| odds.judge(source, it)) != Some(false);
+        self.unread.retain_of(directory, |(place, _), source| {
+            let is_passed = judge(odds, source);
+            scarce.extend((is_passed && odds.could_be_scarce(limit)).then_some(place));
+            is_passed
+        });
+        // One that has been previewed is among the searched too, and counts there.
+        let is_foreseen = |source: &Source| self.previews.is_foreseen(source.id);
+        self.asked.retain_mut(|it| if is_foreseen(it) { verdict(it) != Some(false) } else { judge(odds, it) });
+        self.previews.retain(&self.asked, |source| verdict(source) != Some(false));
+        self.searched.retain_mut(|source| judge(odds, source));
         self.trusted.insert(directory);
     }
 
@@ -265,33 +322,16 @@ impl Waves {
     }
 
     fn is_disappointed(&self) -> bool {
-        self.searched.iter().filter(|source| source.is_passed()).count() > self.page.len() + 1
-    }
-
-    /// The volumes of some segments have answered, with the fewest and the most matches of those that they know.
-    pub fn bounded(&mut self, segments: &[u32], bounds: &[(u32, RangeInclusive<u64>)]) {
-        let bounds = BTreeMap::from_iter(bounds.iter().map(|(id, bounds)| (id, (*bounds.start(), *bounds.end()))));
-        for &(count, _) in bounds.values().filter(|&&(fewest, most)| fewest == most && most > 0) {
-            self.counted = (self.counted.0 + count, self.counted.1 + 1);
-        }
-        let judge = |source: &mut Source| {
-            let (fewest, most) = bounds.get(&source.id).copied().unwrap_or((0, u64::MAX));
-            source.matches = if fewest == most { Matches::Exactly(most) } else { Matches::Unknown };
-            source.column = source.column.filter(|_| fewest == 0);
-            most > 0
-        };
-        let places = segments.iter().filter_map(|id| self.bounding.remove(id));
-        places.for_each(|place| self.unread.retain_at(place, judge));
-        self.asked.retain_mut(|source| !bounds.contains_key(&source.id) || judge(source));
+        self.searched.iter().filter(|source| source.is_passed()).count() > self.page.len() + self.previews.likely() + 1
     }
 
     /// A directory that was doubted has answered again.
     pub fn narrowed(&mut self, directory: u32, passes: &[bool]) {
         let is_passed = |column: u32| passes.get(column as usize) != Some(&false);
-        self.unread.retain_of(directory, |column, _| is_passed(column));
+        self.unread.retain_of(directory, |(_, column), _| is_passed(column));
         let ruled_out = self.unread.all_of(directory).filter(|&(column, _)| !is_passed(column));
         let ruled_out = BTreeSet::from_iter(ruled_out.map(|(_, source)| source.id));
-        self.asked.retain(|source| !ruled_out.contains(&source.id));
+        self.retain(|source| !ruled_out.contains(&source.id));
     }
 
     /// The directories that have not answered by now need a round of reads.
@@ -314,95 +354,143 @@ impl Waves {
         self.asked.extend(&tails);
         // Tails often hold the whole page, and answer in a small part of one store read.
         self.is_head_start &= !self.asked.is_empty();
-        let (mut directories, mut volumes, mut wave) = (BTreeSet::new(), Vec::new(), Vec::new());
+        let (tails, odds) = (tails.iter().map(|it| it.id).collect(), &self.odds());
+        let mut step = Step { tails, spacing: odds.spacing(), is_head_start: self.is_head_start, ..Step::default() };
         if !self.is_head_start {
             if !std::mem::replace(&mut self.has_asked_directories, true) {
-                directories.extend(self.unread.directories());
-                volumes = self.ask_volumes(if self.counts_first { REACH.0 } else { 0 });
+                step.directories.extend(self.unread.directories());
             }
-            let (mut width, mut blind) = self.width();
-            let is_askable = |(_, source): (u32, &Source)| source.matches == Matches::Unasked;
-            if self.bounding.is_empty() && self.unread.iter().take(width).any(is_askable) && self.is_disappointed() {
-                volumes = self.ask_volumes(REACH.1.max(REACH.2 * self.bounded));
-                (width, blind) = self.width();
+            self.read_previewed(odds, &mut step);
+            if odds.is_scarce(self.limit) {
+                for place in std::mem::take(&mut self.scarce) {
+                    if self.unread.is_ready(place) {
+                        self.ask(place, false, &mut step);
+                    }
+                }
             }
-            let chosen =
-                self.unread.iter().take(width).enumerate().filter(|(at, (_, it))| *at < blind || it.is_passed());
-            let places = Vec::from_iter(chosen.map(|(_, (place, _))| place));
-            wave.extend(places.into_iter().map(|place| self.unread.take(place)));
-            self.spent += wave.iter().map(Source::cost).sum::<f64>();
-            self.asked.extend(&wave);
+            step.volumes = self.ask_volumes(odds);
+            for (place, is_previewed) in self.wave(odds) {
+                self.ask(place, is_previewed, &mut step);
+            }
         }
-        let [tails, wave] = [tails, wave].map(|sources| sources.iter().map(|it| it.id).collect());
-        let step = Step { tails, wave, directories, volumes, is_head_start: self.is_head_start };
-        (!self.asked.is_empty() || !self.tails.is_empty() || !self.unread.is_empty()).then_some(step)
+        let is_over =
+            self.asked.is_empty() && self.tails.is_empty() && self.unread.is_empty() && self.previews.ready.is_empty();
+        (!is_over).then_some(step)
     }
 
-    /// Those of the next so many segments whose volumes have not been asked.
-    fn ask_volumes(&mut self, reach: usize) -> Vec<u32> {
-        let next = self.unread.iter().take(reach).filter(|(_, source)| source.matches == Matches::Unasked);
-        self.bounding = next.map(|(place, source)| (source.id, place)).collect();
-        self.bounded += self.bounding.len();
-        for &place in self.bounding.values() {
-            self.unread.retain_at(place, |source| {
-                source.matches = Matches::Awaited;
-                true
-            });
+    fn ask(&mut self, place: u32, is_previewed: bool, step: &mut Step) {
+        let source = self.unread.take(place);
+        self.blind += if source.is_passed() { 0.0 } else { self.cost(&source) };
+        if is_previewed {
+            self.previews.ask(&source, step.spacing);
         }
-        self.bounding.keys().copied().collect()
+        (if is_previewed { &mut step.previews } else { &mut step.wave }).push(source.id);
+        self.asked.push(source);
     }
 
-    /// How many of the unread segments to go through now. All that were passed are asked, and so many of the first others.
-    fn width(&self) -> (usize, usize) {
-        let fruitfulness = self.fruitfulness();
-        // A segment that was not counted is likely to be no richer than those that were.
-        let usual = if self.counted.1 > 0 { self.counted.0 as f64 / self.counted.1 as f64 } else { f64::INFINITY };
-        let hits = |source: &Source| match source.matches {
-            Matches::Exactly(count) => count as f64,
-            _ => usual.min(fruitfulness * self.promise(source)),
+    /// What it costs to learn that the page does not need a source. Of a segment's cost, its lists are a small part.
+    fn cost(&self, source: &Source) -> f64 {
+        if self.previewing == Previewing::Never || source.text.is_none() {
+            source.cost()
+        } else {
+            1.0 + source.cost() / 8.0
+        }
+    }
+
+    fn odds(&self) -> Odds {
+        let mut odds = self.odds;
+        self.searched.iter().for_each(|source| odds.add(source));
+        odds.seen.hits += (self.page.len() + self.previews.likely()) as f64;
+        odds
+    }
+
+    fn missing(&self, rank: u64) -> f64 {
+        self.previews.missing((&self.page, self.limit), rank)
+    }
+
+    /// The sources that are under way, and of whose hits nothing is known.
+    fn unforeseen(&self) -> impl Iterator<Item = &Source> {
+        self.asked.iter().filter(|source| !self.previews.is_foreseen(source.id))
+    }
+
+    /// Asks for the hits of the previewed segments, unless others that come before them are about to say that those fill the page.
+    fn read_previewed(&mut self, odds: &Odds, step: &mut Step) {
+        let is_due = |source: &Source| {
+            let awaited =
+                self.asked.iter().filter(|other| self.previews.is_awaited(other.id) && other.edge < source.edge);
+            let unread = self.unread.iter().map(|(_, it)| it).take_while(|it| it.edge < source.edge).take(OVERTAKEN);
+            awaited.chain(unread).map(|other| odds.hits(other)).sum::<f64>() < self.missing(source.edge)
         };
+        let due = self.previews.ready.iter().take_while(|source| is_due(source)).count();
+        if due > 0 {
+            step.cut = self.previews.cut((&self.page, self.limit)).filter(|_| self.previewing == Previewing::Cut);
+        }
+        for source in Vec::from_iter(self.previews.ready.drain(..due)) {
+            step.previewed.entry(self.previews.read(source.id, step.cut)).or_default().push(source.id);
+            self.asked.push(source);
+        }
+    }
+
+    /// The cost that may be spent on segments whose directories have not answered.
+    fn blind_budget(&self, odds: &Odds) -> f64 {
+        let is_unjudged = odds.passed.0 + odds.ruled_out.0 == 0;
+        match self.previewing {
+            Previewing::Never if self.have_keepers_answered && is_unjudged => BLIND.0,
+            Previewing::Never => 0.0,
+            _ if self.is_telling || self.is_past_blind => 0.0,
+            // A phrase that no small segment has may still be in every large one.
+            _ if self.may_be_rare || (self.have_keepers_answered && (is_unjudged || odds.passed.0 > 0)) => BLIND.1,
+            _ => 0.0,
+        }
+    }
+
+    /// The places of the unread segments to ask now, each with whether it is for a preview.
+    fn wave(&self, odds: &Odds) -> Vec<(u32, bool)> {
         let mut ahead = Ahead::default();
-        ahead.open.extend(self.asked.iter().map(|source| (*source, hits(source))));
-        let under_way: f64 = self.asked.iter().map(Source::cost).sum();
+        self.unforeseen().for_each(|source| ahead.add(source, odds));
+        let under_way: f64 = self.asked.iter().map(|it| self.cost(it)).sum();
         // Matches come in clumps, so the last few can be far off, whatever the rate so far.
-        let failed: f64 = self.searched.iter().map(Source::cost).sum();
+        let failed: f64 = self.searched.iter().map(|it| self.cost(it)).sum();
         let first = self.unread.iter().next().filter(|_| self.asked.is_empty());
-        let least = first.map_or(0.0, |(_, first)| first.cost().max(GROWTH.0 * failed));
+        let least = first.map_or(0.0, |(_, first)| self.cost(first).max(GROWTH.0 * failed));
         let most = (ROUND + GROWTH.1 * failed).min(BUDGET) - under_way;
-        let is_blind = self.have_keepers_answered && self.passed + self.segments_ruled_out == 0;
-        let blind = if is_blind { BLIND - self.spent } else { 0.0 };
+        let (previews, mut blind) = (self.previewing != Previewing::Never, self.blind_budget(odds) - self.blind);
+        // Until the first answers have come, the plan is a guess.
+        let frontier = self
+            .previews
+            .frontier(&self.asked)
+            .or(self.sampling.map(|edge| edge.saturating_sub(1)))
+            .unwrap_or(u64::MAX);
+        let is_ready = |(_, it): &(u32, &Source)| {
+            it.matches != Matches::Awaited && (it.edge <= frontier || !it.is_passed() || !odds.is_large(it))
+        };
         let (mut cost, mut waste, mut best) = (0.0, 0.0, (f64::INFINITY, 0));
-        let (mut first_overtaken, mut overtaken) = (usize::MAX, 0);
-        let ready =
-            self.unread.iter().map(|(_, source)| source).take_while(|source| source.matches != Matches::Awaited);
-        for (width, next) in ready.map(Some).chain([None]).enumerate() {
-            let must_wait = next.filter(|next| !next.is_passed() && cost >= blind);
-            if let Some(next) = must_wait.filter(|_| self.passed > 0 && overtaken < OVERTAKEN) {
-                (first_overtaken, overtaken) = (first_overtaken.min(width), overtaken + 1);
-                ahead.open.push((*next, hits(next)));
+        let (mut chosen, mut overtaken) = (Vec::new(), 0);
+        for next in self.unread.iter().take_while(is_ready).map(Some).chain([None]) {
+            let awaits_keeper = |next: &Source| next.is_kept && !self.have_keepers_answered;
+            let must_wait = next.filter(|(_, next)| !next.is_passed() && (blind <= 0.0 || awaits_keeper(next)));
+            if let Some((_, next)) = must_wait.filter(|_| (odds.passed.0 > 0 || blind > 0.0) && overtaken < OVERTAKEN) {
+                overtaken += 1;
+                ahead.add(next, odds);
                 continue;
             }
-            // The chance that the next one is needed, if the true rate of hits is spread exponentially.
-            let needed = next.map_or(0.0, |next| {
-                let missing = (self.limit - self.page.partition_point(|&rank| rank < next.edge)) as f64;
-                let likely = ahead.before(next.edge);
-                let missing = missing - ahead.sure;
-                if missing > 0.0 { missing / (missing + likely) } else { 0.0 }
-            });
+            let needed = next.map_or(0.0, |(_, next)| ahead.chance_of_fewer(self.missing(next.edge), next.edge));
             let loss = waste + ROUND * needed;
             // Searchers answer one by one, so in a long search something is always under way.
             let must_grow = needed * failed > ROUND && under_way + cost <= GROWTH.0 * failed;
             if loss <= best.0 || ((cost <= least || must_grow) && overtaken == 0) {
-                best = (loss, width);
+                best = (loss, chosen.len());
             }
-            let Some(next) = next.filter(|next| must_wait.is_none() && (cost < most || !next.is_passed())) else {
-                break;
-            };
-            cost += next.cost();
-            waste += next.cost() * (1.0 - needed);
-            ahead.open.push((*next, hits(next)));
+            let is_worth = |it: &Source| if it.is_passed() { cost < most } else { !previews || needed >= WORTH_BLIND };
+            let Some((place, next)) = next.filter(|(_, next)| must_wait.is_none() && is_worth(next)) else { break };
+            cost += self.cost(next);
+            waste += self.cost(next) * (1.0 - needed);
+            blind -= if next.is_passed() { 0.0 } else { self.cost(next) };
+            ahead.add(next, odds);
+            chosen.push((place, previews && !(needed > 0.5 && odds.is_slight(next, self.missing(next.edge)))));
         }
-        (best.1, first_overtaken)
+        chosen.truncate(best.1);
+        chosen
     }
 
     /// How many of the page's first hits are likely to stay on it. A full page loses as many as the sources under way have before
@@ -414,56 +502,8 @@ impl Waves {
         (self.page.len() as f64 * (answered / (answered + spans(&self.asked)))).ceil() as usize
     }
 
-    /// About how many spans there are for each match.
-    pub fn spacing(&self) -> u32 {
-        (self.spans_per_occurrence() / self.hits_per_occurrence / self.fruitfulness()) as u32
-    }
-
-    fn spans_per_occurrence(&self) -> f64 {
-        DENSEST + self.ruled_out as f64 / (self.passed + 1) as f64
-    }
-
-    /// The hits that a source should hold, going by the directories. A segment that they pass has an occurrence.
-    fn promise(&self, source: &Source) -> f64 {
-        let mut occurrences = source.spans.max(1) as f64 / self.spans_per_occurrence();
-        if source.is_passed() {
-            // At a rate of `r` for each segment, a share of `exp(-r)` lack it.
-            let lacking = (self.segments_ruled_out as f64 + 0.5) / (self.passed + self.segments_ruled_out + 1) as f64;
-            occurrences = occurrences.min(if self.may_be_rare { -lacking.ln() } else { f64::INFINITY }).max(1.0);
-        }
-        self.hits_per_occurrence * occurrences
-    }
-
-    /// The share of their promise that the sources have kept so far.
-    fn fruitfulness(&self) -> f64 {
-        let promised: f64 = self.searched.iter().map(|source| self.promise(source)).sum();
-        ((self.page.len() as f64 + TRUST) / (promised + TRUST)).min(1.0)
-    }
-}
-
-/// The hits that some sources are expected to have, each spread evenly over its ranks.
-#[derive(Default)]
-struct Ahead {
-    open: Vec<(Source, f64)>,
-    /// The rank that was last asked about, the hits before it, and those of them whose sources end before it.
-    rank: u64,
-    hits: f64,
-    closed: f64,
-    /// The matches of the sources that end before it and were counted. The others leave these out.
-    sure: f64,
-}
-
-impl Ahead {
-    /// Ranks must not fall from one call to the next.
-    fn before(&mut self, rank: u64) -> f64 {
-        if std::mem::replace(&mut self.rank, rank) != rank {
-            for (source, hits) in self.open.extract_if(.., |(source, _)| source.end < rank) {
-                *(if matches!(source.matches, Matches::Exactly(_)) { &mut self.sure } else { &mut self.closed }) +=
-                    hits;
-            }
-            self.hits =
-                self.closed + self.open.iter().map(|(source, hits)| source.share_before(rank) * hits).sum::<f64>();
-        }
-        self.hits
+    /// A search's spacing before any source has answered.
+    pub fn first_spacing(search: &Search) -> u32 {
+        Odds::new(search, &[]).spacing()
     }
 }

@@ -11,8 +11,8 @@ pub use self::{
     ask::{Ask, Question},
     gathered::{Gathered, keep_long_hits, memory, origin_sizes},
     operators::{
-        Bounds, Cost, Count, FieldNames, FirstWave, Kind, OfTails, Operation, Operator, Page, PageOfEach, SHORT_PAGE,
-        Snippets, Spans, ValuesOf, Visit, VolumeVisit, is_plain,
+        Bounds, Cost, Count, FieldNames, FirstWave, Kind, OfTails, Operation, Operator, Page, PageOfEach, Preview,
+        Previewed, SHORT_PAGE, Snippets, Spans, ValuesOf, Visit, VolumeVisit, is_plain,
     },
     response::{Hits, Response, TailPage, encode_in_any_order},
     shared_traces::{Set, for_each_set},

@@ -4,7 +4,7 @@ use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::Stats;
-use tidewrack_index::{Counts, Facets, Hit, Snippet, Values};
+use tidewrack_index::{Counts, Facets, Hit, Preview, Snippet, Values};
 use tidewrack_spans::{
     SpanKey,
     otlp::{self, Span},
@@ -35,6 +35,8 @@ pub struct Response {
     /// The fewest and the most matches of each segment that a volume was asked about, unless that could not be read.
     #[serde(with = "tidewrack_index::stored::since_7")]
     pub bounds: Vec<(u32, RangeInclusive<u64>)>,
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub previews: Vec<(u32, Preview)>,
 }
 
 impl Response {
@@ -48,6 +50,7 @@ impl Response {
         self.fields.add(other.fields);
         self.remote.add(other.remote);
         self.bounds.extend(other.bounds);
+        self.previews.extend(other.previews);
     }
 }
 

@@ -49,10 +49,25 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Search,
     if is_whole { Ok(search) } else { Err(D::Error::custom("a query lacks one of its sets of traces")) }
 }
 
+/// The same for a search that format 6 sends as it is.
+pub mod since_7 {
+    use tidewrack_format::stored::format;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(search: &Search, serializer: S) -> Result<S::Ok, S::Error> {
+        if format() < 7 { search.serialize(serializer) } else { super::serialize(search, serializer) }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Arc<Search>, D::Error> {
+        if format() < 7 { Search::deserialize(from) } else { super::deserialize(from) }.map(Arc::new)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::read::wire::{Operation, Page};
+    use crate::read::wire::{FirstWave, Operation, Page};
 
     #[test]
     fn a_set_that_stands_many_times_is_sent_once() {
@@ -62,5 +77,12 @@ mod tests {
         let sent = postcard::to_stdvec(&Operation::from(Page(search.clone()))).expect("it encodes");
         assert!(sent.len() < 40_000, "{} bytes", sent.len());
         assert!(matches!(postcard::from_bytes(&sent), Ok(Operation::Page(Page(got))) if got == search));
+
+        let wave = FirstWave { search: search.clone().into(), tails: None, directories: [].into(), is_confirmed: true };
+        for (format, lengths) in [(6, 8_000_000..9_000_000), (7, 0..40_000)] {
+            let sent = tidewrack_format::encode_in(format, &wave, Vec::new()).expect("it encodes");
+            assert!(lengths.contains(&sent.len()), "{} bytes in format {format}", sent.len());
+            assert!(*tidewrack_format::decode_foreign::<FirstWave>(&sent).expect("it decodes").search == search);
+        }
     }
 }

@@ -18,16 +18,20 @@ struct Modelled {
     source: Source,
     hits: Vec<u64>,
     passes: bool,
+    /// The ranks of rows that its preview takes for matches too.
+    hidden: Vec<u64>,
 }
 
 #[derive(Default)]
 struct Run {
     page: Vec<u64>,
-    /// The directories' round included, but not the snippets'.
+    /// The directories' round included. Without previews, a wave counts as one.
     rounds: usize,
     segments: usize,
     widest: usize,
     directories: usize,
+    /// The hits that segments have read.
+    hits: usize,
     /// The segments that volumes were asked about.
     bounded: usize,
 }
@@ -58,48 +62,77 @@ fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u6
             spans,
             text: Some(text),
             column: Some((id / COLUMNS, id % COLUMNS)),
+            is_kept: false,
             matches: Matches::Unknown,
         };
-        Modelled { source, passes: !hits.is_empty() || uniform(seed, u64::MAX) < vain, hits }
+        Modelled { source, passes: !hits.is_empty() || uniform(seed, u64::MAX) < vain, hits, hidden: Vec::new() }
     };
     (0..count).map(segment).collect()
 }
 
+fn plain(sources: Vec<Source>) -> Waves {
+    Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources, Previewing::Never)
+}
+
 enum Event {
-    Wave(Vec<u32>),
+    /// Some sources, which are read up to a rank.
+    Wave(Vec<u32>, u64),
+    Preview(u32),
     Directory(u32),
     Volumes(Vec<u32>),
 }
 
 /// Searches the team and checks the page. Answers that come in the same round do so in an order drawn from `seed`.
 fn run(team: &[Modelled], seed: u64) -> Run {
-    run_for(Query::And(Vec::new()), team, seed)
+    run_for(&Search::new(Query::And(Vec::new()), PAGE), Previewing::Never, team, seed)
 }
 
-fn run_for(query: Query, team: &[Modelled], seed: u64) -> Run {
-    let mut waves = Waves::new(&Search::new(query, PAGE), team.iter().map(|it| it.source).collect());
+fn previewed(query: &str, team: &[Modelled], seed: u64) -> Run {
+    run_for(&Search::new(Query::parse(query).unwrap(), PAGE), Previewing::Cut, team, seed)
+}
+
+fn run_for(search: &Search, previewing: Previewing, team: &[Modelled], seed: u64) -> Run {
+    let mut waves = Waves::new(search, team.iter().map(|it| it.source).collect(), previewing);
     waves.keepers_answered();
     let (mut run, mut events, mut asked) = (Run::default(), Vec::new(), BTreeSet::new());
+    let mut found = BTreeMap::<u32, Vec<u64>>::new();
     while let Some(step) = waves.step() {
-        assert!(step.tails.iter().chain(&step.wave).all(|&id| asked.insert(id)), "a source was asked twice");
-        let segments = step.wave.len();
-        (run.segments, run.directories) = (run.segments + segments, run.directories + step.directories.len());
+        let segments = || step.wave.iter().chain(&step.previews);
+        assert!(step.tails.iter().chain(segments()).all(|&id| asked.insert(id)), "a source was asked twice");
+        (run.segments, run.directories) = (run.segments + segments().count(), run.directories + step.directories.len());
         events.extend(step.directories.into_iter().map(|directory| (run.rounds + 1, Event::Directory(directory))));
         run.bounded += step.volumes.len();
         events.extend(step.volumes.chunks(64).map(|segments| (run.rounds + 1, Event::Volumes(segments.to_vec()))));
-        for (sources, round) in [(step.tails, run.rounds), (step.wave, run.rounds + 1)] {
-            events.extend((!sources.is_empty()).then_some((round, Event::Wave(sources))));
+        events.extend(step.previews.iter().map(|&id| (run.rounds + 1, Event::Preview(id))));
+        let cut = step.cut.unwrap_or(u64::MAX);
+        events.extend(step.previewed.into_values().map(|ids| (run.rounds + 1, Event::Wave(ids, cut))));
+        let has_text = |&id: &u32| previewing != Previewing::Never && !team[id as usize].hits.is_empty();
+        let (long, short) = step.wave.into_iter().partition(has_text);
+        for (sources, round) in [(step.tails, run.rounds), (short, run.rounds + 1), (long, run.rounds + 2)] {
+            events.extend((!sources.is_empty()).then_some((round, Event::Wave(sources, u64::MAX))));
         }
-        let width = |(_, event): &(_, Event)| if let Event::Wave(wave) = event { wave.len() } else { 0 };
+        let width = |(_, event): &(_, Event)| if let Event::Wave(wave, _) = event { wave.len() } else { 0 };
         run.widest = run.widest.max(events.iter().map(width).sum());
         let next =
             (0..events.len()).min_by_key(|&at| (events[at].0, mix(seed, at as u64))).expect("it waits for nothing");
         let (round, event) = events.remove(next);
         run.rounds = round;
         match event {
-            Event::Wave(wave) => {
-                run.page = first(run.page.iter().chain(wave.iter().flat_map(|&id| &team[id as usize].hits)));
+            Event::Wave(wave, cut) => {
+                for &id in &wave {
+                    let hits = first(team[id as usize].hits.iter().filter(|&&rank| rank <= cut));
+                    run.hits += hits.len();
+                    found.insert(id, hits);
+                }
+                run.page = first(found.values().flatten());
                 waves.landed(&wave, run.page.clone());
+            }
+            Event::Preview(id) => {
+                let Modelled { hits, hidden, .. } = &team[id as usize];
+                let mut likely = [&hits[..], hidden].concat();
+                likely.sort_unstable();
+                likely.truncate(tidewrack_index::Preview::enough(PAGE));
+                waves.previewed(id, likely.first().copied(), &likely);
             }
             Event::Volumes(segments) => {
                 let counts = segments.iter().map(|&id| (id, team[id as usize].hits.len() as u64));
@@ -109,7 +142,9 @@ fn run_for(query: Query, team: &[Modelled], seed: u64) -> Run {
             }
             Event::Directory(directory) => {
                 let own = team.iter().filter(|it| it.source.column.is_some_and(|(own, _)| own == directory));
-                waves.listed(directory, &own.map(|it| it.passes).collect::<Vec<_>>());
+                let passes = Vec::from_iter(own.map(|it| it.passes));
+                // Both its keeper and the store may answer.
+                (0..=seed % 2).for_each(|_| waves.listed(directory, &passes));
             }
         }
     }
@@ -173,7 +208,7 @@ fn candidates_that_all_disappoint_are_read_in_few_waves_within_the_budget() {
 }
 
 fn with_volumes(mut team: Vec<Modelled>) -> Vec<Modelled> {
-    team.iter_mut().for_each(|it| it.source.matches = Matches::Unasked);
+    team.iter_mut().for_each(|it| it.source.matches = Matches::Unasked(it.source.id / 64));
     team
 }
 
@@ -189,28 +224,62 @@ fn volumes_rule_out_the_candidates_that_disappoint() {
     assert_eq!(run(&with_volumes(team(4_900, LARGE, 30.0, 0.0, 1)), 1).bounded, 0);
 }
 
+/// The means of the rounds, segments and hits that a hundred searches read, and their most rounds.
+fn sample_previewed(query: &str, team: impl Fn(u64) -> Vec<Modelled>) -> ([f64; 3], usize) {
+    let runs = Vec::from_iter((0..100).map(|seed| previewed(query, &with_volumes(team(seed)), seed)));
+    let mean = |of: fn(&Run) -> usize| runs.iter().map(of).sum::<usize>() as f64 / 100.0;
+    let means = [mean(|run| run.rounds), mean(|run| run.segments), mean(|run| run.hits)];
+    let most = runs.iter().map(|run| run.rounds).max().unwrap();
+    println!("{query}: {means:.1?}, and at most {most} rounds");
+    (means, most)
+}
+
 #[test]
-fn volumes_plan_one_wave_for_a_phrase_that_is_everywhere_and_rare() {
-    let late = |has_volumes: bool| {
-        let runs = (0..100).map(|seed| {
-            let mut team = team(490, LARGE, 10_000.0, 0.0, seed);
-            team.iter_mut().for_each(|it| it.hits.truncate(1 + mix(seed, it.source.id.into()) as usize % 2));
-            run_for(
-                Query::parse("\"of the same\"").unwrap(),
-                &if has_volumes { with_volumes(team) } else { team },
-                seed,
-            )
-        });
-        runs.filter(|run| run.rounds > 2).count()
-    };
-    assert_eq!((late(false), late(true)), (100, 0));
+fn a_phrase_takes_three_rounds_however_rare_and_two_if_the_first_segments_fill_the_page() {
+    for density in [0.0005, 0.01, 0.1, 0.5, 2.0, 5.0, 30.0, 10_000.0] {
+        let ([rounds, segments, hits], most) =
+            sample_previewed("\"of the same\"", |seed| team(4_900, LARGE, density, 0.0002, seed));
+        assert!(most <= 3 && segments < 32.0 && hits < 35.0, "{density}");
+        assert!(density < 5.0 || (rounds < 2.05 && segments < 5.0), "{density}");
+    }
+}
+
+#[test]
+fn one_wave_is_enough_for_a_phrase_that_is_everywhere_and_rare() {
+    let (_, most) = sample_previewed("\"of the same\"", |seed| {
+        let mut team = team(490, LARGE, 10_000.0, 0.0, seed);
+        team.iter_mut().for_each(|it| it.hits.truncate(1 + mix(seed, it.source.id.into()) as usize % 2));
+        team
+    });
+    assert_eq!(most, 3);
+}
+
+#[test]
+fn a_narrowed_page_takes_one_round_more_however_many_segments_pass_in_vain() {
+    for density in [0.0, 0.0005, 0.01, 0.1, 0.5, 2.0, 30.0] {
+        let vain = |seed| team(4_900, LARGE, density, 1.0, seed);
+        let ([rounds, segments, hits], most) = sample_previewed("@name:word", vain);
+        assert!(rounds < 4.3 && most <= 5 && segments < 40.0 && hits < 35.0, "{density}");
+        // A plain search asks no volume in its first round.
+        assert!(sample_previewed("word other", vain).0[0] < 5.1, "{density}");
+    }
+}
+
+#[test]
+fn a_scarce_match_is_read_before_the_other_directories_have_answered() {
+    let team = team(4_900, LARGE, 0.0, 0.0, 1);
+    let search = Search::new(Query::parse("a1b2c3d4e5").unwrap(), PAGE);
+    let mut waves = Waves::new(&search, team.iter().map(|it| it.source).collect(), Previewing::Cut);
+    assert!(waves.step().is_some_and(|step| step.directories.len() == 7 && step.previews.is_empty()));
+    waves.listed(6, &Vec::from_iter((0..COLUMNS).map(|column| column == 5)));
+    assert_eq!(waves.step().unwrap().wave, [6 * COLUMNS + 5]);
 }
 
 #[test]
 fn waves_grow_although_their_answers_come_one_by_one() {
     for found in [0, 5] {
         let sources = team(2_000, LARGE, 0.0, 1.0, 1).iter().map(|it| Source { column: None, ..it.source }).collect();
-        let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+        let mut waves = plain(sources);
         let (mut under_way, mut round) = (BTreeSet::new(), 0);
         while let Some(step) = waves.step() {
             under_way.extend(step.wave.into_iter().map(|id| (round + 1, id)));
@@ -230,8 +299,7 @@ fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() 
         it.hits.iter_mut().chain([&mut it.source.edge]).for_each(|rank| *rank -= shift);
         it.source.end = 6 * STRETCH;
     }
-    let mut waves =
-        Waves::new(&Search::new(Query::And(Vec::new()), PAGE), abreast.iter().map(|it| it.source).collect());
+    let mut waves = plain(abreast.iter().map(|it| it.source).collect());
     waves.keepers_answered();
     assert_eq!(waves.step().unwrap().wave, [0]);
     waves.listed(0, &[]);
@@ -244,14 +312,14 @@ fn segments_that_overlap_are_read_together_and_a_few_old_spans_are_no_overlap() 
 fn many_small_segments_that_end_together_are_read_together() {
     let source = |it: &Modelled| Source { edge: it.source.id.into(), end: STRETCH, column: None, ..it.source };
     let sources = team(12, (5_000, 8 << 20), 100.0, 0.0, 1).iter().map(source).collect();
-    assert_eq!(Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources).step().unwrap().wave.len(), 12);
+    assert_eq!(plain(sources).step().unwrap().wave.len(), 12);
 }
 
 #[test]
 fn most_of_a_full_page_is_expected_to_go_while_segments_of_the_same_times_are_under_way() {
     let source = |it: &Modelled| Source { edge: 0, end: STRETCH, column: None, ..it.source };
     let sources = team(8, (5_000, 8 << 20), 100.0, 0.0, 1).iter().map(source).collect();
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+    let mut waves = plain(sources);
     let staying = waves.step().unwrap().wave.into_iter().map(|id| {
         waves.landed(&[id], vec![STRETCH / 2; if id == 0 { 3 } else { PAGE }]);
         waves.likely_to_stay()
@@ -271,7 +339,7 @@ fn tails_that_fill_the_page_leave_the_store_alone() {
 fn slow_tails_hold_up_nothing_after_their_head_start() {
     let mut sources: Vec<_> = team(100, LARGE, 0.0, 0.0, 1).iter().map(|it| it.source).collect();
     sources.iter_mut().take(30).for_each(|tail| (tail.text, tail.column, tail.spans) = (None, None, 10));
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+    let mut waves = plain(sources);
     waves.asked(&Vec::from_iter(0..30));
     assert!(
         waves.step().is_some_and(|step| step.is_head_start && step.tails.is_empty() && step.directories.is_empty())
@@ -285,7 +353,7 @@ fn slow_tails_hold_up_nothing_after_their_head_start() {
 #[test]
 fn a_page_waits_only_for_the_directories_that_it_needs() {
     let team = team(4_900, LARGE, 1.0, 0.0, 1);
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    let mut waves = plain(team.iter().map(|it| it.source).collect());
     assert_eq!(waves.step().unwrap().directories.len(), 7);
     waves.listed(0, &[false, false, true]);
     let wave = waves.step().unwrap().wave;
@@ -297,7 +365,7 @@ fn a_page_waits_only_for_the_directories_that_it_needs() {
 #[test]
 fn no_segment_is_searched_blindly_while_keepers_may_answer_or_once_one_has() {
     let team = team(1_400, LARGE, 0.0, 0.0, 1);
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    let mut waves = plain(team.iter().map(|it| it.source).collect());
     assert!(waves.step().unwrap().wave.is_empty());
     waves.listed(0, &[false; COLUMNS as usize]);
     waves.keepers_answered();
@@ -309,7 +377,7 @@ fn no_segment_is_searched_blindly_while_keepers_may_answer_or_once_one_has() {
 #[test]
 fn a_directory_is_asked_again_only_once_its_segments_disappoint() {
     let team = team(COLUMNS, LARGE, 0.0, 1.0, 1);
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), team.iter().map(|it| it.source).collect());
+    let mut waves = plain(team.iter().map(|it| it.source).collect());
     waves.step();
     waves.listed(0, &[]);
     let mut searched = 0;
@@ -329,7 +397,7 @@ fn a_directory_is_asked_again_only_once_its_segments_disappoint() {
 fn a_rare_match_is_searched_without_waiting_for_newer_directories() {
     let mut sources: Vec<_> = team(30, LARGE, 0.0, 0.0, 1).iter().map(|it| it.source).collect();
     sources.iter_mut().for_each(|source| source.column = Some((source.id, 0)));
-    let mut waves = Waves::new(&Search::new(Query::And(Vec::new()), PAGE), sources);
+    let mut waves = plain(sources);
     assert_eq!(waves.step().unwrap().directories.len(), 30);
     (10..30).for_each(|directory| waves.listed(directory, &[directory == 25]));
     assert_eq!(waves.step().unwrap().wave, [25]);
@@ -349,13 +417,17 @@ fn the_page_is_exact_however_sources_overlap_and_answers_come() {
             match draw(at + 1, 40) {
                 0 => (it.source.text, it.source.column) = (None, None),
                 1..10 => (it.source.spans, it.source.text) = (LARGE.0, Some(LARGE.1)),
-                10.. if seed % 2 == 0 => it.source.matches = Matches::Unasked,
+                10..14 => it.hidden = vec![it.source.edge; draw(at + 1, 30) as usize],
+                14.. if seed % 2 == 0 => it.source.matches = Matches::Unasked(it.source.id / 64),
                 _ => {}
             }
         }
         // Columns are numbered anew without the tails.
         let listed = team.iter_mut().filter_map(|it| it.source.column.as_mut());
         listed.zip(0..).for_each(|(column, at)| *column = (at % 3, at / 3));
-        run_for(Query::parse(["word", "\"of the same\""][draw(2, 2) as usize]).unwrap(), &team, seed);
+        let query = Query::parse(["word", "\"of the same\"", "@name:word"][draw(2, 3) as usize]).unwrap();
+        for previewing in [Previewing::Never, Previewing::Uncut, Previewing::Cut] {
+            run_for(&Search::new(query.clone(), PAGE), previewing, &team, seed);
+        }
     }
 }

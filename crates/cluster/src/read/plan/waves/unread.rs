@@ -1,7 +1,7 @@
 //! The segments that a search has neither asked nor ruled out. They can be thousands, and a hundred directories answer
 //! one by one, so no answer looks at another directory's segments, and taking some out moves none.
 
-use super::Source;
+use super::{Matches, Source};
 
 pub struct Unread {
     /// By edge, with those that have been taken out. A *place* is an index here.
@@ -56,16 +56,21 @@ impl Unread {
         (0..self.listed.len() as u32).filter(|&directory| self.of(directory).any(|it| it.column.is_some()))
     }
 
+    /// Whether the one at a place is left, and no volume is being asked about it.
+    pub fn is_ready(&self, place: u32) -> bool {
+        self.left[place as usize / 64] >> (place % 64) & 1 == 1 && self.all[place as usize].matches != Matches::Awaited
+    }
+
     pub fn take(&mut self, place: u32) -> Source {
         self.left[place as usize / 64] &= !(1 << (place % 64));
         self.all[place as usize]
     }
 
-    /// Shows each of a directory's to `keep`, with its column.
-    pub fn retain_of(&mut self, directory: u32, mut keep: impl FnMut(u32, &mut Source) -> bool) {
+    /// Shows each of a directory's to `keep`, with its place and its column.
+    pub fn retain_of(&mut self, directory: u32, mut keep: impl FnMut((u32, u32), &mut Source) -> bool) {
         for at in 0..self.listed.get(directory as usize).map_or(0, Vec::len) {
             let (place, column) = self.listed[directory as usize][at];
-            self.retain_at(place, |source| keep(column, source));
+            self.retain_at(place, |source| keep((place, column), source));
         }
     }
 

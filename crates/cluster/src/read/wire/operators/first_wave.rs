@@ -9,11 +9,12 @@ use tidewrack_index::{self as index, Search, directory::Directory};
 use super::{Cost, Kind, Operation, Operator, Visit};
 use crate::{
     ledger::TeamId,
-    read::wire::{Ask, Question, Response},
+    read::wire::{Ask, Question, Response, shared_traces},
 };
 
 #[derive(Serialize, Deserialize)]
 pub struct FirstWave {
+    #[serde(with = "shared_traces::since_7")]
     pub search: Arc<Search>,
     pub tails: Option<Arc<OfTails>>,
     /// The node gives no answer for one that it would have to read.

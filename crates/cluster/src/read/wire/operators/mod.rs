@@ -6,20 +6,22 @@
 mod cost;
 mod fetch;
 mod first_wave;
+mod preview;
 mod search;
 mod volumes;
 
-use std::{ops::Deref, sync::Arc};
+use std::{borrow::Cow, ops::Deref, sync::Arc};
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tidewrack_index::{self as index, Search, Source, Visible};
+use tidewrack_index::{self as index, Found, Search, Source, Visible};
 use tidewrack_spans::TraceId;
 
 pub use self::{
     cost::{Cost, Kind, SHORT_PAGE, is_plain},
     fetch::{FieldNames, Snippets, Spans, ValuesOf},
     first_wave::{FirstWave, OfTails},
+    preview::{Preview, Previewed},
     search::{Count, Page, PageOfEach},
     volumes::{Bounds, VolumeVisit},
 };
@@ -65,6 +67,20 @@ impl Visit<'_> {
     fn visible(&self) -> Visible {
         self.target.visible(self.snapshot, self.deleted)
     }
+
+    /// A search without the source's spans that have expired.
+    fn retained<'s>(&self, search: &'s Search) -> Cow<'s, Search> {
+        let mut search = Cow::Borrowed(search);
+        if search.filter.start < self.target.retain_from {
+            search.to_mut().filter.start = self.target.retain_from;
+        }
+        search
+    }
+
+    fn response(&self, found: Found) -> Response {
+        let hits = found.hits.into_iter().map(|hit| (self.target.tag, hit)).collect();
+        Response { hits, total: found.total, facets: found.facets, ..Response::default() }
+    }
 }
 
 macro_rules! operators {
@@ -104,6 +120,8 @@ operators! {
     FieldNames(FieldNames),
     Count(Count),
     Bounds(Bounds),
+    Preview(Preview),
+    Previewed(Previewed),
 }
 
 /// Format 6 sends a count under the number of a page, and tells them apart by what the search asks for.

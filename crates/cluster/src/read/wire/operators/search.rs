@@ -1,7 +1,5 @@
 //! The operators that search: for hits, and for counts.
 
-use std::borrow::Cow;
-
 use futures::{FutureExt, future::BoxFuture};
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{self as index, Facets, Search};
@@ -82,7 +80,7 @@ impl Operator for Count {
     }
 }
 
-fn cost_of_page(Search { query, limit, by_trace, .. }: &Search) -> Cost {
+pub(super) fn cost_of_page(Search { query, limit, by_trace, .. }: &Search) -> Cost {
     let kind = if query.may_read_all() { Kind::Scan } else { Kind::of_page(*limit) };
     // A search by trace or within traces may have passed either door, so its waits are charged to no line.
     let joins_line = kind == Kind::Page && !by_trace && !query.leaves().any(|leaf| matches!(leaf, Query::InTraces(_)));
@@ -90,14 +88,6 @@ fn cost_of_page(Search { query, limit, by_trace, .. }: &Search) -> Cost {
 }
 
 fn search<'a>(search: &'a Search, visit: Visit<'a>) -> BoxFuture<'a, index::Result<Response>> {
-    async move {
-        let (mut search, target) = (Cow::Borrowed(search), visit.target);
-        if search.filter.start < target.retain_from {
-            search.to_mut().filter.start = target.retain_from;
-        }
-        let found = visit.source.search(visit.io, &search, &visit.visible()).await?;
-        let hits = found.hits.into_iter().map(|hit| (target.tag, hit)).collect();
-        Ok(Response { hits, total: found.total, facets: found.facets, ..Response::default() })
-    }
-    .boxed()
+    async move { Ok(visit.response(visit.source.search(visit.io, &visit.retained(search), &visit.visible()).await?)) }
+        .boxed()
 }
