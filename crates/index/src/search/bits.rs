@@ -2,6 +2,8 @@
 
 use std::ops::{BitAnd, BitOr, Not, Range};
 
+use wide::u64x4;
+
 use crate::codec::decompress;
 use crate::{Order, Result};
 
@@ -45,6 +47,26 @@ impl Not for Wide {
     fn not(self) -> Wide {
         Wide(std::array::from_fn(|at| !self.0[at]))
     }
+}
+
+/// How many bits are set. Not every x86-64 can count those of a word, so eight words are first added up bit by bit (Harley and Seal).
+fn ones(words: &[u64]) -> usize {
+    let count = |words: &[u64]| words.iter().map(|word| word.count_ones() as usize).sum::<usize>();
+    let add = |sum: &mut u64x4, a: u64x4, b: u64x4| {
+        let (odd, both) = (*sum ^ a, *sum & a);
+        *sum = odd ^ b;
+        both | (odd & b)
+    };
+    let ((blocks, rest), [mut ones, mut twos, mut fours], mut eights) = (words.as_chunks::<32>(), [u64x4::ZERO; 3], 0);
+    for block in blocks {
+        let lanes = |at: usize| u64x4::from(block.as_chunks().0[at]);
+        let mut half = |at| {
+            let (a, b) = (add(&mut ones, lanes(at), lanes(at + 1)), add(&mut ones, lanes(at + 2), lanes(at + 3)));
+            add(&mut twos, a, b)
+        };
+        eights += count(&add(&mut fours, half(0), half(4)).to_array());
+    }
+    8 * eights + 4 * count(&fours.to_array()) + 2 * count(&twos.to_array()) + count(&ones.to_array()) + count(rest)
 }
 
 /// Numbers past its size are never in it, so an empty set costs nothing.
@@ -162,8 +184,13 @@ impl Bits {
         self.words_in(range).any(|(_, word)| word != 0)
     }
 
-    pub fn count_in(&self, range: Range<u32>) -> usize {
-        self.words_in(range).map(|(_, word)| word.count_ones() as usize).sum()
+    pub fn count_in(&self, Range { start, end }: Range<u32>) -> usize {
+        let of_words = |range| self.words_in(range).map(|(_, word)| word.count_ones() as usize).sum::<usize>();
+        let (first, last) = (start.div_ceil(64), (end / 64).min(self.0.len() as u32));
+        if first >= last {
+            return of_words(start..end);
+        }
+        of_words(start..64 * first) + ones(&self.0[first as usize..last as usize]) + of_words(64 * last..end)
     }
 
     /// Calls `each` with its numbers in a range, ascending.
@@ -222,7 +249,7 @@ impl Bits {
     }
 
     pub fn count(&self) -> usize {
-        self.0.iter().map(|word| word.count_ones() as usize).sum()
+        ones(&self.0)
     }
 
     /// How many of its members another set lacks.

@@ -6,9 +6,9 @@ use foldhash::HashMap;
 use tidewrack_spans::query::{Comparison, Fields, Query, Role};
 use tidewrack_spans::text::Tag;
 
-use super::Reader;
+use super::{Bits, Reader};
 use crate::budget::Claim;
-use crate::codec::corrupt;
+use crate::codec::{corrupt, put_bytes, put_varint};
 use crate::recipe::{Owner, Run};
 use crate::term::TermRange;
 use crate::{Io, Result};
@@ -35,6 +35,17 @@ impl Selection {
     pub fn has(&self, field: u32) -> bool {
         let at = field.wrapping_sub(self.first) as usize;
         self.bits.get(at / 64).is_some_and(|word| word >> (at % 64) & 1 == 1)
+    }
+
+    /// Appends `first:varint  bits:bytes`.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.first);
+        put_bytes(out, &Bits(self.bits.to_vec()).to_bytes());
+    }
+
+    /// The one that was written so, without its tags.
+    pub fn stored(first: u32, bits: &[u8]) -> Selection {
+        Selection { first, bits: Arc::new(Bits::of_bytes(bits).0), tags: Arc::default() }
     }
 
     /// Adds a field after all that it has.
@@ -181,6 +192,11 @@ impl<'q> Selections<'q> {
     /// An alias's role, if [`Self::of`] has all that it takes but from the [unkept](Role::unkept) spans.
     pub fn role_of(&self, fields: &Fields) -> Option<Role> {
         Role::of(fields).filter(|_| self.has_roles)
+    }
+
+    /// Whether it has all that the alias takes from any span.
+    pub fn is_all_kept(&self, fields: &Fields) -> bool {
+        self.role_of(fields).is_some() && self.mixed(fields).is_empty()
     }
 
     /// The field of this very name, as a selection.

@@ -20,13 +20,18 @@ use bytes::Bytes;
 use super::grid::{Grid, partition_point, write_grid};
 use super::holders::owners_after;
 use super::{SegmentReader, SegmentWriter, Table};
+use crate::budget::Pace;
 use crate::codec::{Cursor, corrupt, put_bytes, put_varint};
+use crate::prefetch::prefetch_all;
 use crate::threshold::Threshold;
-use crate::{Io, Output, Result};
+use crate::{Io, Output, Result, Reuse};
 
 pub(crate) const GROUP_CELLS: usize = u32::BITS as usize;
 /// A block closes once its groups take this much.
 const BLOCK: Threshold = Threshold::new(4 << 10, 90);
+/// How many blocks are searched together if the map is in one piece, and about how long the grid of one is.
+const BATCH: usize = 8;
+const GRID: usize = 256;
 pub(crate) const LONGEST_GAP: u32 = 7;
 pub(crate) const LONGEST_CELL: u32 = u16::MAX as u32 / (LONGEST_GAP + 1);
 
@@ -204,6 +209,23 @@ impl<'a> Block<'a> {
             .get(at.checked_sub(1).map_or(0, end_of)..end_of(at))
             .ok_or_else(|| corrupt("a group is outside its block"))
     }
+
+    /// Calls `each` with the first position and the bytes of every group that may have some sorted positions, and with those.
+    #[inline]
+    fn find<'p>(
+        &self,
+        mut positions: &'p [u32],
+        mut each: impl FnMut(u32, &'a [u8], &'p [u32]) -> Result<()>,
+    ) -> Result<()> {
+        let mut at = 0;
+        while let Some(&position) = positions.first() {
+            at = last_from(at..self.groups(), |at| self.first_of(at) <= position);
+            let count =
+                if at + 1 < self.groups() { before(positions, self.first_of(at + 1)).max(1) } else { positions.len() };
+            each(self.first_of(at), self.group(at)?, positions.split_off(..count).unwrap_or_default())?;
+        }
+        Ok(())
+    }
 }
 
 impl<I: Io> SegmentReader<'_, I> {
@@ -230,20 +252,43 @@ impl<I: Io> SegmentReader<'_, I> {
         mut each: impl FnMut(u32, &[u8], &[u32]) -> Result<usize> + Send,
     ) -> Result<()> {
         let (index, blocks) = (self.footer.index(Table::RowMap), self.map_blocks(positions));
-        let open = |block, bytes: &Bytes| {
-            let mut here =
-                positions.split_off(..before(positions, index.keys(block, u32::MAX).end)).unwrap_or_default();
-            let (block, mut nanos, mut at) = (Block::read(bytes)?, 0, 0);
-            while let Some(&position) = here.first() {
-                at = last_from(at..block.groups(), |at| block.first_of(at) <= position);
-                let count =
-                    if at + 1 < block.groups() { before(here, block.first_of(at + 1)).max(1) } else { here.len() };
-                nanos += 10 * count
-                    + each(block.first_of(at), block.group(at)?, here.split_off(..count).unwrap_or_default())?;
-            }
-            Ok(nanos)
+        let mut split =
+            |block| positions.split_off(..before(positions, index.keys(block, u32::MAX).end)).unwrap_or_default();
+        let extent = index.extent();
+        let Some(map) =
+            (blocks.len() > 1).then(|| self.io.in_memory(self.segment.object, &extent, Reuse::Whole)).flatten()
+        else {
+            let open = |block, bytes: &Bytes| {
+                let mut nanos = 0;
+                Block::read(bytes)?.find(split(block), |first, group, here| {
+                    each(first, group, here).map(|spent| nanos += spent + 10 * here.len())
+                })?;
+                Ok(nanos)
+            };
+            return self.visit_paced(Table::RowMap, &blocks, open).await;
         };
-        self.visit_paced(Table::RowMap, &blocks, open).await
+        // A look-up misses the CPU's cache for its block's grid, and then for its group. Those of a batch miss it together.
+        let (mut opened, mut groups, mut pace) = (Vec::with_capacity(BATCH), Vec::new(), Pace::default());
+        for blocks in blocks.chunks(BATCH) {
+            for &block in blocks {
+                let place = index.place(block)?;
+                let bytes = map.get((place.start - extent.start) as usize..(place.end - extent.start) as usize);
+                let bytes = bytes.ok_or_else(|| corrupt("a block is outside its map"))?;
+                prefetch_all(&bytes[..bytes.len().min(GRID)]);
+                opened.push((bytes, split(block)));
+            }
+            for (bytes, here) in opened.drain(..) {
+                Block::read(bytes)?.find(here, |first, group, here| {
+                    prefetch_all(&group[..group.len().min(GRID)]);
+                    groups.push((first, group, here));
+                    Ok(())
+                })?;
+            }
+            for (first, group, here) in groups.drain(..) {
+                pace.spent(100 + 10 * here.len() + each(first, group, here)?).await;
+            }
+        }
+        Ok(())
     }
 
     /// Calls `each` with every share that holds one of them, in a map of rows. An owner comes once for each group.

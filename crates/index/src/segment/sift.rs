@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewrack_spans::query::SpanField;
 
-use super::{SegmentReader, Table, replaced};
+use super::{Segment, SegmentReader, Table, replaced};
 use crate::budget::{Claim, Pace};
 use crate::column::{Column, Intrinsic};
 use crate::search::{Bits, Columns, Gate, Opened, Rows, Sifted};
@@ -15,6 +15,34 @@ use crate::{Filter, Io, Mark, Result};
 pub(super) const FEW_ROWS: Threshold = Threshold::new(32, 0);
 /// The durations of so many rows are read together.
 const DURATIONS: Threshold = Threshold::new(1 << 18, 5);
+
+impl Segment {
+    /// Whether a gate admits just the rows that stood when it was written, apart from deleted traces.
+    pub(crate) fn admits_standing(&self, gate: &Gate) -> bool {
+        self.can_sift(gate)
+            && !gate.asks_for_labels()
+            && [self.first_start, self.last_start].iter().all(|start| gate.times.contains(start))
+            && self.last_replaced <= gate.visible.snapshot
+            && self.dead.rows() == 0
+            && self.marks_in_force(gate).next().is_none()
+    }
+
+    fn can_sift(&self, gate: &Gate) -> bool {
+        matches!(gate.filter, Filter { trace: None, span: None, min_duration_ns: 0, notes: None, .. })
+            && self.first_saved > gate.filter.saved_after
+            && self.last_saved <= gate.visible.snapshot
+    }
+
+    /// The marks that may hide one of its rows from the gate's snapshot.
+    fn marks_in_force<'g>(&self, gate: &'g Gate) -> impl Iterator<Item = &'g Mark> {
+        let marks = &gate.visible.marks;
+        let from = &marks[marks.partition_point(|mark| mark.key.start < self.first_start)..];
+        let in_time = from.iter().take_while(|mark| mark.key.start <= self.last_start);
+        in_time.filter(|mark| {
+            (self.first_saved..=self.last_saved).contains(&mark.saved) && mark.replaced <= gate.visible.snapshot
+        })
+    }
+}
 
 impl<I: Io> SegmentReader<'_, I> {
     /// `None` if every row must be read to tell.
@@ -69,7 +97,7 @@ impl<I: Io> SegmentReader<'_, I> {
 
     /// The same, as if the gate asked for no labels.
     pub(super) async fn sift_unlabelled(&self, gate: &Gate<'_>) -> Result<Option<Sifted>> {
-        if !self.can_sift(gate) {
+        if !self.segment.can_sift(gate) {
             return Ok(None);
         }
         let (index, all, snapshot) = (self.footer.index(Table::Rows), 0..self.rows(), gate.visible.snapshot);
@@ -85,7 +113,7 @@ impl<I: Io> SegmentReader<'_, I> {
         if *gate.times.end() < self.segment.last_start {
             unknown.fill(rows_of(in_time.end - 1..in_time.end));
         }
-        for mark in self.marks_in_force(gate) {
+        for mark in self.segment.marks_in_force(gate) {
             unknown.fill(rows_of(self.row_blocks(&(mark.key.start..=mark.key.start))));
             pace.spent(200).await;
         }
@@ -115,30 +143,10 @@ impl<I: Io> SegmentReader<'_, I> {
 
     /// Whether a gate admits just the rows that the sizes of the sets count.
     pub async fn admits_counted(&self, gate: &Gate<'_>) -> Result<bool> {
-        let (segment, deleted) = (self.segment, &gate.visible.deleted);
-        Ok(self.can_sift(gate)
-            && !gate.asks_for_labels()
-            && [segment.first_start, segment.last_start].iter().all(|start| gate.times.contains(start))
-            && segment.last_replaced <= if self.footer.replaced.is_some() { gate.visible.snapshot } else { 0 }
-            && segment.dead.rows() == 0
-            && self.marks_in_force(gate).next().is_none()
+        let deleted = &gate.visible.deleted;
+        Ok(self.segment.admits_standing(gate)
+            && (self.segment.last_replaced == 0 || self.footer.replaced.is_some())
             && (deleted.is_empty() || self.rows_near(deleted).await?.is_some_and(|rows| rows.is_empty())))
-    }
-
-    fn can_sift(&self, gate: &Gate) -> bool {
-        matches!(gate.filter, Filter { trace: None, span: None, min_duration_ns: 0, notes: None, .. })
-            && self.segment.first_saved > gate.filter.saved_after
-            && self.segment.last_saved <= gate.visible.snapshot
-    }
-
-    /// The marks that may hide one of its rows from the gate's snapshot.
-    fn marks_in_force<'g>(&self, gate: &'g Gate) -> impl Iterator<Item = &'g Mark> {
-        let (segment, marks) = (self.segment, &gate.visible.marks);
-        let from = &marks[marks.partition_point(|mark| mark.key.start < segment.first_start)..];
-        let in_time = from.iter().take_while(|mark| mark.key.start <= segment.last_start);
-        in_time.filter(|mark| {
-            (segment.first_saved..=segment.last_saved).contains(&mark.saved) && mark.replaced <= gate.visible.snapshot
-        })
     }
 
     /// The first row of a block, or the number of rows for one past the last.

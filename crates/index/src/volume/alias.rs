@@ -160,6 +160,7 @@ mod tests {
     use futures::executor::block_on;
 
     use super::*;
+    use crate::volume::guide::Seal;
     use crate::volume::table::PartWriter;
     use crate::volume::tests::Objects;
     use crate::with_shrunk_thresholds;
@@ -177,7 +178,7 @@ mod tests {
         }
         let (records, list) = writer.finish(&mut objects).await?.unwrap();
         index.add(records, &list)?;
-        index.finish(b"words", &[[rng.u8(..); 16]], &mut objects).await
+        index.finish(b"words", &[[rng.u8(..); size_of::<Seal>()]], &mut objects).await
     }
 
     async fn whole(objects: &Objects, object: Object) -> Result<bytes::Bytes> {

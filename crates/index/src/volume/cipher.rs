@@ -4,8 +4,10 @@
 //! cell's counter starts from its record's key. Nothing depends on the volume, so transposing copies cells as they are.
 //!
 //! ```text
-//! seal = nonce:8  8 more bytes of the hash that the key comes from
+//! seal = nonce:8  8 more bytes of the hash that the key comes from  how far the secret is from its segment's end:4
 //! ```
+//!
+//! So a count that needs no map reads nothing else of a segment.
 
 use aes::Aes128Enc;
 use aes::cipher::{InnerIvInit, KeyInit, StreamCipherCore};
@@ -13,25 +15,43 @@ use ctr::{CtrCore, flavors::Ctr32LE};
 
 use super::guide::Seal;
 use super::key::Key;
+use crate::{Io, Result, Reuse, Segment};
 
 /// BLAKE3's key, which sets these hashes apart from all others.
 const PURPOSE: &[u8; 32] = b"tidewrack: a column of a volume.";
 
+const SECRET: u64 = 16;
+
 pub(super) struct Cipher(Aes128Enc);
 
 impl Cipher {
-    /// That of a new column.
-    pub fn new(secret: &[u8], nonce: [u8; 8]) -> (Cipher, Seal) {
-        let hash = blake3::keyed_hash(PURPOSE, &[&nonce, secret].concat());
-        let [key, mut seal] = [0, 1].map(|half| hash.as_bytes().as_chunks::<16>().0[half]);
+    /// That of a new column, whose segment has the secret so many bytes before its end.
+    pub fn new(secret: &[u8], distance: u32, nonce: [u8; 8]) -> (Cipher, Seal) {
+        let (hash, mut seal) =
+            (blake3::Hasher::new_keyed(PURPOSE).update(&nonce).update(secret).finalize(), Seal::default());
+        let [key, check] = [0, 1].map(|half| hash.as_bytes().as_chunks::<16>().0[half]);
         seal[..8].copy_from_slice(&nonce);
+        seal[8..16].copy_from_slice(&check[8..]);
+        seal[16..].copy_from_slice(&distance.to_le_bytes());
         (Cipher(Aes128Enc::new(&key.into())), seal)
     }
 
-    /// That of the column with this seal, if the secret is its segment's.
-    pub fn open(secret: &[u8], seal: &Seal) -> Option<Cipher> {
-        let (cipher, expected) = Cipher::new(secret, *seal.first_chunk()?);
-        (expected == *seal).then_some(cipher)
+    /// That of the column with this seal, if it is that segment's.
+    pub async fn open(io: &impl Io, segment: &Segment, seal: &Seal) -> Result<Option<Cipher>> {
+        let (Some(&nonce), Some(&distance)) = (seal.first_chunk(), seal.last_chunk()) else { return Ok(None) };
+        let (distance, opening) = (u32::from_le_bytes(distance), segment.opening());
+        if !(SECRET..=opening.end - opening.start).contains(&distance.into()) {
+            return Ok(None);
+        }
+        let start = opening.end - u64::from(distance);
+        let secret = match io.in_memory(segment.object, &opening, Reuse::Whole) {
+            Some(whole) => whole.slice((start - opening.start) as usize..).split_to(SECRET as usize),
+            None => {
+                io.read(segment.object, std::slice::from_ref(&(start..start + SECRET)), Reuse::Maybe).await?.remove(0)
+            }
+        };
+        let (cipher, expected) = Cipher::new(&secret, distance, nonce);
+        Ok((expected == *seal).then_some(cipher))
     }
 
     /// Encrypts a cell, or decrypts it.

@@ -24,7 +24,7 @@ use crate::{Io, Object, Output, Result, Reuse};
 const LEAF: Threshold = Threshold::new(256, 1);
 
 /// What ties a column to its segment's secret.
-pub(super) type Seal = [u8; 16];
+pub(super) type Seal = [u8; 20];
 
 type Row = [[u8; 8]; 3];
 

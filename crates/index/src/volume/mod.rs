@@ -9,9 +9,10 @@
 //! index  = leaf*  opening      where each block is                                               (guide.rs)
 //! ```
 //!
-//! Its keys are words, and grams of up to four. Frequent ones are split until their lists are short ([`vocabulary`]), and most have
-//! their slots as a set. A passage is found from the lists of all its tokens and from [links](link). Every cell is encrypted with its
-//! segment's secret ([`cipher`]), so a [`count`] needs that segment's footer, and for lists its map.
+//! Its keys are words, and grams of up to six. Frequent ones are split until their lists are short ([`vocabulary`]), and most have
+//! their slots as a set, which is tallied by label and by [side]. A passage of shared text is found from two [windows](window), and any other from the
+//! lists of all its tokens and from [links](link). Every cell is encrypted with its
+//! segment's secret ([`cipher`]), so a [`count`] needs that from the segment's footer, and for lists its map.
 //!
 //! `journal/volumes.md` has the reasons and the measurements.
 
@@ -23,11 +24,13 @@ mod guide;
 mod key;
 mod link;
 mod list;
+mod side;
 mod table;
 #[cfg(test)]
 mod tests;
 mod transpose;
 mod vocabulary;
+mod window;
 
 use std::ops::Range;
 

@@ -272,6 +272,7 @@ mod tests {
     use futures::executor::block_on;
 
     use super::*;
+    use crate::volume::guide::Seal;
     use crate::volume::tests::Objects;
     use crate::with_shrunk_thresholds;
 
@@ -295,7 +296,13 @@ mod tests {
         model.iter().for_each(|(&key, cells)| writer.add(key, cells.iter().map(Vec::as_slice)));
         let (records, list) = writer.finish(&mut objects).await?.unwrap();
         index.add(records, &list)?;
-        index.finish(b"words", &Vec::from_iter((0..columns).map(|at| [seal + at as u8; 16])), &mut objects).await
+        index
+            .finish(
+                b"words",
+                &Vec::from_iter((0..columns).map(|at| [seal + at as u8; size_of::<Seal>()])),
+                &mut objects,
+            )
+            .await
     }
 
     /// The cells of one key, found as a search finds them.
@@ -320,7 +327,7 @@ mod tests {
         for input in 0..rng.u8(1..9) {
             let columns = rng.usize(1..5);
             let kept = Vec::from_iter((0..columns).map(|column| seals.is_empty() && column == 0 || rng.u8(..4) > 0));
-            seals.extend((0..columns).filter(|&at| kept[at]).map(|at| [8 * input + at as u8; 16]));
+            seals.extend((0..columns).filter(|&at| kept[at]).map(|at| [8 * input + at as u8; size_of::<Seal>()]));
             models.push(drawn(rng, columns));
             inputs.push((write(&objects, &models[models.len() - 1], columns, 8 * input).await?, kept));
         }

@@ -3,7 +3,7 @@
 //! ```text
 //! vocabulary = words:bytes  gram*
 //! words      = (head:8  check:8  class:2)*     in order of key
-//! gram       = its classes, packed:8           in order; only those of two or three words
+//! gram       = (class:2)*5, big-endian         in order, and filled with zeros; only those of two words or more
 //! ```
 //!
 //! In a gram each word stands as its *class*. A heavy word has its own, in order of term. All others share 256, and their own lists
@@ -14,27 +14,32 @@ use super::key::Key;
 use crate::Result;
 use crate::codec::{Cursor, put_bytes};
 use crate::directory::is_id;
-use crate::term::Term;
+use crate::term::{CONTEXT, Term};
 use crate::threshold::Threshold;
 
 pub(super) type Class = u16;
 
 pub(super) const CLASS_BITS: u32 = 14;
 /// The most words of a gram. One that has so many is never heavy.
-pub(super) const LONGEST: usize = 4;
+pub(super) const LONGEST: usize = CONTEXT + 1;
 /// The class of a position without a word, or with one that the column leaves out.
 pub(super) const NO_WORD: Class = 0;
 pub(super) const FIRST_HEAVY: Class = 257;
 pub(super) const MOST_HEAVY_WORDS: usize = (1 << CLASS_BITS) - FIRST_HEAVY as usize;
 
-/// A phrase with so many positions has a set, whatever its words.
-pub(super) const FREQUENT: Threshold = Threshold::new(2 << 10, 2);
+/// A phrase with so many positions has a set, whatever its words. Any key with so many is tallied by side.
+pub(super) const FREQUENT: Threshold = Threshold::new(1 << 10, 2);
+/// A set of so many bytes is tallied by label.
+pub(super) const LONG_SET: Threshold = Threshold::new(2 << 10, 2);
 
 const WORD_LEN: usize = 18;
+const GRAM_BITS: u32 = 28;
 
-/// Up to three classes as a number, which orders them as a dictionary would.
-pub(super) fn packed(classes: &[Class]) -> u64 {
-    (0..LONGEST - 1).fold(0, |all, at| all << CLASS_BITS | classes.get(at).map_or(0, |&class| u64::from(class)))
+/// A heavy gram as it is stored. These order grams as a dictionary would.
+pub(super) type Packed = [u8; 2 * (LONGEST - 1)];
+
+pub(super) fn packed(classes: &[Class]) -> Packed {
+    std::array::from_fn(|at| classes.get(at / 2).map_or(0, |class| class.to_be_bytes()[at % 2]))
 }
 
 /// The class of the heavy word with this place among them.
@@ -51,24 +56,24 @@ pub(super) fn may_be_left_out(term: &Term) -> bool {
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Vocabulary<'a> {
     words: &'a [[u8; WORD_LEN]],
-    grams: &'a [[u8; 8]],
+    grams: &'a [Packed],
 }
 
 impl<'a> Vocabulary<'a> {
     /// The words are in order of term, and the grams are [`packed`] and in order.
-    pub fn write(words: &[Key], grams: &[u64]) -> Vec<u8> {
+    pub fn write(words: &[Key], grams: &[Packed]) -> Vec<u8> {
         let with_class = |(place, key): (_, &Key)| [&key.to_bytes()[..], &heavy_class(place).to_le_bytes()].concat();
         let (mut words, mut bytes) = (Vec::from_iter(words.iter().enumerate().map(with_class)), Vec::new());
         words.sort_unstable();
         put_bytes(&mut bytes, &words.concat());
-        bytes.extend(grams.iter().flat_map(|gram| gram.to_le_bytes()));
+        bytes.extend_from_slice(grams.as_flattened());
         bytes
     }
 
     pub fn read(bytes: &'a [u8]) -> Result<Vocabulary<'a>> {
         let mut rest = Cursor(bytes);
         let words = rest.bytes()?.as_chunks().0;
-        if words.len() > MOST_HEAVY_WORDS {
+        if words.len() > MOST_HEAVY_WORDS || rest.0.len() >> GRAM_BITS > 0 {
             return Err(corrupt("it has too many heavy words"));
         }
         Ok(Vocabulary { words, grams: rest.0.as_chunks().0 })
@@ -93,8 +98,18 @@ impl<'a> Vocabulary<'a> {
     }
 
     pub fn is_heavy(&self, gram: &[Class]) -> bool {
-        let is_listed = || self.grams.binary_search_by_key(&packed(gram), |&gram| u64::from_le_bytes(gram)).is_ok();
-        Self::is_exact(gram) && (gram.len() == 1 || gram.len() < LONGEST && is_listed())
+        self.number(gram).is_some()
+    }
+
+    /// That of a heavy word or gram. They rise in the order of a dictionary.
+    pub fn number(&self, gram: &[Class]) -> Option<u64> {
+        let place = match gram.len() {
+            _ if !Self::is_exact(gram) => return None,
+            1 => 0,
+            2..LONGEST => 1 + self.grams.binary_search(&packed(gram)).ok()?,
+            _ => return None,
+        };
+        Some(u64::from(gram[0]) << GRAM_BITS | place as u64)
     }
 
     /// The key that stands for just these two or more words, if there is one.
@@ -104,10 +119,8 @@ impl<'a> Vocabulary<'a> {
 
     /// The key of two or more words, if columns have one. They do if the words are heavy without the first or without the last.
     pub fn gram(&self, gram: &[Class]) -> Option<Key> {
-        match *gram {
-            [ref start @ .., last] if self.is_heavy(start) => Some(Key::gram(start, true, last)),
-            [first, ref end @ ..] if self.is_heavy(end) => Some(Key::gram(end, false, first)),
-            _ => None,
-        }
+        let (&last, start) = gram.split_last()?;
+        let at_end = self.number(start).map(|heavy| Key::gram(heavy, true, last));
+        at_end.or_else(|| Some(Key::gram(self.number(&gram[1..])?, false, gram[0])))
     }
 }

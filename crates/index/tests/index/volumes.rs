@@ -106,8 +106,9 @@ impl Case {
     fn query(&mut self, depth: u8) -> Query {
         match self.rng.u8(..if depth == 0 { 28 } else { 44 }) {
             0 => Query::parse(["@note:=w1", "prefixed*", "absent"][self.rng.usize(..3)]).unwrap(),
-            1..4 => {
-                Query::Phrase(Phrase::new(Some(Fields::new(["input", FIELDS[2]][self.rng.usize(..2)])), self.tokens()))
+            1..8 => {
+                let name = ["input", "output", FIELDS[0], FIELDS[2], "note"][self.rng.usize(..5)];
+                Query::Phrase(Phrase::new(Some(Fields::new(name)), self.tokens()))
             }
             28..34 => Query::Not(Box::new(self.query(depth - 1))),
             34..39 => Query::And((0..self.rng.usize(..4)).map(|_| self.query(depth - 1)).collect()),
@@ -160,6 +161,14 @@ impl Case {
             ranges.into_iter().for_each(|range| self.shelf.cache_too(object, range));
         }
         let (counts, cost) = self.shelf.measure(self.volume.count(&self.shelf, query, filter, &self.asked(visible)));
+        (counts.unwrap(), cost)
+    }
+
+    /// With all of the segments in the cache, so that only the volume's reads count.
+    fn count_in(&self, volume: &Volume, query: &Query, filter: &Filter) -> (Vec<Option<u64>>, Cost) {
+        self.shelf.cache_only(Some((volume.index, 0..volume.index.len)));
+        self.segments.iter().for_each(|(segment, _)| self.shelf.cache_too(segment.object, 0..segment.object.len));
+        let (counts, cost) = self.shelf.measure(volume.count(&self.shelf, query, filter, &self.asked(&everything())));
         (counts.unwrap(), cost)
     }
 
@@ -234,9 +243,12 @@ fn a_passage_must_follow_one_value_through_all_its_seams() {
             |rng: &mut Rng| Vec::from_iter((0..rng.usize(1..6)).map(|_| message(rng.usize(1..4 + seed as usize % 3))));
         let batch = |rng: &mut Rng| {
             let span = |start| {
-                let mut values =
-                    |most| Vec::from_iter((0..rng.usize(..most)).map(|_| text("note", json_array(&sequence(rng)))));
-                with_resource(values(if start % 9 == 0 { 3 } else { 1 }), vec![draft(start / 3, start, values(4))])
+                let mut value = |_| text(["note", "remark"][rng.usize(..2)], json_array(&sequence(rng)));
+                let (of_resource, own) = (if start % 9 == 0 { start % 2 + 1 } else { 0 }, start % 5);
+                with_resource(
+                    (0..of_resource).map(&mut value).collect(),
+                    vec![draft(start / 3, start, (0..own).map(value).collect())],
+                )
             };
             (1..40).flat_map(span).collect()
         };
@@ -245,7 +257,9 @@ fn a_passage_must_follow_one_value_through_all_its_seams() {
             for _ in 0..80 {
                 let text = sequence(&mut case.rng).join(" ").replace('-', "");
                 let tokens = Vec::from_iter(text.split_whitespace());
-                let passage = phrase(&tokens[case.rng.usize(..3)..tokens.len() - case.rng.usize(..3)]);
+                let tokens = &tokens[case.rng.usize(..3)..tokens.len() - case.rng.usize(..3)];
+                let fields = case.rng.bool().then(|| Fields::new("note"));
+                let passage = Query::Phrase(Phrase::new(fields, tokens.iter().map(|&it| it.into()).collect()));
                 let [with_count, with_match] = case.check(&passage, &Filter::default(), &everything());
                 (counted, matched) = (counted + with_count, matched + with_match);
             }
@@ -295,7 +309,7 @@ fn a_count_takes_one_round_and_a_few_requests_for_all_segments() {
     let (case, all, prompt) = (conversations(), Filter::default(), prompt());
     let passage = format!("\"{}\"", Vec::from_iter(prompt.split(' ').skip(20).take(60)).join(" "));
     let queries =
-        [("w1", 1), (r#""w1 w1""#, 1), (r#""w1 w2 w1 w3""#, 4), (r#"w40 NOT (w50 OR "w1 w60")"#, 4), (&passage, 40)];
+        [("w1", 1), (r#""w1 w1""#, 1), (r#""w1 w2 w1 w3""#, 4), (r#"w40 NOT (w50 OR "w1 w60")"#, 4), (&passage, 3)];
     let queries = queries.map(|(text, requests)| (Query::parse(text).unwrap(), requests));
     let expected = queries.each_ref().map(|(query, _)| {
         assert_eq!(case.check(query, &all, &everything())[0], 16, "{query}");
@@ -310,6 +324,55 @@ fn a_count_takes_one_round_and_a_few_requests_for_all_segments() {
 }
 
 #[test]
+fn a_frequent_phrase_is_counted_in_a_field_or_under_a_filter_without_its_set_or_the_map() {
+    let case = Case::new(0, 4, u32::MAX, |rng| {
+        let span = |start: u64| {
+            let mut value = |field| text(field, words(rng, 4));
+            let status = start.is_multiple_of(7).then(|| proto::Status { code: 2, ..Default::default() });
+            proto::Span { status, ..draft(start, start, vec![value("note"), value("remark")]) }
+        };
+        spans((1..12_000).map(span).collect())
+    });
+    let (errors, all) = (Filter { status: Some(Status::Error), ..Filter::default() }, Filter::default());
+    let (volume, visible) = (case.with_short_blocks(), everything());
+    let searches = [("@note:w1", &all), (r#"@remark:"w1 w1""#, &all), ("w1", &errors)];
+    let searches = searches.map(|(text, filter)| (Query::parse(text).unwrap(), filter));
+    let expected = searches.each_ref().map(|(query, filter)| {
+        assert_eq!(case.check(query, filter, &visible), [4, 4], "{query}");
+        case.count(query, filter, &visible).0
+    });
+    wipe(&case, &["rowmap", "terms", "sets"]);
+    for ((query, filter), expected) in searches.into_iter().zip(expected) {
+        let (counts, cost) = case.count_in(&volume, &query, filter);
+        assert!(counts == expected && cost.rounds == 1, "{query}: {cost:?}");
+    }
+}
+
+#[test]
+fn a_count_of_sets_reads_only_the_secret_of_a_segment_that_is_not_cached() {
+    let (case, visible, query) = (conversations(), everything(), Query::parse("w5 NOT w9").unwrap());
+    let (expected, warm) = case.count(&query, &Filter::default(), &visible);
+    case.shelf.cache_only(Some((case.volume.index, 0..case.volume.index.len)));
+    let (counts, cold) =
+        case.shelf.measure(case.volume.count(&case.shelf, &query, &Filter::default(), &case.asked(&visible)));
+    assert!(expected.iter().all(Option::is_some) && counts.unwrap() == expected);
+    assert_eq!((cold.rounds, cold.bytes), (1, warm.bytes + 16 * 16));
+}
+
+#[test]
+fn no_list_of_a_phrase_is_long_however_frequent_its_parts_are() {
+    let value = |rng: &mut Rng| (0..20).map(|_| words(rng, 1) + "to be or not to ").collect::<String>();
+    let case = Case::new(0, 2, u32::MAX, |rng| {
+        spans((1..1000).map(|start| draft(start, start, vec![text("note", value(rng))])).collect())
+    });
+    let query = Query::parse(r#""to be or not to w90""#).unwrap();
+    assert_eq!(case.check(&query, &Filter::default(), &everything()), [2, 2]);
+    let (_, cost) = case.count_in(&case.with_short_blocks(), &query, &Filter::default());
+    // Each of its grams of four words but the last has 40,000 positions in a column.
+    assert!(cost.bytes < 8000, "{cost:?}");
+}
+
+#[test]
 fn a_passage_across_a_seam_takes_a_second_round_and_no_text() {
     let case = conversations();
     let value = &case.segments[3].1[2].values.iter().max_by_key(|value| value.spaced.len()).unwrap().spaced;
@@ -319,11 +382,9 @@ fn a_passage_across_a_seam_takes_a_second_round_and_no_text() {
         case.shelf.run(case.volume.bounds(&case.shelf, &passage, &Filter::default(), &case.asked(&everything())));
     let open = Vec::from_iter(bounds.unwrap().into_iter().enumerate().filter(|(_, bounds)| *bounds.end() > 0));
     assert_eq!(open, [(3, 0..=2)]);
-    // One segment alone is cheaper than the second round.
-    let (counts, _) = case.count(&passage, &Filter::default(), &everything());
-    assert!(counts.into_iter().eq((0..16).map(|column| (column != 3).then_some(0))));
-    let (counts, cost) = case.count_as_if_in_all(&case.volume, 3, &passage);
-    assert_eq!((counts, cost.rounds), (Some(2), 2));
+    let (counts, cost) = case.count(&passage, &Filter::default(), &everything());
+    assert!(counts.into_iter().eq((0..16).map(|column| Some(if column == 3 { 2 } else { 0 }))));
+    assert_eq!(cost.rounds, 2);
 }
 
 #[test]
@@ -448,7 +509,7 @@ fn a_phrase_in_an_alias_is_counted_if_the_spans_have_roles() {
 #[test]
 fn only_a_rare_id_is_left_to_the_segments() {
     let values = |start| vec![text("note", ["w1 internationalizations a1b2c3", "w1"][start as usize % 2])];
-    let case = Case::new(0, 1, u32::MAX, |_| spans((1..5).map(|start| draft(start, start, values(start))).collect()));
+    let case = Case::new(0, 1, u32::MAX, |_| spans((1..5).map(|start| draft(1, start, values(start))).collect()));
     let count = |query| case.count(&Query::parse(query).unwrap(), &Filter::default(), &everything()).0[0];
     let queries = ["w1 NOT internationalizations", "w1 NOT counterrevolutionaries", "w1 NOT a1b2c3", "absent a1b2c3"];
     assert_eq!(queries.map(count), [Some(4), Some(8), None, Some(0)]);

@@ -1,5 +1,7 @@
 //! Applies a gate to a set of slots.
 
+use std::ops::Range;
+
 use super::Slotted;
 use crate::budget::Claim;
 use crate::row::Row;
@@ -12,12 +14,19 @@ use crate::{Filter, Io, Result};
 const BATCH: Threshold = Threshold::new(16 << 10, 3);
 
 impl<I: Io> Slotted<'_, I> {
+    /// The [labels' ranges](Self::labels), each with whether a gate asks for its label, unless only its rows tell.
+    pub async fn sift_ranges(self, gate: &Gate<'_>) -> Result<Vec<(Range<u32>, Option<bool>)>> {
+        let is_wanted = self.reader.wanted_labels(gate).await?;
+        let judge = |(slots, label): (_, u32)| (slots, is_wanted.get((label as usize).wrapping_sub(1)).copied());
+        Ok(self.labels()?.into_iter().map(judge).collect())
+    }
+
     /// What the labels say of the slots that a gate admits.
     pub async fn sift_labels(self, gate: &Gate<'_>) -> Result<Sifted> {
-        let (is_wanted, none) = (self.reader.wanted_labels(gate).await?, Bits::with_size(self.reader.rows()));
+        let none = Bits::with_size(self.reader.rows());
         let mut sifted = Sifted { admitted: none.clone(), unknown: none };
-        for (slots, label) in self.labels()? {
-            match is_wanted.get((label as usize).wrapping_sub(1)) {
+        for (slots, is_wanted) in self.sift_ranges(gate).await? {
+            match is_wanted {
                 Some(true) => sifted.admitted.fill(slots),
                 Some(false) => {}
                 None => sifted.unknown.fill(slots),

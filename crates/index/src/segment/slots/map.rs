@@ -23,6 +23,7 @@ use crate::budget::{Claim, sort};
 use crate::codec::{Cursor, after_step, corrupt, put_bytes, put_varint, step};
 use crate::search::{Bits, Opened, Selection, Subject};
 use crate::segment::Table;
+use crate::segment::grid::Grid;
 use crate::segment::row_map::{Block, Groups, before};
 use crate::term::CONTEXT;
 use crate::threshold::Threshold;
@@ -225,6 +226,14 @@ impl<I: Io> Slotted<'_, I> {
         self.reader.rows().saturating_add(self.reader.origins())
     }
 
+    #[inline]
+    fn fields_of(self, classes: &Grid<CLASS_FIELDS>, class: u32) -> Class {
+        match class % 2 {
+            0 => [class / 2; CLASS_FIELDS],
+            _ => std::array::from_fn(|at| classes.get(self.part, class / 2, at) as u32),
+        }
+    }
+
     /// Calls `each` with the runs of owners that hold one of some sorted positions in some fields, and with the first in each cell.
     async fn visit_runs(
         self,
@@ -233,11 +242,8 @@ impl<I: Io> Slotted<'_, I> {
         mut each: impl FnMut(Range<u32>, u32) + Send,
     ) -> Result<()> {
         let ((_, classes), owners) = (self.grids()?, self.owners());
-        let is_wanted = |class: u32| match fields {
-            None => true,
-            Some(fields) if class.is_multiple_of(2) => fields.has(class / 2),
-            Some(fields) => (0..CLASS_FIELDS).any(|at| fields.has(classes.get(self.part, class / 2, at) as u32)),
-        };
+        let is_wanted =
+            |class| fields.is_none_or(|fields| self.fields_of(&classes, class).into_iter().any(|it| fields.has(it)));
         let look = |first, group: &[u8], mut positions: &[u32]| {
             let (mut cells, mut runs) = (Cells::new(first, group), 0);
             while !positions.is_empty()
@@ -368,16 +374,19 @@ impl<I: Io> Slotted<'_, I> {
         Ok(())
     }
 
-    /// Calls `each` with every cell that overlaps some ranges, in order, and with the runs of owners that hold it in any field. Those may overlap.
+    /// Calls `each` with every cell that overlaps some ranges, in order, and with the runs of owners that hold it. Those may overlap.
+    /// Each comes after what `tag` makes of its fields, unless that is 0.
     pub async fn visit_cells(
         self,
         ranges: &[Range<u32>],
-        mut each: impl FnMut(Range<u32>, &[Range<u32>]) -> Result<()> + Send,
+        mut tag: impl FnMut(Class) -> u32 + Send,
+        mut each: impl FnMut(Range<u32>, &[(u32, Range<u32>)]) -> Result<()> + Send,
     ) -> Result<()> {
         let overlaps = |Range { start, end }| {
             ranges.get(ranges.partition_point(|range| range.end <= start)).is_some_and(|range| range.start < end)
         };
         let (mut runs, mut claim, owners) = (Vec::new(), Claim::empty(self.reader.io), self.owners());
+        let (_, classes) = self.grids()?;
         let open = |_, bytes: &Bytes| {
             let (block, mut count) = (Block::read(bytes)?, 0);
             let end_of = |at| if at + 1 < block.groups() { block.first_of(at + 1) } else { u32::MAX };
@@ -391,7 +400,10 @@ impl<I: Io> Slotted<'_, I> {
                     runs.clear();
                     cells.shares(|share| {
                         claim.reserve(&mut runs, 1 + share.more.len())?;
-                        share.runs(owners, |run| runs.push(run))
+                        match tag(self.fields_of(&classes, share.class)) {
+                            0 => Ok(()),
+                            tag => share.runs(owners, |run| runs.push((tag, run))),
+                        }
                     })?;
                     count += runs.len();
                     each(cell, &runs)?;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::budget::{Claim, Pace};
 use crate::prefetch::prefetch;
+use crate::search::Bits;
 use crate::term::CONTEXT;
 use crate::volume::vocabulary::{Class, NO_WORD};
 use crate::{Io, Result, pause};
@@ -12,6 +13,8 @@ use crate::{Io, Result, pause};
 const STEP: usize = 1 << 17;
 /// How far ahead of its use a position is fetched.
 const AHEAD: usize = 48;
+/// The bits of a filter for each window that it passes.
+const FILTER_BITS: usize = 64;
 
 /// A word's class, or a number past the classes that stands for just that word.
 pub(super) type Id = u16;
@@ -44,7 +47,7 @@ impl<'a, I: Io> Classes<'a, I> {
     }
 
     #[inline]
-    fn id(&self, position: usize) -> Id {
+    pub fn id(&self, position: usize) -> Id {
         self.ids.get(position).copied().unwrap_or(NO_WORD)
     }
 
@@ -64,6 +67,41 @@ impl<'a, I: Io> Classes<'a, I> {
     pub fn window(&self, last: u32) -> Option<[Class; CONTEXT + 1]> {
         let ids = self.ids.get(..=last as usize)?.last_chunk().filter(|ids| !ids.contains(&NO_WORD))?;
         Some(ids.map(|id| self.class(id)))
+    }
+
+    /// Calls `each` with every position whose [window](Self::window) is that of one of some others, and with a few more, in order.
+    pub async fn visit_like(
+        &self,
+        positions: impl ExactSizeIterator<Item = u32>,
+        mut each: impl FnMut(u32) -> Result<()>,
+    ) -> Result<()> {
+        // A word has left a hash once six more have come.
+        const SHIFT: u32 = u64::BITS.div_ceil(CONTEXT as u32 + 1);
+        const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
+        if positions.len() == 0 {
+            return Ok(());
+        }
+        let bits = (FILTER_BITS * positions.len()).next_power_of_two().min(1 << 24);
+        let _claim = Claim::new(self.io, bits / 8)?;
+        let roll = |hash: u64, id: Id| hash << SHIFT ^ u64::from(self.class(id));
+        let bit = |hash: u64| (hash.wrapping_mul(SCATTER) >> (u64::BITS - bits.ilog2())) as u32;
+        let (mut filter, mut hash, mut pace) = (Bits::with_size(bits as u32), 0, Pace::default());
+        for last in positions {
+            filter.insert(bit(self.ids[last as usize - CONTEXT..=last as usize].iter().copied().fold(0, roll)));
+            pace.spent(30).await;
+        }
+        let mut passed = [0; 1 << 10];
+        for (ids, first) in self.ids.chunks(passed.len()).zip((0u32..).step_by(passed.len())) {
+            let mut count = 0;
+            for (&id, position) in ids.iter().zip(first..) {
+                hash = roll(hash, id);
+                passed[count % passed.len()] = position;
+                count += usize::from(filter.has(bit(hash)));
+            }
+            passed[..count].iter().try_for_each(|&position| each(position))?;
+            pace.spent(2 * ids.len() + 100 * count).await;
+        }
+        Ok(())
     }
 
     /// The words before and after the places where so many end.

@@ -7,6 +7,7 @@ use super::phrases::Phrases;
 use super::records::{Kept, Recorder};
 use crate::budget::Claim;
 use crate::threshold::Threshold;
+use crate::volume::corrupt;
 use crate::volume::key::Key;
 use crate::volume::table::PartWriter;
 use crate::volume::vocabulary::{Class, LONGEST, Vocabulary};
@@ -47,6 +48,7 @@ impl<'s, 'a, I: Io, O: Output> Splitter<'s, 'a, I, O> {
     /// Writes the grams that extend a heavy one, which ends at these positions, and then splits those that are heavy too.
     async fn split(&mut self, gram: &[Class], positions: &[u32]) -> Result<()> {
         let (mut neighbours, mut heavy) = (self.classes.neighbours(gram.len(), positions).await?, Vec::new());
+        let number = self.vocabulary.number(gram).ok_or_else(|| corrupt("a gram is not heavy"))?;
         for is_at_end in [false, true] {
             for (class, part) in neighbours.sort(is_at_end, self.vocabulary.classes()).await {
                 let mut room = [class; LONGEST];
@@ -59,8 +61,9 @@ impl<'s, 'a, I: Io, O: Output> Splitter<'s, 'a, I, O> {
                 let (is_heavy, own) = (self.vocabulary.is_heavy(longer), &neighbours.sorted[part.clone()]);
                 let is_exact = Vocabulary::is_exact(longer);
                 let has_set = is_heavy || (is_exact && own.len() >= GRAM_SET.get());
-                let kept = Kept { has_list: !is_heavy, has_set, may_be_heavy: is_exact && longer.len() < LONGEST };
-                for (key, cell) in self.recorder.records(Key::gram(gram, is_at_end, class), own, kept).await? {
+                let may_be_heavy = is_exact && longer.len() < LONGEST;
+                let kept = Kept { has_list: !is_heavy, has_set, is_heavy, may_be_heavy };
+                for (key, cell) in self.recorder.records(Key::gram(number, is_at_end, class), own, kept).await? {
                     self.writer.add(key, std::iter::once(cell));
                 }
                 self.claim.cover(self.writer.memory())?;

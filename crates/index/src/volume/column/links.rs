@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
+
 use super::classes::Classes;
+use super::held::Held;
 use super::owners::Owners;
 use crate::budget::{Claim, Pace, sort};
 use crate::codec::{Cursor, corrupt};
@@ -12,18 +15,21 @@ use crate::segment::SegmentReader;
 use crate::volume::cipher::Cipher;
 use crate::volume::key::Key;
 use crate::volume::link::{BREAKS, JOINS, Link, PARTS};
-use crate::volume::table::PartWriter;
-use crate::{Io, Output, Result};
+use crate::{Io, Result};
 
 /// In place of a position: the start or the end of a value.
 const NOWHERE: u32 = u32::MAX;
+/// With so many fields, those with few tokens are forgotten.
+const MOST_FIELDS: usize = 1 << 13;
 
 pub(super) struct Links<'a, I: Io> {
     /// Each is written as if it were the first.
     bytes: Vec<u8>,
-    /// Where some owner's runs touch or overlap, and neither has the other, in order. An owner that holds all of some positions
-    /// holds them in one run, unless there is a knot among them.
+    /// Where one of an owner's runs ends and another, which starts later, goes on; in order. An owner that holds all of some positions
+    /// in some fields holds them in one run of those, unless there is a knot after the first.
     pub knots: Vec<u32>,
+    /// Some fields, each with the number of its tokens. Those that have most are among them.
+    pub tokens: Vec<(u32, u64)>,
     claim: Claim<'a, I>,
 }
 
@@ -35,11 +41,14 @@ struct Finder<'a, I: Io> {
     /// Each link's `to`, `from`, marks and owner, from the high bits down.
     steps: Vec<u128>,
     knots: Vec<u32>,
+    tokens: HashMap<u32, u64>,
     /// For the open owner: where its runs start or end, each with where their walks come from or go.
     entries: Vec<(u32, u32)>,
     exits: Vec<(u32, u32)>,
     /// And the runs that no other has, in order.
     widest: Vec<Range<u32>>,
+    /// The ends of the runs that have the last one, innermost last.
+    around: Vec<u32>,
     claim: Claim<'a, I>,
 }
 
@@ -53,6 +62,11 @@ impl<I: Io> Finder<'_, I> {
         }
         self.claim.reserve(&mut self.runs, part.len())?;
         for value in values_of(part) {
+            if self.tokens.len() == MOST_FIELDS {
+                let mean = self.tokens.values().sum::<u64>() / MOST_FIELDS as u64;
+                self.tokens.retain(|_, tokens| *tokens > 2 * mean);
+            }
+            *self.tokens.entry(value[0].field).or_default() += value.iter().map(|run| u64::from(run.len)).sum::<u64>();
             let known = self.runs.len();
             for run in value.iter().filter(|run| run.len > 0) {
                 match self.runs[known..].last_mut() {
@@ -71,22 +85,24 @@ impl<I: Io> Finder<'_, I> {
     }
 
     fn end_owner(&mut self) -> Result<()> {
-        let Finder { owner, runs, steps, knots, entries, exits, widest, claim } = self;
+        let Finder { owner, runs, steps, knots, entries, exits, widest, around, claim, .. } = self;
         entries.clear();
         exits.clear();
         widest.clear();
+        around.clear();
         [&mut *entries, &mut *exits].into_iter().try_for_each(|all| claim.reserve(all, runs.len()))?;
         claim.reserve(widest, runs.len())?;
-        claim.reserve(knots, runs.len())?;
+        [&mut *knots, &mut *around].into_iter().try_for_each(|all| claim.reserve(all, runs.len()))?;
         claim.reserve(steps, 3 * runs.len())?;
         runs.sort_unstable_by_key(|&[start, end, ..]| u64::from(start) << 32 | u64::from(!end));
         for [start, end, from, to] in runs.drain(..) {
             entries.push((start, from));
             exits.push((end, to));
-            if widest.last().is_none_or(|last| last.end < end) {
-                knots.extend(widest.last().map(|last| last.end).filter(|&knot| start <= knot));
-                widest.push(start..end);
+            widest.extend(widest.last().is_none_or(|last| last.end < end).then_some(start..end));
+            while let Some(knot) = around.pop_if(|other| *other < end) {
+                knots.extend((start <= knot).then_some(knot));
             }
+            around.push(end);
         }
         for all in [&mut *entries, &mut *exits] {
             all.sort_unstable();
@@ -126,9 +142,9 @@ impl<I: Io> Finder<'_, I> {
 
 impl<'a, I: Io> Links<'a, I> {
     pub async fn find(reader: &SegmentReader<'a, I>, owners: &Owners<'_, I>) -> Result<Self> {
-        let (runs, steps, knots, entries, exits, widest) = Default::default();
+        let (runs, steps, knots, tokens, entries, exits, widest, around) = Default::default();
         let claim = Claim::new(reader.io, 16 * owners.recipes.len())?;
-        let mut finder = Finder { owner: 0, runs, steps, knots, entries, exits, widest, claim };
+        let mut finder = Finder { owner: 0, runs, steps, knots, tokens, entries, exits, widest, around, claim };
         reader.visit_recipes(&owners.recipes, |owner, first, part| finder.add(owner as u32, first, part)).await?;
         finder.end_owner()?;
         sort(&mut finder.steps).await;
@@ -146,16 +162,11 @@ impl<'a, I: Io> Links<'a, I> {
             Link { from, to, marks: marks as u8, owners: &owners }.write(0, &mut bytes);
             pace.spent(30 + 5 * same.len()).await;
         }
-        Ok(Links { bytes, knots: finder.knots.clone(), claim })
+        Ok(Links { bytes, knots: finder.knots.clone(), tokens: finder.tokens.into_iter().collect(), claim })
     }
 
-    /// Writes those that a passage can take, each under the words that end where it leads.
-    pub async fn write(
-        mut self,
-        classes: &Classes<'_, I>,
-        cipher: &Cipher,
-        (writer, out): (&mut PartWriter, &mut impl Output),
-    ) -> Result<()> {
+    /// Adds those that a passage can take, each under the words that end where it leads.
+    pub async fn add_to(mut self, classes: &Classes<'_, I>, cipher: &Cipher, held: &mut Held<'_, I>) -> Result<()> {
         let (mut rest, mut keyed, mut pace) = (Cursor(&self.bytes), Vec::new(), Pace::default());
         while !rest.is_empty() {
             let place = self.bytes.len() - rest.0.len();
@@ -173,9 +184,8 @@ impl<'a, I: Io> Links<'a, I> {
                 link.write(std::mem::replace(&mut before, link.to), &mut cell);
             }
             cipher.apply(key, &mut cell);
-            writer.add(key, std::iter::once(&cell[..]));
-            self.claim.cover(claimed + cell.capacity() + writer.memory())?;
-            writer.flush(out).await?;
+            self.claim.cover(claimed + cell.capacity())?;
+            held.add((key, &cell))?;
             pace.spent(100 + 100 * same.len()).await;
         }
         Ok(())

@@ -1,8 +1,9 @@
 //! Makes a segment's column from its lists, its map and its recipes. It reads no text.
 //!
-//! 1. The recipes give the [`links`], and the map gives the [`cells`], from which sets are made, and the [`shared`] text.
+//! 1. The recipes give the [`links`] and the [`sides`], and the map gives the [`cells`], from which sets are made, and the [`shared`] text.
 //! 2. A pass over all [`words`] makes their records, and notes each position's word in [`classes`].
 //! 3. A pass over the frequent words splits the heavy ones into [`grams`], and extends all to [`phrases`].
+//! 4. A pass over the classes finds where else the [`windows`] of the shared text are.
 //!
 //! Without a vocabulary, a [`survey`] comes first.
 
@@ -15,7 +16,9 @@ mod owners;
 mod phrases;
 mod records;
 mod shared;
+mod sides;
 mod survey;
+mod windows;
 mod words;
 
 use std::ops::Range;
@@ -28,11 +31,12 @@ use self::grams::Splitter;
 use self::held::Held;
 use self::links::Links;
 use self::owners::Owners;
-use self::records::{Kept, Recorder};
-use self::shared::Shared;
+use self::records::{Kept, Recorder, Tallied};
+use self::shared::{MOST_SHARED, Shared};
+use self::sides::Sides;
 use self::words::Words;
 use super::cipher::Cipher;
-use super::guide::{Guide, IndexWriter};
+use super::guide::{Guide, IndexWriter, Seal};
 use super::key::Key;
 use super::table::{PartWriter, WRITE};
 use super::vocabulary::{FREQUENT, Vocabulary, may_be_left_out};
@@ -59,8 +63,9 @@ impl Volume {
     /// About the most memory that [`Volume::column`] takes. It claims more if a segment's shape needs it.
     pub fn column_memory(segment: &Segment) -> usize {
         let (positions, holders) = (segment.layout.positions as usize, segment.layout.resident_len as usize);
-        let while_splitting = 2 * positions + 7 * positions / 8 + 4 * holders;
-        let buffers = 2 * words::ROUND.usual.min(segment.object.len) as usize + 8 * WRITE;
+        let while_splitting = 2 * positions + 7 * positions / 8 + 6 * holders;
+        let for_windows = 80 * positions.min(MOST_SHARED as usize);
+        let buffers = for_windows.max(2 * words::ROUND.usual.min(segment.object.len) as usize) + 8 * WRITE;
         while_splitting.max(24 * holders) + 64 * segment.spans as usize + segment.layout.footer_len as usize + buffers
     }
 
@@ -80,7 +85,10 @@ impl Volume {
         else {
             return Err(Error::UnknownFormat("a column takes a segment with a secret and slots".into()));
         };
-        let (cipher, seal) = Cipher::new(secret, nonce.to_le_bytes());
+        // Both are slices of the footer.
+        let end = reader.resident(&(segment.object.len - 1..segment.object.len)).unwrap_or_default();
+        let distance = end.as_ptr_range().end.addr().wrapping_sub(secret.as_ptr().addr()) as u32;
+        let (cipher, seal) = Cipher::new(secret, distance, nonce.to_le_bytes());
         let stored = match like {
             Some(volume) => Guide::open(io, volume, Reuse::Never).await?.vocabulary.to_vec(),
             None => Box::pin(survey::survey(&reader)).await?,
@@ -88,31 +96,38 @@ impl Volume {
         let (vocabulary, mut index) = (Vocabulary::read(&stored)?, IndexWriter::new());
         if !slotted.has_map() {
             // Its record can't tell that, so it gets a column that no count uses.
-            return index.finish(&stored, &[seal], out).await;
+            return index.finish(&stored, &[Seal::default()], out).await;
         }
 
         let owners = Box::pin(Owners::read(&reader, slotted)).await?;
-        let links = Box::pin(Links::find(&reader, &owners)).await?;
-        let cells = Box::pin(Cells::read(&reader, slotted, &owners)).await?;
-        let shared = Shared::new(&cells, &owners, &links.knots, reader.positions()).await?;
-        let mut recorder = Recorder::new(&cipher, cells, shared, owners.standing.clone(), reader.positions());
+        let mut links = Box::pin(Links::find(&reader, &owners)).await?;
+        let mut sides = Box::pin(Sides::choose(&reader, std::mem::take(&mut links.tokens))).await?;
+        let cells = Box::pin(Cells::read((&reader, slotted), &owners, &sides)).await?;
+        let mut shared = Shared::new(&cells, &owners, &links.knots, reader.positions()).await?;
+        let standing = Some(owners.standing.clone()).filter(|standing| standing.count() < reader.rows() as usize);
+        let labels = slotted.labels()?.into_iter().map(|(slots, _)| slots).collect();
+        let mut recorder =
+            Recorder::new(&cipher, cells, Tallied { standing, labels, tiers: sides.tiers }, reader.positions());
         drop(owners);
 
         let (mut classes, mut writer) =
             (Classes::new(io, reader.positions(), vocabulary.classes())?, PartWriter::new());
         let (held, Frequent { words: frequent, keys }) =
-            Box::pin(all_words(&reader, vocabulary, &mut classes, &mut recorder)).await?;
+            Box::pin(all_words(&reader, vocabulary, (&mut classes, &mut shared), &mut recorder)).await?;
         held.write((&mut writer, out)).await?;
         let mut words = Words::only(&reader, frequent.iter().map(|(term, _)| term));
         let mut splitter = Splitter::new(vocabulary, (&classes, &keys), &mut recorder, (&mut writer, out));
         for (term, id) in &frequent {
             splitter.add(*id, words.find(term).await?).await?;
         }
-        let phrases = splitter.phrases.held;
+        let mut held = splitter.phrases.held;
         let is_misfit = like.is_some() && recorder.is_misfit(reader.positions());
         drop((words, recorder));
-        Box::pin(links.write(&classes, &cipher, (&mut writer, out))).await?;
-        phrases.write((&mut writer, out)).await?;
+        Box::pin(links.add_to(&classes, &cipher, &mut held)).await?;
+        Box::pin(windows::add_windows(&shared, (&classes, &keys), &cipher, &mut held)).await?;
+        cipher.apply(Key::SIDES, &mut sides.stored);
+        held.add((Key::SIDES, &sides.stored))?;
+        held.write((&mut writer, out)).await?;
 
         if let Some((records, list)) = writer.finish(out).await? {
             index.add(records, &list)?;
@@ -133,7 +148,7 @@ struct Frequent {
 async fn all_words<'a, I: Io>(
     reader: &SegmentReader<'a, I>,
     vocabulary: Vocabulary<'_>,
-    classes: &mut Classes<'_, I>,
+    (classes, shared): (&mut Classes<'_, I>, &mut Shared<'_, I>),
     recorder: &mut Recorder<'_, I>,
 ) -> Result<(Held<'a, I>, Frequent)> {
     let (mut words, mut held, mut pace) = (Words::all(reader), Held::new(reader.io), Pace::default());
@@ -146,12 +161,6 @@ async fn all_words<'a, I: Io>(
         let is_heavy = vocabulary.is_heavy(&[class]);
         if is_heavy && std::mem::replace(&mut last_heavy, class) >= class {
             return Err(corrupt("its heavy words are out of order"));
-        } else if !is_heavy
-            && positions.len() < LEAST_ID.get()
-            && may_be_left_out(&term)
-            && !recorder.is_any_shared(positions)
-        {
-            continue;
         }
         let id = if is_heavy {
             Some(class)
@@ -162,10 +171,12 @@ async fn all_words<'a, I: Io>(
             frequent.words.push((term, id));
             frequent.keys.resize(frequent.keys.len().max(usize::from(id) + 1), key);
             frequent.keys[usize::from(id)] = key;
+        } else if !shared.note(key, positions) && positions.len() < LEAST_ID.get() && may_be_left_out(&term) {
+            continue;
         }
         classes.note(id.unwrap_or(class), positions).await;
         let has_set = is_heavy || positions.len() >= WORD_SET.get();
-        let kept = Kept { has_list: !is_heavy, has_set, may_be_heavy: true };
+        let kept = Kept { has_list: !is_heavy, has_set, is_heavy, may_be_heavy: true };
         recorder.records(key, positions, kept).await?.try_for_each(|record| held.add(record))?;
     }
     Ok((held, frequent))

@@ -62,7 +62,7 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
             let longer = [phrase, &[id]].concat();
             if vocabulary.exact_gram(&classes_with(id)).is_none() {
                 let key = Key::phrase(longer.iter().map(|&id| self.keys[usize::from(id)]));
-                let kept = Kept { has_list: false, has_set: true, may_be_heavy: false };
+                let kept = Kept { has_list: false, has_set: true, is_heavy: false, may_be_heavy: false };
                 recorder.records(key, &own, kept).await?.try_for_each(|record| self.held.add(record))?;
             }
             self.extend(&longer, &own, recorder).await?;

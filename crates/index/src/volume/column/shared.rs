@@ -1,7 +1,7 @@
 //! The text that many traces share, such as system prompts.
 //!
-//! A passage of it is in every segment. So each list has its positions there once more, and a count of that passage reads only those.
-//! No answer depends on which text it is, as long as it has no [knot](super::links::Links::knots).
+//! A passage of it is in every segment, so it gets [windows](crate::volume::window). No answer depends on which text it is, as long as no
+//! stretch of it has a [knot](super::links::Links::knots).
 
 use std::ops::Range;
 
@@ -11,27 +11,32 @@ use crate::budget::{Claim, Pace};
 use crate::search::Bits;
 use crate::term::{CONTEXT, coalesce};
 use crate::threshold::Threshold;
-use crate::volume::vocabulary::LONGEST;
+use crate::volume::key::Key;
 use crate::{Io, Result};
 
-/// It takes what two traces hold, or four, and so on, until that is at most one position in so many.
-const ONE_IN: Threshold<u32> = Threshold::new(32, 1);
-/// What so many hold is always taken.
+/// It takes what two traces hold, or four, and so on, until that is at most one position in so many, or so few positions.
+const ONE_IN: Threshold<u32> = Threshold::new(128, 1);
+const LITTLE: u32 = 1 << 10;
+/// What so many hold is taken even so.
 const MANY_TRACES: usize = 64;
+/// But it never has more positions than this.
+pub(super) const MOST_SHARED: u32 = 1 << 19;
 /// Only so many of a cell's owners are looked at.
 const MOST_OWNERS: usize = 4096;
 /// A bitmap says which stretches of this length have any of it.
 const GRAIN: u32 = 256;
 
 pub(super) struct Shared<'a, I: Io> {
-    ranges: Vec<Range<u32>>,
+    /// Each with the place of its first word among all.
+    stretches: Vec<(Range<u32>, u32)>,
     grains: Bits,
+    words: Vec<Key>,
     _claim: Claim<'a, I>,
 }
 
 impl<'a, I: Io> Shared<'a, I> {
     pub async fn new(cells: &Cells<'a, I>, owners: &Owners<'_, I>, knots: &[u32], positions: u32) -> Result<Self> {
-        let (mut claim, mut pace) = (Claim::new(cells.io, positions as usize / 1024)?, Pace::default());
+        let (mut claim, mut pace) = (Claim::empty(cells.io), Pace::default());
         let (mut held, mut traces, mut sums) = (Vec::new(), Vec::new(), [0; MANY_TRACES + 1]);
         for (cell, runs) in cells.iter() {
             traces.clear();
@@ -54,36 +59,53 @@ impl<'a, I: Io> Shared<'a, I> {
             }
             pace.spent(20 + seen * (2 + traces.len() / 4)).await;
         }
-        let fits = |&least: &usize| sums[least..].iter().sum::<u32>() <= positions / ONE_IN.get();
+        let fits =
+            |&least: &usize| sums[least..].iter().sum::<u32>() <= (positions / ONE_IN.get()).clamp(LITTLE, MOST_SHARED);
         let least = (1..MANY_TRACES.ilog2()).map(|bits| 1 << bits).find(fits).unwrap_or(MANY_TRACES);
-        claim.grow(2 * (held.len() + knots.len()) * size_of::<Range<u32>>())?;
+        claim.grow(3 * (held.len() + knots.len()) * size_of::<Range<u32>>())?;
         // A passage may start in the context before its first run.
         let with_context = |(cell, _): (Range<u32>, _)| cell.start.saturating_sub(CONTEXT as u32)..cell.end;
         let mut ranges = Vec::from_iter(held.into_iter().filter(|&(_, traces)| traces >= least).map(with_context));
         coalesce(&mut ranges, 0);
 
-        let (ranges, mut grains) = (without_knots(ranges, knots), Bits::with_size(positions / GRAIN + 1));
-        ranges.iter().for_each(|range| grains.fill(range.start / GRAIN..range.end.div_ceil(GRAIN)));
-        Ok(Shared { ranges, grains, _claim: claim })
+        let (mut stretches, mut grains, mut words) = (Vec::new(), Bits::with_size(positions / GRAIN + 1), 0);
+        for Range { start, end } in cut_at(ranges, knots) {
+            let end = end.min(start.saturating_add(MOST_SHARED - words));
+            if end - start > CONTEXT as u32 {
+                grains.fill(start / GRAIN..end.div_ceil(GRAIN));
+                stretches.push((start..end, words));
+                words += end - start;
+            }
+        }
+        let memory = size_of_val(&stretches[..]) + size_of_val(&grains.0[..]) + words as usize * size_of::<Key>();
+        let _claim = Claim::new(cells.io, memory)?;
+        Ok(Shared { stretches, grains, words: vec![Key::default(); words as usize], _claim })
     }
 
-    #[inline]
-    pub fn has(&self, position: u32) -> bool {
-        let next = || self.ranges.get(self.ranges.partition_point(|range| range.end <= position));
-        self.grains.has(position / GRAIN) && next().is_some_and(|range| range.start <= position)
+    /// Notes where a word without an id of its own stands, and says whether any of that is shared.
+    pub fn note(&mut self, word: Key, positions: &[u32]) -> bool {
+        let mut is_any = false;
+        for &position in positions.iter().filter(|&&position| self.grains.has(position / GRAIN)) {
+            let next = self.stretches.get(self.stretches.partition_point(|(range, _)| range.end <= position));
+            if let Some((range, first)) = next.filter(|(range, _)| range.start <= position) {
+                self.words[(first + (position - range.start)) as usize] = word;
+                is_any = true;
+            }
+        }
+        is_any
+    }
+
+    /// Each one's first position, and its words as far as they were noted.
+    pub fn stretches(&self) -> impl Iterator<Item = (u32, &[Key])> {
+        self.stretches.iter().map(|(range, first)| (range.start, &self.words[*first as usize..][..range.len()]))
     }
 }
 
-/// Leaves out so many positions at each knot that one of a passage's keys ends among them, if it crosses that.
-fn without_knots(ranges: Vec<Range<u32>>, knots: &[u32]) -> Vec<Range<u32>> {
-    let (mut kept, past) = (Vec::new(), |knot: u32| knot + LONGEST as u32);
+fn cut_at(ranges: Vec<Range<u32>>, knots: &[u32]) -> Vec<Range<u32>> {
+    let mut parts = Vec::new();
     for Range { mut start, end } in ranges {
-        let from = &knots[knots.partition_point(|&knot| past(knot) <= start)..];
-        for &knot in from.iter().take_while(|&&knot| knot < end) {
-            kept.extend((start < knot).then_some(start..knot));
-            start = past(knot);
-        }
-        kept.extend((start < end).then_some(start..end));
+        let inside = knots[knots.partition_point(|&knot| knot <= start)..].iter().take_while(|&&knot| knot < end);
+        parts.extend(inside.chain([&end]).map(|&cut| std::mem::replace(&mut start, cut)..cut));
     }
-    kept
+    parts
 }

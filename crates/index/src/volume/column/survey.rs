@@ -8,7 +8,9 @@ use crate::search::Opened;
 use crate::segment::SegmentReader;
 use crate::threshold::Threshold;
 use crate::volume::key::Key;
-use crate::volume::vocabulary::{CLASS_BITS, Class, LONGEST, MOST_HEAVY_WORDS, Vocabulary, heavy_class, packed};
+use crate::volume::vocabulary::{
+    CLASS_BITS, Class, LONGEST, MOST_HEAVY_WORDS, Packed, Vocabulary, heavy_class, packed,
+};
 use crate::{Io, Result};
 
 /// The least positions of what is heavy in a long stream, and in a short one.
@@ -44,7 +46,7 @@ struct Survey<'a, I: Io> {
     /// How many there are.
     count: usize,
     least: usize,
-    grams: Vec<u64>,
+    grams: Vec<Packed>,
 }
 
 impl<I: Io> Survey<'_, I> {

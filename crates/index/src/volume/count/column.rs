@@ -1,27 +1,22 @@
 //! Works a query out in one column: decrypts its cells, intersects their lists, marks slots, masks those, and counts them.
 
-use std::ops::RangeInclusive;
-
-use tidewrack_spans::query::Fields;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use super::Asked;
 use super::cover::Probe;
 use super::fetch::Fetched;
-use super::plan::{Leaf, Passage, Plan, Stage, Step};
+use super::plan::{Leaf, Plan, Stage, Step};
 use crate::budget::{Claim, Pace};
-use crate::codec::Cursor;
-use crate::search::{Bits, Gate, Opened, Selections};
+use crate::search::{Bits, Gate, Opened, Selection, Selections};
 use crate::segment::slots::read_set;
 use crate::segment::{SegmentReader, Slotted};
-use crate::threshold::Threshold;
 use crate::volume::cipher::Cipher;
 use crate::volume::corrupt;
 use crate::volume::key::{Key, Tier};
 use crate::volume::list::{keep_listed, read_list};
-use crate::{Io, Part, Result};
-
-/// A passage's window that is at more places than this rules little out, and finding their slots takes long.
-const MOST_PLACES: Threshold = Threshold::new(1 << 10, 8);
+use crate::volume::side::{Side, find_side};
+use crate::{Filter, Io, Result, Segment};
 
 /// The slots that match some part of a query.
 pub(super) struct Truth {
@@ -31,7 +26,7 @@ pub(super) struct Truth {
 }
 
 impl Truth {
-    fn exact(sure: Bits) -> Truth {
+    pub fn exact(sure: Bits) -> Truth {
         Truth { sure, possible: None }
     }
 
@@ -52,57 +47,94 @@ impl Truth {
     }
 }
 
-/// The least and the most matches. `None` if the segment is not the column's, or has no map.
-pub(super) async fn count<I: Io>(
-    fetched: &Fetched<'_, I>,
-    (plan, stage): (&Plan<'_>, Stage),
-    asked: &Asked<'_>,
-    gate: &Gate<'_>,
-) -> Result<Option<RangeInclusive<u64>>> {
-    let (io, number) = (fetched.guide.io, asked.column);
-    let reader = SegmentReader::open(io, asked.segment).await?;
-    let cipher =
-        reader.footer.part(Part::Secret).and_then(|secret| Cipher::open(secret, &fetched.guide.seals()[number]));
-    let (Some(cipher), Some(slotted)) = (&cipher, reader.slotted().filter(|it| it.has_map())) else { return Ok(None) };
-    let (for_cell, claim, pace) = (Claim::empty(io), Claim::empty(io), Pace::default());
-    let mut column = Column { fetched, number, reader: &reader, slotted, cipher, for_cell, claim, pace };
+/// What a gate makes of a column's slots.
+pub(super) struct Mask {
+    /// If it asks for labels: [their ranges](Slotted::sift_ranges).
+    pub labels: Option<Vec<(Range<u32>, Option<bool>)>>,
+    /// Whether it admits just the slots that were tallied, apart from that;
+    pub is_tallied: bool,
+    /// and whether it admits no others.
+    pub is_within_tallies: bool,
+}
 
-    let is_unmasked = reader.admits_counted(gate).await?;
-    if let Some(probe) = plan.only_key().filter(|probe| column.has(probe.key.at(Tier::Size))) {
-        if is_unmasked {
-            let size = Cursor(&column.open(probe.key.at(Tier::Size))?).u64()?;
-            return Ok(Some(size..=size));
-        } else if stage == Stage::Sizes {
-            return Ok(Some(0..=reader.rows().into()));
+/// The least and the most matches.
+pub(super) async fn count<I: Io>(
+    (fetched, cipher): (&Fetched<'_, I>, &Cipher),
+    (plan, stage): (&Plan<'_>, Stage),
+    &Asked { column: number, segment, .. }: &Asked<'_>,
+    (gate, unlabelled): (&Gate<'_>, &Filter),
+) -> Result<RangeInclusive<u64>> {
+    let ([for_cell, claim], pace) = ([(); 2].map(|()| Claim::empty(fetched.guide.io)), Pace::default());
+    let mut column = Column { fetched, number, segment, reader: None, cipher, fields: None, for_cell, claim, pace };
+    let mut labels = None;
+    if gate.asks_for_labels() {
+        let ranges = Box::pin(slotted(&*column.reader().await?)?.sift_ranges(gate)).await?;
+        if ranges.iter().all(|&(_, is_wanted)| is_wanted == Some(false)) {
+            return Ok(0..=0);
         }
+        labels = Some(ranges);
     }
-    let Truth { mut sure, mut possible } = column.evaluate(plan, stage).await?;
-    if !is_unmasked || asked.segment.last_replaced > 0 {
-        Box::pin(slotted.admit(gate, possible.as_mut().unwrap_or(&mut sure))).await?;
+    let unlabelled = &Gate { filter: unlabelled, times: gate.times.clone(), ..*gate };
+    let is_tallied = segment.admits_standing(unlabelled)
+        && (gate.visible.deleted.is_empty() || Box::pin(column.reader().await?.admits_counted(unlabelled)).await?);
+    let mask = Mask { labels, is_tallied, is_within_tallies: segment.last_replaced <= gate.visible.snapshot };
+    let tallied = plan.lone.map(|lone| column.tallied(lone, &mask)).transpose()?.flatten();
+    if let Some(matches) = tallied.filter(|matches| stage == Stage::Sizes || matches.start() == matches.end()) {
+        return Ok(matches);
+    }
+    let Truth { mut sure, mut possible } = Box::pin(column.evaluate(plan, stage)).await?;
+    let mut labels = mask.labels;
+    let has_unlisted = labels.iter().flatten().any(|(_, is_wanted)| is_wanted.is_none());
+    if !is_tallied || has_unlisted || segment.last_replaced > 0 {
+        Box::pin(slotted(&*column.reader().await?)?.admit(gate, possible.as_mut().unwrap_or(&mut sure))).await?;
         possible.iter().for_each(|possible| sure.keep(possible));
+        labels = None;
     }
-    let least = if sure.is_empty() { 0 } else { sure.count() as u64 };
-    Ok(Some(least..=possible.map_or(least, |possible| possible.count() as u64)))
+    let count = |slots: &Bits| match &labels {
+        Some(labels) => labels.iter().filter(|it| it.1 == Some(true)).map(|it| slots.count_in(it.0.clone())).sum(),
+        None => slots.count(),
+    };
+    let least = count(&sure) as u64;
+    Ok(least..=possible.map_or(least, |possible| count(&possible) as u64))
+}
+
+pub(super) fn slotted<'r, I: Io>(reader: &'r SegmentReader<'r, I>) -> Result<Slotted<'r, I>> {
+    reader.slotted().filter(|it| it.has_map()).ok_or_else(|| corrupt("a column's segment has no map"))
 }
 
 pub(super) struct Column<'a, I: Io> {
-    fetched: &'a Fetched<'a, I>,
+    pub fetched: &'a Fetched<'a, I>,
     number: usize,
-    pub reader: &'a SegmentReader<'a, I>,
-    pub slotted: Slotted<'a, I>,
-    cipher: &'a Cipher,
+    segment: &'a Segment,
+    /// Sets and tallies need none.
+    reader: Option<Arc<SegmentReader<'a, I>>>,
+    pub cipher: &'a Cipher,
+    /// Those of the open leaf.
+    pub fields: Option<Selection>,
     /// For the longest cell, since one is open at a time, and for what else the open leaf holds.
     for_cell: Claim<'a, I>,
     pub claim: Claim<'a, I>,
     pub pace: Pace,
 }
 
-impl<I: Io> Column<'_, I> {
+impl<'a, I: Io> Column<'a, I> {
+    pub async fn reader(&mut self) -> Result<Arc<SegmentReader<'a, I>>> {
+        let reader = match self.reader.take() {
+            Some(reader) => reader,
+            None => Arc::new(SegmentReader::open(self.fetched.guide.io, self.segment).await?),
+        };
+        Ok(self.reader.insert(reader).clone())
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.segment.spans
+    }
+
     fn len(&self, key: Key) -> usize {
         self.fetched.cell(key, self.number).len()
     }
 
-    fn has(&self, key: Key) -> bool {
+    pub fn has(&self, key: Key) -> bool {
         self.len(key) > 0
     }
 
@@ -115,80 +147,118 @@ impl<I: Io> Column<'_, I> {
         Ok(cell)
     }
 
-    /// The key of a word's or a gram's list in shared text, or else of its whole list.
-    pub fn list(&self, key: Key, is_shared: bool) -> Key {
-        match is_shared {
-            true => key.at(Tier::Shared),
-            false if self.has(key.at(Tier::List)) => key.at(Tier::List),
-            false => key.at(Tier::Spare),
-        }
+    /// If it has that side: its place among them, and its fields.
+    pub fn side(&mut self, side: &Side) -> Result<Option<(usize, Selection)>> {
+        side.name.map_or(Ok(None), |name| find_side(&self.open(Key::SIDES)?, name))
+    }
+
+    /// The key of a word's or a gram's list.
+    fn list(&self, key: Key) -> Key {
+        key.at(if self.has(key.at(Tier::List)) { Tier::List } else { Tier::Spare })
     }
 
     /// Whether one of them may have been left out.
-    fn lacks(&self, probes: &[Probe]) -> bool {
-        probes.iter().any(|probe| probe.may_lack && !self.has(self.list(probe.key, false)))
+    pub fn lacks(&self, probes: &[Probe]) -> bool {
+        probes.iter().any(|probe| probe.may_lack && !self.has(self.list(probe.key)))
+    }
+
+    /// A key's positions, with `shift` added. With a passage's words it is a window of those, in `shared` text.
+    pub fn positions(&mut self, probe: &Probe, shared: Option<&[Key]>, shift: u32) -> Result<Vec<u32>> {
+        match shared {
+            Some(words) => Ok(self.window(probe, words)?.0.into_iter().map(|it| it.saturating_add(shift)).collect()),
+            None => read_list(&self.open(self.list(probe.key))?, shift, &mut self.claim),
+        }
     }
 
     /// Where some tokens would end that have all these keys, if they went straight on.
-    pub async fn ends(&mut self, probes: &[Probe], is_shared: bool) -> Result<Vec<u32>> {
-        let mut lists = Vec::from_iter(probes.iter().map(|probe| (self.list(probe.key, is_shared), probe.after)));
-        lists.sort_by_cached_key(|&(key, _)| self.len(key));
-        let Some((&(shortest, after), others)) = lists.split_first() else { return Ok(Vec::new()) };
-        let mut ends = read_list(&self.open(shortest)?, after, &mut self.claim)?;
+    pub async fn ends(&mut self, probes: &[Probe], shared: Option<&[Key]>) -> Result<Vec<u32>> {
+        let mut probes = probes.to_vec();
+        shared.is_none().then(|| probes.sort_by_cached_key(|probe| self.len(self.list(probe.key))));
+        let Some((shortest, others)) = probes.split_first() else { return Ok(Vec::new()) };
+        let mut ends = self.positions(shortest, shared, shortest.after)?;
         self.pace.spent(200 + 2 * ends.len()).await;
-        for &(key, after) in others {
-            self.keep(key, after, &mut ends).await?;
+        for probe in others {
+            self.keep(probe, shared, &mut ends).await?;
         }
         Ok(ends)
     }
 
-    /// Keeps the ends that have a list's position so far before them.
-    pub async fn keep(&mut self, list: Key, after: u32, ends: &mut Vec<u32>) -> Result<()> {
-        if !ends.is_empty() {
-            self.pace.spent(200 + self.len(list) + 3 * ends.len()).await;
-            keep_listed(&self.open(list)?, after, ends)?;
+    /// Keeps the ends that have a key where it should be.
+    pub async fn keep(&mut self, probe: &Probe, shared: Option<&[Key]>, ends: &mut Vec<u32>) -> Result<()> {
+        if ends.is_empty() {
+            return Ok(());
+        } else if shared.is_some() {
+            let listed = self.positions(probe, shared, probe.after)?;
+            ends.retain(|end| listed.binary_search(end).is_ok());
+            self.pace.spent(500 + 20 * listed.len()).await;
+            return Ok(());
         }
-        Ok(())
+        let list = self.list(probe.key);
+        self.pace.spent(200 + self.len(list) + 3 * ends.len()).await;
+        keep_listed(&self.open(list)?, probe.after, ends)
     }
 
+    /// It takes no memory.
     pub fn none(&self) -> Bits {
-        Bits::with_size(self.reader.rows())
+        Bits::default()
     }
 
-    fn unknown(&self) -> Truth {
-        Truth { sure: self.none(), possible: Some(Bits::default().others(self.reader.rows())) }
+    pub fn all(&self) -> Bits {
+        Bits::default().others(self.rows())
+    }
+
+    pub fn unknown(&self) -> Truth {
+        Truth { sure: self.none(), possible: Some(self.all()) }
+    }
+
+    /// The slots that hold one of some sorted positions in the open leaf's fields.
+    pub async fn holders(&mut self, positions: &[u32]) -> Result<Bits> {
+        if positions.is_empty() {
+            return Ok(self.none());
+        }
+        let mut slots = Bits::with_size(self.rows());
+        slotted(&*self.reader().await?)?.mark(positions, self.fields.as_ref(), &mut slots).await?;
+        Ok(slots)
     }
 
     async fn evaluate(&mut self, plan: &Plan<'_>, stage: Stage) -> Result<Truth> {
-        let (slots, mut stack, mut claim) = (self.reader.rows(), Vec::<Truth>::new(), Claim::empty(self.reader.io));
-        let (mut for_fields, mut selections) = (Claim::empty(self.reader.io), None);
-        if plan.leaves.iter().any(|leaf| matches!(leaf, Leaf::Mixed(_) | Leaf::Short { fields: Some(_), .. })) {
-            selections = Some(Box::pin(Selections::new(self.reader, plan.query, &mut for_fields)).await?);
-        }
+        let (slots, mut stack, mut claim) = (self.rows(), Vec::<Truth>::new(), Claim::empty(self.fetched.guide.io));
+        let (mut for_fields, mut selections) = (Claim::empty(self.fetched.guide.io), None);
         for &step in &plan.steps {
             claim.cover((stack.len() + 3) * slots as usize / 4)?;
             let mut top = || stack.pop().ok_or_else(|| corrupt("a plan has too few leaves"));
             let truth = match step {
-                Step::Constant(true) => Truth::exact(Bits::default().others(slots)),
+                Step::Constant(true) => Truth::exact(self.all()),
                 Step::Constant(false) => Truth::exact(self.none()),
                 Step::Not => top()?.not(slots),
                 Step::And => top()?.join(top()?, Bits::keep),
-                Step::Or => top()?.join(top()?, Bits::unite),
-                Step::Leaf(leaf) => match &plan.leaves[leaf] {
-                    Leaf::Other => self.unknown(),
-                    Leaf::Key { probe, has_fields } => self.whole(probe, *has_fields).await?,
-                    Leaf::Short { own: Some(key), .. } if self.has(key.at(Tier::Set)) => {
-                        Truth::exact(self.set(*key).await?)
+                Step::Or => top()?.join(top()?, unite),
+                Step::Leaf(leaf) => {
+                    let (leaf, side) = &plan.leaves[leaf];
+                    let stored = side.map(|side| self.side(&side)).transpose()?.flatten().map(|(_, fields)| fields);
+                    if side.is_some() && stored.is_none() && selections.is_none() {
+                        selections =
+                            Some(Box::pin(Selections::new(&*self.reader().await?, plan.query, &mut for_fields)).await?);
                     }
-                    Leaf::Short { cover, fields, .. } => self.short(cover, fields.zip(selections.as_ref())).await?,
-                    Leaf::Mixed(alias) => match &selections {
-                        Some(all) if all.role_of(alias).is_some() && all.mixed(alias).is_empty() => {
-                            Truth::exact(self.none())
+                    let named = side.zip(selections.as_ref());
+                    let is_all_kept = stored.is_some() || named.is_some_and(|(side, all)| all.is_all_kept(side.fields));
+                    let tier = side.and_then(|side| side.tier).map(|tier| stored.is_some().then_some(tier));
+                    self.fields = stored.or_else(|| named.map(|(side, all)| all.of(side.fields)));
+                    match leaf {
+                        Leaf::Mixed if is_all_kept => Truth::exact(self.none()),
+                        Leaf::Other | Leaf::Mixed => self.unknown(),
+                        _ if self.fields.as_ref().is_some_and(Selection::is_empty) => Truth::exact(self.none()),
+                        Leaf::Key { probe, is_heavy: true } if stage != Stage::Sizes => {
+                            self.heavy(probe.key, tier).await?
                         }
-                        _ => self.unknown(),
-                    },
-                    Leaf::Passage(passage) => Box::pin(self.passage(passage, stage)).await?,
-                },
+                        Leaf::Key { probe, .. } => self.whole(probe).await?,
+                        Leaf::Short { own: Some(key), .. } if side.is_none() && self.has(key.at(Tier::Set)) => {
+                            Truth::exact(self.set(key.at(Tier::Set)).await?)
+                        }
+                        Leaf::Short { cover, .. } => self.short(cover).await?,
+                        Leaf::Passage(passage) => Box::pin(self.passage(passage, stage)).await?,
+                    }
+                }
             };
             stack.push(truth);
             self.claim.clear();
@@ -197,59 +267,47 @@ impl<I: Io> Column<'_, I> {
         stack.pop().ok_or_else(|| corrupt("a plan has no leaf"))
     }
 
+    /// It is empty if there is none.
     async fn set(&mut self, key: Key) -> Result<Bits> {
-        let set = self.open(key.at(Tier::Set))?;
-        self.pace.spent(10_000 + 3 * set.len()).await;
-        read_set(&set, self.reader.rows())
+        let set = self.open(key)?;
+        self.pace.spent(3 * set.len()).await;
+        if set.is_empty() { Ok(self.none()) } else { read_set(&set, self.rows()) }
     }
 
-    async fn whole(&mut self, probe: &Probe, has_fields: bool) -> Result<Truth> {
-        let mut slots = self.none();
-        if self.has(probe.key.at(Tier::Size)) {
-            slots = self.set(probe.key).await?;
-        } else if self.has(probe.key.at(Tier::List)) {
-            let positions = read_list(&self.open(probe.key.at(Tier::List))?, 0, &mut self.claim)?;
-            self.slotted.mark(&positions, None, &mut slots).await?;
-        } else if probe.may_lack {
-            return Ok(self.unknown());
-        }
-        Ok(if has_fields { Truth { sure: self.none(), possible: Some(slots) } } else { Truth::exact(slots) })
+    /// In an alias it has a `tier`, unless the column lacks that side. In other fields its set is only a bound.
+    async fn heavy(&mut self, key: Key, tier: Option<Option<Tier>>) -> Result<Truth> {
+        Ok(match tier {
+            Some(Some(tier)) => Truth::exact(self.set(key.at(tier)).await?),
+            Some(None) => self.unknown(),
+            None if self.fields.is_some() => {
+                Truth { sure: self.none(), possible: Some(self.set(key.at(Tier::Set)).await?) }
+            }
+            None => Truth::exact(self.set(key.at(Tier::Set)).await?),
+        })
     }
 
-    async fn short(&mut self, cover: &[Probe], fields: Option<(&Fields, &Selections<'_>)>) -> Result<Truth> {
+    async fn whole(&mut self, probe: &Probe) -> Result<Truth> {
+        let tier = match self.has(probe.key.at(Tier::Size)) {
+            true if self.fields.is_none() => return Ok(Truth::exact(self.set(probe.key.at(Tier::Set)).await?)),
+            true => Tier::Spare,
+            false if probe.may_lack && !self.has(probe.key.at(Tier::List)) => return Ok(self.unknown()),
+            false => Tier::List,
+        };
+        let positions = read_list(&self.open(probe.key.at(tier))?, 0, &mut self.claim)?;
+        Ok(Truth::exact(self.holders(&positions).await?))
+    }
+
+    async fn short(&mut self, cover: &[Probe]) -> Result<Truth> {
         if self.lacks(cover) {
             return Ok(self.unknown());
         }
-        let (ends, mut slots) = (self.ends(cover, false).await?, self.none());
-        if !ends.is_empty() {
-            self.slotted.mark(&ends, fields.map(|(fields, all)| all.of(fields)).as_ref(), &mut slots).await?;
-        }
-        Ok(Truth::exact(slots))
+        let ends = self.ends(cover, None).await?;
+        Ok(Truth::exact(self.holders(&ends).await?))
     }
+}
 
-    async fn passage(&mut self, passage: &Passage, stage: Stage) -> Result<Truth> {
-        if stage == Stage::Whole && !self.lacks(&passage.shortest) {
-            return self.follow(passage.spelling(stage)).await;
-        }
-        let (mut sure, mut possible) = (self.none(), Bits::default().others(self.reader.rows()));
-        let mut is_followed = matches!(stage, Stage::Bounds | Stage::Whole);
-        for window in passage.windows(stage) {
-            if self.lacks(window) {
-                continue;
-            }
-            let (ends, mut slots) = (self.ends(window, false).await?, self.none());
-            if ends.len() > MOST_PLACES.get() {
-                continue;
-            }
-            if !ends.is_empty() && !std::mem::replace(&mut is_followed, true) {
-                sure = self.follow(passage.spelling(stage)).await?.sure;
-            }
-            self.slotted.mark(&ends, None, &mut slots).await?;
-            possible.keep(&slots);
-            if possible.0 == sure.0 {
-                return Ok(Truth::exact(sure));
-            }
-        }
-        Ok(Truth { sure, possible: Some(possible) })
-    }
+/// Either may take no memory.
+fn unite(slots: &mut Bits, more: &Bits) {
+    slots.0.resize(slots.0.len().max(more.0.len()), 0);
+    slots.unite(more);
 }

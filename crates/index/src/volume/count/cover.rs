@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::REQUEST;
-use crate::budget::Claim;
+use super::plan::Wanted;
+use crate::budget::{Claim, Pace};
 use crate::term::Term;
 use crate::volume::guide::Guide;
 use crate::volume::key::{Key, Tier};
@@ -21,6 +22,12 @@ pub(super) struct Probe {
     pub may_lack: bool,
 }
 
+impl Probe {
+    pub fn lists(&self) -> Wanted {
+        (self.key, Tier::List..=Tier::Spare)
+    }
+}
+
 /// A key with a list.
 #[derive(Debug, Clone, Copy)]
 struct Listed {
@@ -31,10 +38,12 @@ struct Listed {
 }
 
 /// A phrase's tokens.
+#[derive(Debug)]
 pub(super) struct Tokens {
-    words: Vec<Key>,
+    pub words: Vec<Key>,
     classes: Vec<Class>,
-    /// For each token, the keys of one word, two words and so on that end with it.
+    are_ids: Vec<bool>,
+    /// Once they are priced, for each token: the keys of one word, two words and so on that end with it.
     listed: Vec<[Option<Listed>; LONGEST]>,
     /// The key that stands for just the phrase, if there is one, and whether that is heavy.
     pub whole: Option<(Probe, bool)>,
@@ -45,29 +54,39 @@ impl Tokens {
         let terms = Vec::from_iter(tokens.iter().map(|token| Term::of_token(token.as_bytes())));
         let words = Vec::from_iter(terms.iter().map(Key::word));
         let classes = Vec::from_iter(words.iter().map(|&word| vocabulary.class(word)));
-        // With whether it may lack, and whether it is heavy.
-        let key = |own: Range<usize>| {
-            let is_heavy = vocabulary.is_heavy(&classes[own.clone()]);
-            match own.len() {
-                1 => Some((words[own.start], !is_heavy && may_be_left_out(&terms[own.start]), is_heavy)),
-                _ => Some((vocabulary.gram(&classes[own])?, false, is_heavy)),
-            }
-        };
-        let ending = |last: usize| {
-            std::array::from_fn(|more| {
-                let (key, may_lack, is_heavy) = key(last.checked_sub(more)?..last + 1)?;
-                (!is_heavy).then_some(Listed { key, may_lack, bytes: 0 })
-            })
-        };
-        let is_whole = classes.len() == 1 || vocabulary.exact_gram(&classes).is_some();
-        let whole = is_whole.then(|| key(0..classes.len())).flatten();
-        let whole = whole.map(|(key, may_lack, is_heavy)| (Probe { key, after: 0, may_lack }, is_heavy));
-        let listed = if whole.is_some() { Vec::new() } else { (0..classes.len()).map(ending).collect() };
-        Tokens { words, classes, listed, whole }
+        let are_ids = terms.iter().map(may_be_left_out).collect();
+        let mut tokens = Tokens { words, classes, are_ids, listed: Vec::new(), whole: None };
+        if tokens.words.len() == 1 || vocabulary.exact_gram(&tokens.classes).is_some() {
+            let whole = tokens.key(vocabulary, 0..tokens.words.len());
+            tokens.whole =
+                whole.map(|(Listed { key, may_lack, .. }, is_heavy)| (Probe { key, after: 0, may_lack }, is_heavy));
+        }
+        tokens
     }
 
-    /// Finds out how long some phrases' lists are.
-    pub async fn price(guide: &Guide<'_, impl Io>, phrases: &mut [Tokens]) -> Result<()> {
+    /// That of some of them, and whether it is heavy.
+    fn key(&self, vocabulary: Vocabulary, own: Range<usize>) -> Option<(Listed, bool)> {
+        let is_heavy = vocabulary.is_heavy(&self.classes[own.clone()]);
+        let (key, may_lack) = match own.len() {
+            1 => (self.words[own.start], !is_heavy && self.are_ids[own.start]),
+            _ => (vocabulary.gram(&self.classes[own])?, false),
+        };
+        Some((Listed { key, may_lack, bytes: 0 }, is_heavy))
+    }
+
+    /// Finds out which lists some phrases have, and how long those are.
+    pub async fn price(guide: &Guide<'_, impl Io>, phrases: &mut [&mut Tokens]) -> Result<()> {
+        let (vocabulary, mut pace) = (Vocabulary::read(&guide.vocabulary)?, Pace::default());
+        for tokens in &mut *phrases {
+            let ending = |last: usize| {
+                std::array::from_fn(|more| {
+                    let (listed, is_heavy) = tokens.key(vocabulary, last.checked_sub(more)?..last + 1)?;
+                    (!is_heavy).then_some(listed)
+                })
+            };
+            tokens.listed = (0..tokens.words.len()).map(ending).collect();
+            pace.spent(1000 * tokens.words.len()).await;
+        }
         let all = Vec::from_iter(phrases.iter_mut().flat_map(|tokens| tokens.listed.as_flattened_mut()).flatten());
         let heads = Vec::from_iter(all.iter().map(|it| it.key.at(Tier::List).head..it.key.at(Tier::Spare).head + 1));
         for (listed, blocks) in all.into_iter().zip(guide.locate(&heads, &mut Claim::empty(guide.io)).await?) {
@@ -78,15 +97,7 @@ impl Tokens {
 
     /// The cheapest keys for some of the tokens, in the order of their last words, and their price.
     pub fn shortest(&self, tokens: Range<usize>) -> Option<(u64, Vec<Probe>)> {
-        self.cover(tokens, |listed| REQUEST.usual + listed.bytes)
-    }
-
-    /// The fewest for all.
-    pub fn fewest(&self) -> Option<Vec<Probe>> {
-        Some(self.cover(0..self.classes.len(), |_| 1)?.1)
-    }
-
-    fn cover(&self, tokens: Range<usize>, price: impl Fn(&Listed) -> u64) -> Option<(u64, Vec<Probe>)> {
+        let price = |listed: &Listed| REQUEST.usual + listed.bytes;
         let own = self.listed.get(tokens)?;
         // For the first so many tokens: the least price of their grams, and of the last gram its words and how many tokens the others cover.
         let mut best: Vec<Option<(u64, usize, usize)>> = vec![Some((0, 0, 0))];
@@ -113,12 +124,17 @@ impl Tokens {
 
     /// The phrase's own key, unless some list of it is too short for so many columns to have that.
     pub fn frequent(&self, columns: usize) -> Option<Key> {
-        let is_long = |listed: &Listed| listed.bytes >= (columns * FREQUENT.get() / 2) as u64;
+        let is_long = |listed: &Listed| listed.bytes >= (columns * FREQUENT.get()) as u64;
         self.listed.as_flattened().iter().flatten().all(is_long).then(|| Key::phrase(self.words.iter().copied()))
     }
 
-    /// The keys of the links to each token after the first window.
-    pub fn links(&self) -> Vec<Key> {
-        self.classes.array_windows().skip(1).map(Key::links).collect()
+    /// The keys of the links to the last of every six.
+    pub fn windows(&self) -> Vec<Key> {
+        self.classes.array_windows().map(Key::links).collect()
+    }
+
+    /// How many words of a window are light. With more it is likely to be rarer.
+    pub fn light_words(&self, window: usize) -> usize {
+        self.classes[window..][..LONGEST].iter().filter(|&&class| !Vocabulary::is_exact(&[class])).count()
     }
 }

@@ -91,10 +91,14 @@ impl<'a, I: Io> Fetched<'a, I> {
         Ok(())
     }
 
+    pub fn has(&self, key: Key) -> bool {
+        self.records.contains_key(&key)
+    }
+
     /// What a column has of a key that was loaded, still encrypted. It is empty if it has nothing.
     #[inline]
     pub fn cell(&self, key: Key, column: usize) -> &[u8] {
-        debug_assert!(self.records.contains_key(&key), "its stage reads every key that a column looks at");
+        debug_assert!(self.has(key), "its stage reads every key that a column looks at");
         let cell = self.records.get(&key).and_then(|record| record.block.get(record.cells.get(column)?.clone()));
         cell.unwrap_or_default()
     }

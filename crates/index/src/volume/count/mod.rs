@@ -7,20 +7,24 @@
 mod column;
 mod cover;
 mod fetch;
+mod passage;
 mod paths;
 mod plan;
 mod runs;
+mod tally;
 mod turns;
 mod walk;
 
 use std::ops::RangeInclusive;
 
+use futures::future::try_join_all;
 use tidewrack_spans::query::Query;
 
 use self::fetch::{Fetched, Located};
 use self::plan::{Plan, Stage};
 use self::turns::in_turns;
 use super::Volume;
+use super::cipher::Cipher;
 use super::guide::Guide;
 use crate::budget::Claim;
 use crate::search::Gate;
@@ -32,9 +36,10 @@ const REQUEST: Threshold<u64> = Threshold::new(32 << 10, 0);
 /// About what a segment's own count costs, with its requests and its CPU, and how many times more if the query has a passage.
 const SEGMENT: u64 = 256 << 10;
 const PASSAGE: u64 = 4;
-/// Once it is known how many slots may have the passage, it takes a request for so many of those, up to so many requests.
-const DOUBTS: u64 = 4;
-const MOST_REQUESTS: u64 = 256;
+/// A passage that so few of a volume's segments may have is no boilerplate.
+const FEW_COLUMNS: Threshold = Threshold::new(2, 0);
+/// Sets or lists that are no longer than this in each column may have no tallies.
+const UNTALLIED: Threshold<u64> = Threshold::new(3 << 10, 0);
 /// A stage that may not be the last is tried if it reads so many times less than the last.
 const WORTH_A_ROUND: Threshold<u64> = Threshold::new(4, 1);
 /// The most that a stage reads, since it holds all that at once.
@@ -42,7 +47,7 @@ const MOST_BYTES: u64 = 128 << 20;
 /// How many segments are worked on together if their footers must be read, which are megabytes each.
 const COLD: usize = 16;
 /// About how long a column takes.
-const COLUMN_NANOS: usize = 100_000;
+const COLUMN_NANOS: usize = 30_000;
 
 /// A column to count in.
 #[derive(Debug, Clone, Copy)]
@@ -59,13 +64,13 @@ pub struct Asked<'a> {
 #[derive(Debug, Clone)]
 struct Outcome {
     matches: RangeInclusive<u64>,
-    /// What its segment's own count would cost. It is 0 if no stage can tell more.
-    price: u64,
+    /// Whether a stage can tell more.
+    is_open: bool,
 }
 
 impl Outcome {
     fn closed(matches: RangeInclusive<u64>) -> Outcome {
-        Outcome { matches, price: 0 }
+        Outcome { matches, is_open: false }
     }
 
     fn exact(&self) -> Option<u64> {
@@ -95,9 +100,7 @@ impl Volume {
         }
         let guide = Guide::open(io, self, Reuse::Always).await?;
         let mut counter = Counter::new(&guide, query, filter, asked).await?;
-        if counter.plan.is_exact() {
-            Box::pin(counter.count()).await?;
-        }
+        Box::pin(counter.count()).await?;
         Ok(counter.outcomes.iter().map(Outcome::exact).collect())
     }
 
@@ -111,9 +114,10 @@ impl Volume {
     ) -> Result<Vec<RangeInclusive<u64>>> {
         let guide = Guide::open(io, self, Reuse::Always).await?;
         let mut counter = Counter::new(&guide, query, filter, asked).await?;
-        // A set's size says nothing of its rows with some label.
-        let has_labels = asked.first().is_some_and(|asked| gate(filter, asked).asks_for_labels());
-        let stage = if counter.plan.is_one_key() && !has_labels { Stage::Sizes } else { Stage::Bounds };
+        Box::pin(counter.plan.choose_lists(&guide)).await?;
+        let is_twice_narrowed = counter.has_labels() && counter.plan.lone.is_some_and(|lone| lone.side.is_some());
+        let is_tallied = counter.has_tallies().await? && !(is_twice_narrowed && counter.plan.is_exact());
+        let stage = if is_tallied { Stage::Sizes } else { Stage::Bounds };
         let located = counter.locate(stage).await?;
         if counter.price() > 0 && located.bytes() <= PASSAGE * SEGMENT * self.columns() as u64 {
             Box::pin(counter.run(stage, located)).await?;
@@ -126,9 +130,13 @@ struct Counter<'a, I: Io> {
     guide: &'a Guide<'a, I>,
     plan: Plan<'a>,
     filter: &'a Filter,
+    /// The same without its name, service and status.
+    unlabelled: Filter,
     asked: &'a [Asked<'a>],
     /// One for each that is asked.
     outcomes: Vec<Outcome>,
+    /// The same, once a stage has run. A column that is not its segment's has none.
+    ciphers: Vec<Option<Cipher>>,
     fetched: Fetched<'a, I>,
     _claim: Claim<'a, I>,
 }
@@ -144,21 +152,29 @@ impl<'a, I: Io> Counter<'a, I> {
         filter: &'a Filter,
         asked: &'a [Asked<'a>],
     ) -> Result<Self> {
-        let _claim = Claim::new(guide.io, Plan::memory(query))?;
-        let plan = Box::pin(Plan::new(guide, query)).await?;
-        let price = if plan.has_passages() { PASSAGE * SEGMENT } else { SEGMENT };
+        let _claim = Claim::new(guide.io, Plan::memory(query) + asked.len() * 4 * size_of::<Cipher>())?;
+        let unlabelled = Filter { name: None, service: None, status: None, ..filter.clone() };
+        let plan = Box::pin(Plan::new(guide, query, unlabelled != *filter)).await?;
         let outcome = |asked: &Asked| match 0..=asked.segment.spans.into() {
             _ if gate(filter, asked).shuts_out(asked.segment) => Outcome::closed(0..=0),
-            matches if asked.column < guide.volume.columns() => Outcome { matches, price },
+            matches if asked.column < guide.volume.columns() => Outcome { matches, is_open: true },
             matches => Outcome::closed(matches),
         };
         let (outcomes, fetched) = (asked.iter().map(outcome).collect(), Fetched::new(guide));
-        Ok(Counter { guide, plan, filter, asked, outcomes, fetched, _claim })
+        Ok(Counter { guide, plan, filter, unlabelled, asked, outcomes, ciphers: Vec::new(), fetched, _claim })
+    }
+
+    fn has_labels(&self) -> bool {
+        self.unlabelled != *self.filter
+    }
+
+    fn open(&self) -> impl Iterator<Item = (&Asked<'a>, &Outcome)> {
+        self.asked.iter().zip(&self.outcomes).filter(|(_, outcome)| outcome.is_open)
     }
 
     /// What the open columns' segments would cost.
     fn price(&self) -> u64 {
-        self.outcomes.iter().map(|outcome| outcome.price).sum()
+        self.open().count() as u64 * if self.plan.has_passages() { PASSAGE * SEGMENT } else { SEGMENT }
     }
 
     async fn locate(&self, stage: Stage) -> Result<Located<'a, I>> {
@@ -166,23 +182,40 @@ impl<'a, I: Io> Counter<'a, I> {
     }
 
     async fn count(&mut self) -> Result<()> {
-        if self.plan.has_passages() {
-            self.try_stage(Stage::Shared).await?;
-            // Boilerplate that is known to match in most slots has a seam in the others, as a rule.
-            let is_mostly_sure = |it: &Outcome| it.price == 0 || 2 * it.matches.start() >= *it.matches.end();
-            if self.price() > 0
-                && self.outcomes.iter().all(is_mostly_sure)
+        if self.has_tallies().await?
+            && (!self.plan.is_exact() || self.locate(Stage::Sets).await?.price() > self.price_of_masked())
+        {
+            self.try_stage(Stage::Sizes).await?;
+        }
+        if !self.plan.is_exact() {
+            return Ok(());
+        } else if !self.plan.has_passages() {
+            return self.try_stage(Stage::Sets).await;
+        }
+        if self.open().count() > FEW_COLUMNS.get().min(self.guide.volume.columns() - 1) {
+            self.try_stage(Stage::Sets).await?;
+        }
+        if self.price() > 0 {
+            Box::pin(self.plan.choose_lists(self.guide)).await?;
+            // Boilerplate that its windows have bounded has a seam in the slots that are in doubt, as a rule.
+            if self.open().all(|(asked, outcome)| outcome.matches != (0..=asked.segment.spans.into()))
                 && self.locate(Stage::Whole).await?.bytes() / WORTH_A_ROUND.get()
                     > self.locate(Stage::Links).await?.bytes()
             {
                 self.try_stage(Stage::Links).await?;
             }
-            return self.try_stage(Stage::Whole).await;
         }
-        if self.plan.is_one_key() && self.locate(Stage::Sets).await?.price() > self.price_of_masked() {
-            self.try_stage(Stage::Sizes).await?;
+        self.try_stage(Stage::Whole).await
+    }
+
+    /// Whether it is one key, and the columns are likely to have the tallies that it needs.
+    async fn has_tallies(&self) -> Result<bool> {
+        let Some(lone) = self.plan.lone.filter(|lone| lone.is_whole) else { return Ok(false) };
+        if !self.plan.is_exact() || (lone.side.is_none() && !self.has_labels()) {
+            return Ok(true);
         }
-        self.try_stage(Stage::Sets).await
+        let columns = self.guide.volume.columns() as u64;
+        Ok(self.locate(Stage::Sets).await?.bytes() > UNTALLIED.get() * columns + REQUEST.get())
     }
 
     /// Runs a stage, unless the open columns' segments are cheaper.
@@ -196,20 +229,26 @@ impl<'a, I: Io> Counter<'a, I> {
         Ok(())
     }
 
-    /// What those segments would cost in which a set's size is likely to count too many.
+    /// What those segments would cost in which a tally is likely to count too many.
     fn price_of_masked(&self) -> u64 {
-        let is_masked = |asked: &Asked| {
-            let (segment, gate) = (asked.segment, gate(self.filter, asked));
-            let is_cut = [segment.first_start, segment.last_start].iter().any(|start| !gate.times.contains(start));
-            is_cut || gate.asks_for_labels() || segment.dead.rows() > 0
+        let is_twice_narrowed = self.has_labels() && self.plan.lone.is_some_and(|lone| lone.side.is_some());
+        let is_masked = |(Asked { segment, .. }, _): &(&Asked, _)| {
+            let is_cut = [segment.first_start, segment.last_start].iter().any(|it| !self.filter.starts().contains(it));
+            is_cut || is_twice_narrowed || segment.dead.rows() > 0
         };
-        self.asked.iter().zip(&self.outcomes).filter(|(asked, _)| is_masked(asked)).map(|(_, it)| it.price).sum()
+        SEGMENT * self.open().filter(is_masked).count() as u64
     }
 
     async fn run(&mut self, stage: Stage, located: Located<'a, I>) -> Result<()> {
-        self.fetched.load(located).await?;
-        let (io, open) =
-            (self.guide.io, Vec::from_iter((0..self.asked.len()).filter(|&at| self.outcomes[at].price > 0)));
+        let (guide, unopened) = (self.guide, &self.asked[self.ciphers.len()..]);
+        let open = async |asked: &Asked<'_>, outcome: &Outcome| {
+            let Some(seal) = guide.seals().get(asked.column).filter(|_| outcome.is_open) else { return Ok(None) };
+            unless_lost(Cipher::open(guide.io, asked.segment, seal).await).map(Option::flatten)
+        };
+        let ciphers = Vec::from_iter(unopened.iter().zip(&self.outcomes).map(|(asked, outcome)| open(asked, outcome)));
+        let (ciphers, ()) = futures::try_join!(try_join_all(ciphers), self.fetched.load(located))?;
+        self.ciphers.extend(ciphers);
+        let (io, open) = (self.guide.io, Vec::from_iter((0..self.asked.len()).filter(|&at| self.outcomes[at].is_open)));
         let is_cold = |&at: &usize| io.lacks(self.asked[at].segment.object, &self.asked[at].segment.opening());
         let most = if open.iter().any(is_cold) { COLD } else { usize::MAX };
         let outcomes = in_turns(open.iter().map(|&at| self.work_out(at, stage)).collect(), most, COLUMN_NANOS).await?;
@@ -219,15 +258,22 @@ impl<'a, I: Io> Counter<'a, I> {
 
     async fn work_out(&self, at: usize, stage: Stage) -> Result<Outcome> {
         let (asked, known) = (&self.asked[at], &self.outcomes[at]);
-        let gate = gate(self.filter, asked);
-        match Box::pin(column::count(&self.fetched, (&self.plan, stage), asked, &gate)).await {
-            Ok(Some(matches)) if matches.start() == matches.end() => Ok(Outcome::closed(matches)),
-            Ok(Some(matches)) => {
-                let doubted = if self.plan.has_passages() { matches.end().saturating_sub(*matches.start()) } else { 0 };
-                Ok(Outcome { matches, price: SEGMENT + REQUEST.usual * (doubted / DOUBTS).min(MOST_REQUESTS) })
-            }
-            Ok(None) | Err(Error::Gone(_) | Error::Corrupt(_)) => Ok(Outcome::closed(known.matches.clone())),
-            Err(error) => Err(error),
-        }
+        let (Some(cipher), gate) = (&self.ciphers[at], gate(self.filter, asked)) else {
+            return Ok(Outcome::closed(known.matches.clone()));
+        };
+        let found = column::count((&self.fetched, cipher), (&self.plan, stage), asked, (&gate, &self.unlabelled));
+        let Some(found) = unless_lost(Box::pin(found).await)? else {
+            return Ok(Outcome::closed(known.matches.clone()));
+        };
+        let matches = *found.start().max(known.matches.start())..=*found.end().min(known.matches.end());
+        Ok(Outcome { is_open: matches.start() < matches.end(), matches })
+    }
+}
+
+/// `None` if a segment is gone or damaged.
+fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(Error::Gone(_) | Error::Corrupt(_)) => Ok(None),
+        outcome => outcome.map(Some),
     }
 }

@@ -6,7 +6,7 @@
 use foldhash::HashSet;
 
 use super::column::Column;
-use super::plan::Spelling;
+use super::passage::Spelling;
 use super::runs::Runs;
 use crate::codec::Cursor;
 use crate::volume::key::Key;
@@ -38,18 +38,17 @@ pub(super) struct Paths {
 }
 
 impl<I: Io> Column<'_, I> {
-    pub async fn paths(&mut self, Spelling { probes, is_shared, links, tokens }: Spelling<'_>) -> Result<Paths> {
+    pub async fn paths(&mut self, Spelling { probes, shared, links }: Spelling<'_>) -> Result<Paths> {
+        let tokens = links.len() as u32;
         let (early, mut probes) = probes.split_at(probes.partition_point(|probe| probe.after >= tokens));
-        let (mut lines, mut turns) = (self.ends(early, is_shared).await?, Vec::new());
+        let (mut lines, mut turns) = (self.ends(early, shared).await?, Vec::new());
         for after in (0..tokens).rev() {
             if lines.is_empty() {
                 return Ok(Paths::default());
             }
-            if let Some(&key) = links.get((tokens - 1 - after) as usize) {
-                self.turn(key, after, &mut lines, &mut turns).await?;
-            }
+            self.turn(links[(tokens - 1 - after) as usize], after, &mut lines, &mut turns).await?;
             while let Some(probe) = probes.first().filter(|probe| probe.after == after) {
-                self.keep(self.list(probe.key, is_shared), after, &mut lines).await?;
+                self.keep(probe, shared, &mut lines).await?;
                 probes = &probes[1..];
             }
         }
