@@ -35,7 +35,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::grams::Grams;
-use super::grid::{Grid, partition_point, write_grid};
+use super::grid::{Grid, partition_point, write_packed_if};
 use super::parts::{Part, read_parts, write_parts};
 use crate::Result;
 use crate::codec::{Cursor, MAX_RAW_BYTES, check_version, corrupt, put_bytes, put_varint};
@@ -128,7 +128,7 @@ pub(super) fn write_footer(
     }
     for table in tables {
         put_varint(out, table.offset);
-        write_grid(&table.blocks, out);
+        write_packed_if(has_parts, &table.blocks, out);
     }
     put_bytes(out, term_keys);
     put_bytes(out, replaced);

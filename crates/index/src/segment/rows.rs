@@ -18,7 +18,7 @@ use tidewrack_spans::{SpanId, SpanKey, TraceId};
 use super::columns::ColumnWriter;
 use super::computed::ComputedWriter;
 use super::footer::WITH_PARTS;
-use super::grid::{Grid, write_grid};
+use super::grid::{Grid, write_grid, write_packed_if};
 use super::services::{Place, ServiceWriter};
 use super::{SegmentReader, SegmentWriter, SlotOrder, Table, Tables, replaced};
 use crate::budget;
@@ -216,7 +216,7 @@ impl RowWriter {
                 .zip(&self.recipes[first as usize..])
                 .map(|(&origin, &recipe)| [origin, recipe].map(u64::from))
                 .collect();
-            writer.tables.add(Table::RowOrigins, first, [0, 0], |out| write_grid(&grid, out));
+            writer.tables.add(Table::RowOrigins, first, [0, 0], |out| write_packed_if(self.has_slots, &grid, out));
             writer.spent(5 * origins.len()).await?;
         }
         if has_columns {

@@ -2,7 +2,7 @@
 
 use super::map::Class;
 use crate::segment::columns::UNLISTED;
-use crate::segment::grid::write_grid;
+use crate::segment::grid::{write_grid, write_packed_if};
 use crate::segment::{Part, SegmentWriter, Table};
 use crate::threshold::Threshold;
 use crate::{Output, Result, budget};
@@ -59,7 +59,7 @@ impl SlotOrder {
         {
             for (numbers, first) in all.chunks(len).zip((0..).step_by(len)) {
                 let grid = Vec::from_iter(numbers.iter().map(|&number| [number.into()]));
-                writer.tables.add(table, first, [0, 0], |out| write_grid(&grid, out));
+                writer.tables.add(table, first, [0, 0], |out| write_packed_if(true, &grid, out));
                 writer.spent(5 * numbers.len()).await?;
             }
         }
