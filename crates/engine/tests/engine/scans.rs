@@ -264,6 +264,26 @@ async fn scans_that_the_link_holds_back_all_make_progress_and_are_finished() {
     assert_eq!(outcomes, [Some(()); 14], "after {:?}", began.elapsed());
 }
 
+/// Bug 705.
+#[tokio::test(start_paused = true)]
+async fn a_scan_does_not_wait_for_the_tables_that_a_new_node_is_fetching() {
+    let cluster = Cluster::new(1, 10.0).await;
+    upload(&cluster.nodes[0], 2, LEN as usize).await;
+    cluster.way.lock().slower_by = ms(400);
+    let step = 64 * PAGE as u64;
+    let fetch = |at: u64| cluster.nodes[0].prefetch(at as u32 % 8, (2, LEN), at * step..(at + 1) * step, 1);
+    let count = async {
+        sleep(ms(100)).await;
+        let (began, work) = (Instant::now(), cluster.nodes[0].admit_scan(OWN).await.unwrap());
+        for _ in 0..5 {
+            try_join_all((0..4).map(|_| cluster.read(&work, 8))).await.unwrap();
+        }
+        began.elapsed()
+    };
+    let (took, _) = tokio::join!(count, join_all((0..LEN / step).map(fetch)));
+    assert!(took < 5 * ms(620), "{took:?} for five rounds of 430 to 500 ms");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_short_count_passes_its_teams_long_ones_on_the_link() {
     let (cluster, cpu) = (Cluster::new(1, 10.0).await, Stats { cpu: ms(20), ..Stats::default() });

@@ -3,6 +3,7 @@
 //! The link, the store and the event loop take bytes in order of arrival. Calls, pings and pages' reads wait there behind
 //! whatever is in flight, in queues that no scheduler sees. So background reads pass a [`Window`] of bytes, in fair order.
 //! Those for endpoints that lag would fill it, and lengthen the queues there. They get the least room, apart from the others.
+//! So does prefetch while scans read. It has all of the window otherwise, but apart, so that a scan need not wait until that has landed.
 
 mod usual;
 mod window;
@@ -26,6 +27,7 @@ const REQUEST_BYTES: usize = 4 << 10;
 
 pub(crate) struct Link {
     room: Arc<Budget>,
+    for_prefetch: Arc<Budget>,
     for_lagging: Arc<Budget>,
     pool: Option<Arc<Pool>>,
     state: Mutex<State>,
@@ -33,8 +35,8 @@ pub(crate) struct Link {
 
 struct State {
     window: Window,
-    /// The size that `room` has.
-    size: usize,
+    /// The sizes that `room` and `for_prefetch` have.
+    sizes: [usize; 2],
     /// The last two requests whose reads got room after a wait, and when. The latest is first.
     let_go: [Option<(Instant, u32)>; 2],
 }
@@ -64,9 +66,10 @@ impl Link {
         let size = window.size();
         Self {
             room: Budget::going_round(sized(size)),
+            for_prefetch: Budget::going_round(sized(size)),
             for_lagging: Budget::going_round(sized(LEAST as usize)),
             pool,
-            state: Mutex::new(State { window, size, let_go: [None; 2] }),
+            state: Mutex::new(State { window, sizes: [size; 2], let_go: [None; 2] }),
         }
     }
 
@@ -74,7 +77,8 @@ impl Link {
     pub(super) async fn enter(&self, account: &Arc<Account>, bytes: usize, lags: impl Fn() -> bool) -> Permit {
         self.change(Window::age);
         if !lags() {
-            let room = self.take(&self.room, account, bytes).await;
+            let from = if account.cause() == Cause::Prefetch { &self.for_prefetch } else { &self.room };
+            let room = self.take(from, account, bytes).await;
             if !lags() {
                 return room;
             }
@@ -101,14 +105,15 @@ impl Link {
         if cause == Cause::Page {
             self.change(Window::make_way);
         }
-        Sent { at: Instant::now(), is_background: cause.is_background(), beside: self.room.usage().used }
+        Sent { at: Instant::now(), is_background: cause.is_background(), beside: self.usage().used }
     }
 
     /// Learns from a request that has brought so many bytes, and returns how long it took. While the store `is_limiting`
     /// reads, or the way to it is, they queue for other reasons than background reads.
     pub(super) fn landed(&self, Sent { at, is_background, beside }: Sent, bytes: usize, is_limiting: bool) -> Duration {
         let (took, cost) = (at.elapsed(), if is_background { bytes + REQUEST_BYTES } else { 0 });
-        let is_full = is_background && self.room.usage().waiting > 0;
+        let first = if self.has_scans() { &self.room } else { &self.for_prefetch };
+        let is_full = is_background && first.usage().waiting > 0;
         let is_cpu_short = is_background && self.pool.iter().any(|pool| pool.is_short());
         let landing = Landing { took, bytes, cost, beside, is_full, is_cpu_short, is_limiting };
         self.change(|window, now| window.landed(landing, now));
@@ -129,15 +134,24 @@ impl Link {
     }
 
     pub fn usage(&self) -> Usage {
-        self.room.usage()
+        let (scans, prefetch) = (self.room.usage(), self.for_prefetch.usage());
+        let (used, waiting) = (scans.used + prefetch.used, scans.waiting + prefetch.waiting);
+        Usage { used, waiting, waited: scans.waited + prefetch.waited, ..scans }
+    }
+
+    fn has_scans(&self) -> bool {
+        self.room.usage().used > 0
     }
 
     fn change(&self, change: impl FnOnce(&mut Window, Instant)) {
         let mut state = self.state.lock();
         change(&mut state.window, Instant::now());
         let size = state.window.size();
-        if std::mem::replace(&mut state.size, size) != size {
-            self.room.resize(sized(size));
+        let sizes = [size, if self.has_scans() { LEAST as usize } else { size }];
+        for ((room, size), known) in [&self.room, &self.for_prefetch].into_iter().zip(sizes).zip(&mut state.sizes) {
+            if std::mem::replace(known, size) != size {
+                room.resize(sized(size));
+            }
         }
     }
 }
