@@ -202,7 +202,8 @@ impl Plan {
         let part = parts.get_mut(key.1).filter(|part| part.state == State::Due)?;
         let ranges = part.ranges.clone()?;
         part.state = State::Fetching;
-        let place = 2 * part.kind as u64 + u64::from(key.1 == OTHER_TABLES);
+        // Every search of a team looks into its directories, and into the other tables of only a few segments.
+        let place = if key.1 == OTHER_TABLES { Kind::Runs as u64 + 1 } else { part.kind as u64 };
         let (worth, wanted) = ((15 - place) << 60 | entry.newest >> 4, entry.wanted.clone());
         Some(Errand { key, object: wanted.object(), kind: part.kind, wanted, ranges, worth })
     }

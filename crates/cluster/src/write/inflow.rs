@@ -24,6 +24,9 @@ const SWAMPED: u64 = 2;
 const WINDOW: Duration = Duration::from_millis(400);
 /// A window ends after this long if it has brought a whole one's surge.
 const SHORTEST_WINDOW: Duration = Duration::from_millis(100);
+/// A writer that has stalled, or stands in for another, gets seconds of parts at once. Taken for each writer's share, that would
+/// triple the nodes that every search calls. So a team's rate is a mean over a second for each of its writers, up to so many.
+const LONGEST_MEAN: u32 = 8;
 /// For this long after it has had a team widened, a writer sends parts back. No team narrows so soon.
 const NEWS: Duration = Duration::from_secs(3);
 /// A lane takes no more parts while this many bytes wait in it, which is about half a second of work.
@@ -45,12 +48,14 @@ struct Window {
     width: u32,
     /// The bytes a second of the last few windows before it.
     usual: u64,
+    /// The [mean](LONGEST_MEAN) of what they say of the whole team.
+    of_team: f64,
 }
 
 impl Inflow {
-    /// Counts a part. At the end of a window with enough of them, returns the window's bytes a second, and its width.
+    /// Counts a part. At the end of a window with enough of them, returns the window's bytes a second as far as they last, and its width.
     fn count(&self, team: TeamId, width: u32, bytes: usize, writer_rate: u64) -> Option<(u64, u32)> {
-        let new = || Window { began: Instant::now(), bytes: 0, parts: 0, width, usual: 0 };
+        let new = || Window { began: Instant::now(), bytes: 0, parts: 0, width, usual: 0, of_team: 0.0 };
         let mut windows = self.windows.lock();
         let window = windows.entry(team).or_insert_with(new);
         // One large span is not a rate.
@@ -61,7 +66,10 @@ impl Inflow {
         let ended = (window.began.elapsed() >= length).then(|| std::mem::replace(window, new()))?;
         let rate = (ended.bytes as f64 / ended.began.elapsed().as_secs_f64()) as u64;
         window.usual = (3 * ended.usual + rate) / 4;
-        (ended.parts >= SURGE.1).then_some((rate, ended.width))
+        let (writers, span) = (f64::from(ended.width.max(1)), ended.width.min(LONGEST_MEAN));
+        let weight = if span > 1 { (ended.began.elapsed().as_secs_f64() / f64::from(span)).min(1.0) } else { 1.0 };
+        window.of_team = ended.of_team + (rate as f64 * writers - ended.of_team) * weight;
+        (ended.parts >= SURGE.1).then_some((rate.min((window.of_team / writers).round() as u64), ended.width))
     }
 }
 
@@ -136,4 +144,23 @@ async fn a_surge_ends_its_window_early() {
         }
         assert_eq!(counted, parts);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_writers_backlog_is_no_surge_of_a_wide_team_but_a_rate_that_lasts_is() {
+    let (inflow, share) = (Inflow::default(), 10 << 20);
+    // The most that it reports of so many parts a hundredth of a second, for so many hundredths.
+    let most = async |parts: usize, hundredths: usize| {
+        let mut most = 0;
+        for _ in 0..hundredths {
+            most =
+                (0..parts).filter_map(|_| inflow.count(1, 20, share / 100, share as u64)).fold(most, |a, b| a.max(b.0));
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        most as f64 / share as f64
+    };
+    most(1, 3_000).await;
+    most(0, 400).await;
+    assert!(most(40, 11).await.max(most(1, 100).await) < 1.5);
+    assert!(most(10, 300).await > SURGE.0 as f64);
 }

@@ -165,9 +165,8 @@ fn building_volumes_goes_on_through_restarts_and_deletions() {
     build_through_restarts(30..100);
 }
 
-/// Bug 705: the count is right, but it can take longer than the simulation allows any request.
+/// Bug 705.
 #[test]
-#[should_panic(expected = "over a request of Search: None")]
 fn a_count_in_volumes_is_in_time_just_after_a_restart_beside_a_slow_store() {
     build_through_restarts(200..600);
 }
