@@ -303,7 +303,8 @@ fn count(width: usize, names: &[String], each: bool) {
         let q = asked["q"].as_str().unwrap();
         let (status, service) = (asked["status"].as_str().map(|_| Status::Error), asked["service"].as_str());
         let filter = Filter { status, service: service.map(String::from), ..Filter::default() };
-        let search = Search { count: true, filter, ..Search::new(Query::parse(q).unwrap().with_mixed_fields(), 0) };
+        let query = filter.with_implied(Query::parse(q).unwrap()).with_mixed_fields();
+        let search = Search { count: true, filter, ..Search::new(query, 0) };
         let of_scan = |key: &str, at: usize| line[key][names[at].rsplit('/').next().unwrap()].as_u64();
         let totals =
             Vec::from_iter((0..names.len()).map(|at| of_scan("totals", at).unwrap_or_else(|| alone(&search, at).0)));

@@ -3,9 +3,36 @@
 use std::ops::RangeInclusive;
 
 use tidewrack_spans::Status;
+use tidewrack_spans::query::{Equality, Fields, Query};
 
 use crate::row::{Row, marks_of};
 use crate::{Filter, Order, Search, Segment, Visible};
+
+impl Filter {
+    /// What its name and service imply. Negated twice, a phrase has no snippet.
+    fn implied(&self) -> impl Iterator<Item = Query> {
+        [("name", &self.name), ("service.name", &self.service)].into_iter().filter_map(|(field, text)| {
+            let phrase =
+                Equality { fields: Fields::new(field), text: text.clone()?, is_quoted: true }.phrase_of_text()?;
+            Some(Query::Not(Box::new(Query::Not(Box::new(Query::Phrase(phrase))))))
+        })
+    }
+
+    /// Adds that to a query, since only a query can rule segments out.
+    pub fn with_implied(&self, query: Query) -> Query {
+        self.implied().fold(query, |query, implied| Query::And(vec![query, implied]))
+    }
+
+    /// Takes it away again, for a source that has labels.
+    pub(crate) fn without_implied<'q>(&self, query: &'q Query) -> &'q Query {
+        match query {
+            Query::And(parts) if parts.len() == 2 && self.implied().any(|it| it == parts[1]) => {
+                self.without_implied(&parts[0])
+            }
+            query => query,
+        }
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct Gate<'a> {

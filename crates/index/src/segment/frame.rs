@@ -117,14 +117,21 @@ impl Frame {
         self.values.iter().copied().fold(before, u32::wrapping_add).wrapping_add(highs.unbounded_shl(self.low.into()))
     }
 
-    /// Its positions, if they come after `before`. This uses the frame up.
+    /// The steps from each position to the next. This uses the frame up.
     #[inline]
-    pub fn positions(&mut self, mut before: u32) -> &[u32; FRAME] {
+    pub fn deltas(&mut self) -> &[u32; FRAME] {
         let mut index = 0;
         each_marked(self.masks, |at| {
             self.values[at] |= self.high_bits(index) << self.low;
             index += 1;
         });
+        &self.values
+    }
+
+    /// Its positions, if they come after `before`. This uses it up too.
+    #[inline]
+    pub fn positions(&mut self, mut before: u32) -> &[u32; FRAME] {
+        self.deltas();
         for value in &mut self.values {
             before = before.wrapping_add(*value);
             *value = before;

@@ -335,8 +335,10 @@ fn a_frequent_phrase_is_counted_in_a_field_or_under_a_filter_without_its_set_or_
     });
     let (errors, all) = (Filter { status: Some(Status::Error), ..Filter::default() }, Filter::default());
     let (volume, visible) = (case.with_short_blocks(), everything());
-    let searches = [("@note:w1", &all), (r#"@remark:"w1 w1""#, &all), ("w1", &errors)];
-    let searches = searches.map(|(text, filter)| (Query::parse(text).unwrap(), filter));
+    let service = Filter { service: Some(case.segments[0].1[0].span.origin.service().into()), ..Filter::default() };
+    let searches = [("@note:w1", &all), (r#"@remark:"w1 w1""#, &all), ("w1", &errors), ("w1", &service)];
+    let searches = searches.map(|(text, filter)| (filter.with_implied(Query::parse(text).unwrap()), filter));
+    assert!(matches!(searches[3].0, Query::And(_)));
     let expected = searches.each_ref().map(|(query, filter)| {
         assert_eq!(case.check(query, filter, &visible), [4, 4], "{query}");
         case.count(query, filter, &visible).0
@@ -381,10 +383,22 @@ fn a_passage_across_a_seam_takes_a_second_round_and_no_text() {
     let bounds =
         case.shelf.run(case.volume.bounds(&case.shelf, &passage, &Filter::default(), &case.asked(&everything())));
     let open = Vec::from_iter(bounds.unwrap().into_iter().enumerate().filter(|(_, bounds)| *bounds.end() > 0));
-    assert_eq!(open, [(3, 0..=2)]);
+    assert!(matches!(&open[..], [(3, bounds)] if *bounds.end() == 2), "{open:?}");
     let (counts, cost) = case.count(&passage, &Filter::default(), &everything());
     assert!(counts.into_iter().eq((0..16).map(|column| Some(if column == 3 { 2 } else { 0 }))));
     assert_eq!(cost.rounds, 2);
+}
+
+#[test]
+fn bounds_rule_out_a_passage_whose_windows_are_all_there() {
+    let passage = Vec::from_iter(prompt().split_whitespace().take(60).map(String::from));
+    let variant = |changed: usize| [&passage[..changed], &["other".into()], &passage[changed + 1..]].concat().join(" ");
+    let case = Case::new(0, 4, u32::MAX, |_| {
+        spans((0..60).map(|at| draft(1, 1 + at as u64, vec![text("note", variant(at))])).collect())
+    });
+    let (query, visible) = (phrase(&passage), everything());
+    let bounds = case.shelf.run(case.volume.bounds(&case.shelf, &query, &Filter::default(), &case.asked(&visible)));
+    assert_eq!(bounds.unwrap(), [0..=0, 0..=0, 0..=0, 0..=0]);
 }
 
 #[test]

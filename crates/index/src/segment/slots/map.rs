@@ -321,12 +321,22 @@ impl<I: Io> Slotted<'_, I> {
         let all = self.reader.rows();
         if !origins.is_empty() {
             let _claim = Claim::new(self.reader.io, all as usize / 4)?;
-            let (mut rows, mut row) = (Bits::with_size(all), 0);
-            let add = |origin, _| {
-                rows.0[row / 64] |= u64::from(origins.has(origin)) << (row % 64);
-                row += 1;
+            let (index, mut rows) = (self.reader.footer.index(Table::RowOrigins), Bits::with_size(all));
+            let open = |block, bytes: &Bytes| {
+                let (grid, Range { start, end }) =
+                    (Grid::<2>::read(bytes, &mut Cursor(bytes))?, index.keys(block, all));
+                if end > all || end.checked_sub(start) != Some(grid.rows()) {
+                    return Err(corrupt("a row has no origin"));
+                }
+                let mut word = rows.word(start as usize / 64);
+                grid.each(bytes, 0, |at, origin| {
+                    let (row, is_first) = ((start + at) as usize, (start + at) % 64 == 0);
+                    word = if is_first { 0 } else { word } | u64::from(origins.has(origin as u32)) << (row % 64);
+                    rows.0[row / 64] = word;
+                });
+                Ok(grid.rows() as usize)
             };
-            Box::pin(self.reader.visit_row_origins(std::slice::from_ref(&(0..all)), add)).await?;
+            Box::pin(self.reader.visit_paced(Table::RowOrigins, &Vec::from_iter(0..index.blocks()), open)).await?;
             slots.unite(&Box::pin(self.slots_of(&rows)).await?);
         }
         Ok(())

@@ -61,32 +61,37 @@ pub(crate) fn read_set(stored: &[u8], slots: u32) -> Result<Bits> {
 }
 
 fn read_runs(mut rest: Cursor, slots: u32) -> Result<Bits> {
-    let (runs, mut set, mut next) = (rest.u32()? as usize, Bits::with_size(slots), 0u32);
-    let mut flip = |edge: u32| set.0.get_mut(edge as usize / 64).into_iter().for_each(|word| *word ^= 1 << (edge % 64));
+    // Edges past the end go to a word more.
+    let (runs, last) = (rest.u32()? as usize, slots.div_ceil(64) as usize);
+    let (mut words, mut word, mut at, mut next) = (vec![0u64; last + 1], 0, 0, 0u32);
+    // The open word is kept apart, since a load that waits for the store before it takes longer than all the rest.
+    let mut flip = |step: u32| {
+        let edge = next.wrapping_add(step);
+        let own = (edge as usize / 64).min(last);
+        word = std::hint::select_unpredictable(own == at, word, 0) ^ u64::MAX << (edge % 64);
+        (words[own], at, next) = (word, own, edge.wrapping_add(1));
+    };
     let (mut gaps, mut lengths) = (Frame::new(), Frame::new());
     for _ in 0..runs / FRAME {
         gaps.load(&mut rest)?;
         lengths.load(&mut rest)?;
-        let (mut before, mut end) = (0, 0);
-        for ((&gaps, &lengths), at) in gaps.positions(next).iter().zip(lengths.positions(0)).zip(0..) {
-            flip(gaps.wrapping_add(before).wrapping_add(2 * at));
-            (before, end) = (lengths, gaps.wrapping_add(lengths).wrapping_add(2 * at + 1));
-            flip(end);
+        for (&gap, &length) in gaps.deltas().iter().zip(lengths.deltas()) {
+            flip(gap);
+            flip(length);
         }
-        next = end.wrapping_add(1);
     }
     for _ in 0..2 * (runs % FRAME) {
-        let edge = next.wrapping_add(rest.u32()?);
-        flip(edge);
-        next = edge.wrapping_add(1);
+        flip(rest.u32()?);
     }
-    // A slot is in the set if an odd number of edges are at or before it.
+    // A word is turned over if an odd number of edges are before it.
     let mut before = 0;
-    for word in &mut set.0 {
-        *word = [1, 2, 4, 8, 16, 32].into_iter().fold(*word, |word, shift| word ^ word << shift) ^ before;
-        before = (*word >> 63).wrapping_neg();
+    words.truncate(last);
+    for word in &mut words {
+        let own = *word;
+        *word ^= before;
+        before ^= (own >> 63).wrapping_neg();
     }
-    Ok(set)
+    Ok(Bits(words))
 }
 
 #[cfg(test)]

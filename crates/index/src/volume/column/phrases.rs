@@ -1,4 +1,4 @@
-//! Gives a set to every frequent phrase of up to six words that is no gram. A count then never looks up very many positions in a map.
+//! Gives a set to nearly every frequent phrase of up to six words that is no gram. A count then seldom looks up very many positions in a map.
 
 use futures::future::BoxFuture;
 
@@ -39,12 +39,25 @@ impl<'s, 'a, I: Io> Phrases<'s, 'a, I> {
         recorder: &'f mut Recorder<'a, I>,
     ) -> BoxFuture<'f, Result<()>> {
         Box::pin(async move {
-            if phrase.len() > CONTEXT || positions.len() < FREQUENT.get() {
+            if phrase.len() > CONTEXT || positions.len() < FREQUENT.get() || !self.may_go_on(positions) {
                 return Ok(());
             }
             let neighbours = self.classes.neighbours(phrase.len(), positions).await?;
             self.extend_by(phrase, (positions, &neighbours.ids), recorder).await
         })
+    }
+
+    /// Whether a sample has some word after them nearly often enough. Most have none, and each position is a miss of the CPU's cache.
+    fn may_go_on(&self, positions: &[u32]) -> bool {
+        // A frequent word is expected so many times in it.
+        const EXPECTED: usize = 16;
+        let step = FREQUENT.get() / EXPECTED;
+        if step < 2 || positions.len() > STEP {
+            return true;
+        }
+        let mut ids = Vec::from_iter(positions.iter().step_by(step).map(|&it| self.classes.id(it as usize + 1)));
+        ids.sort_unstable();
+        ids.chunk_by(Id::eq).any(|same| same[0] >= FIRST_HEAVY && 2 * same.len() > EXPECTED)
     }
 
     /// The same, given its neighbours. It leaves out the heavy grams, and what starts with those.

@@ -105,6 +105,8 @@ impl Volume {
     }
 
     /// The least and the most visible spans that match in each column that is asked, as far as one round of reads tells.
+    ///
+    /// A passage takes a second if that has left many columns which may have no match.
     pub async fn bounds(
         &self,
         io: &impl Io,
@@ -121,6 +123,10 @@ impl Volume {
         let located = counter.locate(stage).await?;
         if counter.price() > 0 && located.bytes() <= PASSAGE * SEGMENT * self.columns() as u64 {
             Box::pin(counter.run(stage, located)).await?;
+        }
+        if counter.plan.has_passages() && counter.plan.is_exact() {
+            counter.outcomes.iter_mut().for_each(|outcome| outcome.is_open &= *outcome.matches.start() == 0);
+            counter.try_stage(Stage::Whole).await?;
         }
         Ok(counter.outcomes.into_iter().map(|outcome| outcome.matches).collect())
     }
@@ -152,6 +158,7 @@ impl<'a, I: Io> Counter<'a, I> {
         filter: &'a Filter,
         asked: &'a [Asked<'a>],
     ) -> Result<Self> {
+        let query = filter.without_implied(query);
         let _claim = Claim::new(guide.io, Plan::memory(query) + asked.len() * 4 * size_of::<Cipher>())?;
         let unlabelled = Filter { name: None, service: None, status: None, ..filter.clone() };
         let plan = Box::pin(Plan::new(guide, query, unlabelled != *filter)).await?;
