@@ -135,7 +135,8 @@ impl Connections {
     pub async fn tend(self: &Arc<Self>, wanted: usize) {
         let idle = {
             let idle = &mut self.state.lock().idle;
-            idle.retain_mut(|(since, connection)| self.is_open(*since, connection));
+            // The server too closes the oldest first.
+            while idle.pop_front_if(|(since, connection)| !self.is_open(*since, connection)).is_some() {}
             idle.len()
         };
         // A few at a time, so that they don't all expire together.

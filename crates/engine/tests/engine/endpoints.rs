@@ -108,6 +108,24 @@ async fn no_page_is_refused_for_one_endpoint_and_the_others_keep_their_second_co
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_page_waits_for_a_slow_endpoint_only_once_in_each_round() {
+    for millis in [250, 1_200] {
+        let (node, takes) = (Node::new().await, Duration::from_millis(millis));
+        *node.endpoints[BAD].always.lock() = Some(Fate::Take(takes));
+        let page = async |number: u32| {
+            sleep(takes * number / 2).await;
+            let (began, work) = (Instant::now(), node.engine.admit(number, Class::Search).await.unwrap());
+            for _ in 0..3 {
+                try_join_all((0..5).map(|_| node.read(&work, BAD))).await.unwrap();
+            }
+            began.elapsed()
+        };
+        let slowest = join_all((0..20).map(page)).await.into_iter().max().unwrap();
+        assert!(slowest < 3 * takes + LATENCY, "{slowest:?} at {millis} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_are_still_refused_when_all_endpoints_are_the_limit() {
     for refuses in [false, true] {
         let node = Node::new().await;

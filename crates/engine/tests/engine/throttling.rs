@@ -43,6 +43,8 @@ enum Keeping {
     Slowly(f64),
     /// The same, but it refuses at once.
     Quickly(f64),
+    /// The same with 0.1 s, but reads take 30 ms at the median and 200 at the p99, and so do refusals.
+    LikeS3,
     /// It takes a second's reads, and refuses all others at once until the next.
     BySecond,
     /// It refuses nothing, and its answers wait their turn on a link. Those that nobody awaits any more pass it too.
@@ -76,8 +78,13 @@ impl Judge for Limit {
     fn fate(&mut self) -> Fate {
         let now = self.began.elapsed().as_secs_f64();
         let (last, number) = (std::mem::replace(&mut self.last, now), self.counts[0].fetch_add(1, Relaxed));
-        let latency = Duration::from_millis(30 + draw(number) % 70);
+        let mut latency = Duration::from_millis(30 + draw(number) % 70);
         let keeping = match self.keeping {
+            Keeping::LikeS3 => {
+                let normal = (0..12).map(|at| (draw((number, at, 3)) % 1000) as f64 / 1e3).sum::<f64>() - 6.0;
+                latency = Duration::from_secs_f64((0.030 * (0.82 * normal).exp()).max(0.010));
+                Keeping::Slowly(0.1)
+            }
             Keeping::Recovering(first, until, _) if now < until => *first,
             keeping => keeping,
         };
@@ -108,12 +115,13 @@ impl Judge for Limit {
             Keeping::Slowly(saved) | Keeping::Quickly(saved) => {
                 (self.left + (now - last) * self.rate).min(saved * self.rate)
             }
+            Keeping::LikeS3 => unreachable!(),
             Keeping::BySecond if now.floor() > last.floor() => self.rate,
             Keeping::BySecond => self.left.min(self.rate),
         };
         if self.left < 1.0 {
             self.counts[1].fetch_add(1, Relaxed);
-            let is_slow = matches!(self.keeping, Keeping::Slowly(_));
+            let is_slow = matches!(self.keeping, Keeping::Slowly(_) | Keeping::LikeS3);
             return Fate::SlowDown(if is_slow { latency } else { Duration::from_millis(1) });
         }
         self.left -= 1.0;
@@ -204,7 +212,8 @@ impl Cluster {
 async fn burst(nodes: u64, width: u64, part: u32, keeping: Keeping) {
     let reads: u64 = (0..SEARCHES).map(|search| width + 2 * Cluster::width(width, search)).sum();
     let (needed, start) = (BURST * part, Instant::now());
-    let cluster = Arc::new(Cluster::new(nodes, width, reads as f64 / needed.as_secs_f64(), keeping).await);
+    let cluster = Cluster::new(nodes, width, reads as f64 / needed.as_secs_f64(), keeping).await;
+    let cluster = Arc::new(Cluster { copies: matches!(keeping, Keeping::LikeS3), ..cluster });
     let ask = |search| {
         let cluster = cluster.clone();
         tokio::spawn(async move {
@@ -218,6 +227,7 @@ async fn burst(nodes: u64, width: u64, part: u32, keeping: Keeping) {
     let allowed = match keeping {
         Keeping::Reordering => 3.0,
         Keeping::BySecond | Keeping::Queuing => 1.5,
+        Keeping::LikeS3 => 1.2,
         _ => 1.3,
     };
     tokio::time::timeout(needed.mul_f64(allowed + 0.5), try_join_all((0..SEARCHES).map(ask))).await.unwrap().unwrap();
@@ -242,6 +252,14 @@ async fn a_burst_takes_little_longer_than_its_reads_need_and_few_are_refused() {
         }
     }
     burst(5, 1, 2, Keeping::Slowly(0.1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_with_second_copies_on_a_store_with_a_heavy_tail() {
+    let (nodes, width) = size();
+    for part in [2, 4, 9] {
+        burst(nodes, width, part, Keeping::LikeS3).await;
+    }
 }
 
 /// Tokio wakes those who share a read in random order, so only a seeded run can be repeated. This seed showed bug 220.
