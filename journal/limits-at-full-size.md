@@ -22,3 +22,8 @@ Each fault began a second into its burst and lasted 12 s. Twelve nodes ran `perf
 - **A fault widens a team for minutes.** A writer that has stalled gets its backlog at once, takes that for the team's rate, and has the ledger triple its writers. Every page then calls them all, and so meets the slowest machine.
 - With the zone frozen, ingest fell to 1,114 MB/s and acknowledgments took 17 s. It had caught up 20 s later. The burst read 20 GB, mostly for counts on stand-ins.
 - In ingest alone, a node's event loop took 0.34 cores and its pool 0.18. The tunnel took 0.12, and the kernel's threads for the disk about 0.11. Zstd was the largest single cost.
+
+## The second question
+
+Counts, pages, the scheduler, the write path and the store's client have all changed since. Is the main job's p99 now under 1 s, and what does a burst add? What do the remaining faults do: a starved node, a slow store machine, ten added nodes and a restart of all?
+Which is the largest burst that is answered within 1 s?
