@@ -74,7 +74,7 @@ It had all of the above, with volumes and that day's other changes, on other mac
 **What was left was the wait for the CPU on a few full nodes.** In the first burst all of the slowest were the largest team's, and they waited 1.5 s for it, nearly all in their tails. Such nodes had 110-730 steps waiting and no idle time.
 In each second they gave ingest 200-520 ms and pages mostly 50-240. Two changes followed, and **neither has run on real nodes.**
 
-- **A burst of pages goes before writes** (`engine/src/precedence.rs`). Writes had three turns for each of the searches', and pages shared theirs with scans. For half a second of each core that is now reversed, and a flood keeps a twentieth of that advantage.
+- **A burst of pages goes before writes,** which [front threads](front-threads.md) have since replaced. Writes had three turns for each of the searches', and pages shared theirs with scans. For half a second of each core that is now reversed, and a flood keeps a twentieth of that advantage.
   In the engine's test writes then get 0.33 steps for each of pages', and 2.5 once it is used up. On a full node acknowledgments come up to a second later in a burst.
 - **A team with sixteen writers always has standbys.** A holder begins none while it is 10 ms late, and the median node was 40 ms late at its worst in that burst. The next two bursts had theirs, and their slowest spent 118 and 5 ms in tails, against 1,685.
   That adds about 13% to such a team's CPU for ingest, which is about 0.4 of the 200 cores for the largest.

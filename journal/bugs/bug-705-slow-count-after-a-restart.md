@@ -1,7 +1,10 @@
 # Bug 705: a count in volumes is slow just after a restart beside a slow store
 
-**How it showed.** The simulation allows any request 5 s. With all nodes just restarted and a store at 200-600 ms, a count was answered rightly after 7.2 s. The scenario had passed before pages began to wait for volumes and before maps were fetched first.
+**How it showed.** The simulation allows any request 5 s. With all nodes just restarted and a store at 200-600 ms, a count was answered rightly after 7.2 s. One searcher took 6.8 s for five rounds and 19 requests, which should take under 3 s.
 
-**Cause.** Not known. One searcher took 6.8 s for five rounds and 19 requests, which should take under 3 s. Its reads probably waited in the scans' window behind the tables that it was fetching.
+**Cause.** Scans and prefetch shared one window of bytes, which a new node's prefetch keeps full. A scan went first, but only once some of that had landed, so each of its rounds took up to two.
+That is inferred: the scenario's timing had changed before this was mended, and it no longer failed.
 
-**State.** Open. The scenario keeps its timing and its limit, and is expected to fail. The same steps with the store at its usual speed are a second test, so that building through restarts stays covered.
+**Fix.** Prefetch has room of its own, and the least of it while scans read (`engine/src/read/link/`).
+
+**Tests.** `a_scan_does_not_wait_for_the_tables_that_a_new_node_is_fetching` in the engine, and the scenario, with its timing and its limit.
