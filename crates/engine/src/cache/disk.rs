@@ -27,7 +27,7 @@ use super::{
     writer::{BATCH, Shared, Write, Writer},
 };
 use crate::{
-    Cause, Reuse,
+    Reuse,
     account::{Account, Phase},
     budget::{Budget, Size},
     page::{PAGE, Run, STORED_PAGE},
@@ -38,7 +38,7 @@ const PAGES: &str = "pages";
 const WRITE_BACKLOG: usize = 8 << 20;
 /// A read that takes longer would have been quicker from the store.
 const READ_PATIENCE: Duration = Duration::from_millis(100);
-/// A scan may ask for thousands of runs at once. They only wait their turn here, and would each be a request to the store.
+/// A scan, or prefetch, may ask for thousands of runs at once. They only wait their turn here, and would each be a request to the store.
 const SCAN_PATIENCE: Duration = Duration::from_secs(1);
 const READERS: Size = Size { headroom: 4, light: 2, ..Size::plain(12) };
 
@@ -119,7 +119,7 @@ impl DiskCache {
             });
             blocking.await.ok()?
         };
-        timeout(if account.cause() == Cause::Scan { SCAN_PATIENCE } else { READ_PATIENCE }, read).await.ok()?
+        timeout(if account.cause().is_background() { SCAN_PATIENCE } else { READ_PATIENCE }, read).await.ok()?
     }
 
     /// Writes verified pages in the background. While the disk is behind, those that were fetched ahead wait, and others are dropped.

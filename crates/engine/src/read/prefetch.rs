@@ -7,12 +7,13 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prometheus_client::{collector::Collector, encoding::DescriptorEncoder, metrics::MetricType};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::sleep};
 
 use super::{Reader, Reuse};
 use crate::{PAGE, StoreError, account::Account, cache::Piece, page::pages_of, room_taken};
@@ -21,6 +22,8 @@ use crate::{PAGE, StoreError, account::Account, cache::Piece, page::pages_of, ro
 const PIECE: (u64, u64) = (512 << 10, 8 << 20);
 /// Two such pieces are read at once, or so many bytes. That bounds the slots and the memory that prefetch takes.
 const LEAST_AT_ONCE: u64 = 4 << 20;
+/// The bytes a second that come back from the disk. They pass the event loop, and a merge can have displaced a gigabyte.
+const RESTORED: f64 = 32e6;
 /// A piece counts as at least this long.
 const SHORTEST: u64 = 32 << 10;
 
@@ -68,11 +71,13 @@ impl Prefetch {
         Ok(bytes.slice(at(asked.start)..at(asked.end).max(at(asked.start))))
     }
 
-    /// Brings pieces back from the disk to memory, as far as that has room again. It asks nothing of the store.
+    /// Brings pieces back from the disk to memory, as far as that has room again.
     pub async fn restore(&self, account_of: impl Fn(u32) -> Arc<Account>) {
         for piece in self.reader.memory.absent() {
-            if self.reader.is_on_disk(piece.object.0, &piece.range) {
+            if self.reader.is_on_disk(piece.object.0, &piece.range) && self.reader.memory.has_room_for(&piece) {
+                let pause = Duration::from_secs_f64(piece.len() as f64 / RESTORED);
                 _ = self.read(&account_of(piece.team), piece).await;
+                sleep(pause).await;
             }
         }
     }
