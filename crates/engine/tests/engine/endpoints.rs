@@ -111,12 +111,13 @@ async fn no_page_is_refused_for_one_endpoint_and_the_others_keep_their_second_co
 async fn a_page_waits_for_a_slow_endpoint_only_once_in_each_round() {
     for millis in [250, 1_200] {
         let (node, takes) = (Node::new().await, Duration::from_millis(millis));
+        node.burst().await;
         *node.endpoints[BAD].always.lock() = Some(Fate::Take(takes));
         let page = async |number: u32| {
-            sleep(takes * number / 2).await;
+            sleep(takes * number * 5 / 3).await;
             let (began, work) = (Instant::now(), node.engine.admit(number, Class::Search).await.unwrap());
             for _ in 0..3 {
-                try_join_all((0..5).map(|_| node.read(&work, BAD))).await.unwrap();
+                try_join_all((0..16).map(|_| node.read(&work, BAD))).await.unwrap();
             }
             began.elapsed()
         };
