@@ -21,8 +21,8 @@ use tokio::{
 
 use super::dial::{Connection, Dialer, round_trips};
 
-/// So many handshakes of TLS are under way at once. One that has taken this long waits for the way, and no longer counts.
-const AT_ONCE: (usize, Duration) = (32, Duration::from_millis(25));
+/// So many handshakes of TLS are under way at once. One that has taken this long may be lost, and no longer counts.
+const AT_ONCE: (usize, Duration) = (16, Duration::from_secs(1));
 const LONGEST_DIAL: Duration = Duration::from_secs(15);
 const STEPS_TO_FILL: usize = 32;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
