@@ -205,7 +205,7 @@ pub mod tests {
 
     #[test]
     fn small_parts_join_the_largest_and_the_others_stay_with_their_traces() {
-        let slots = Vec::from_iter((0..40).map(|lane| Slot { node: "a".into(), lane, weight: 16 }));
+        let slots = Vec::from_iter((0..400).map(|lane| Slot { node: "a".into(), lane, weight: 16 }));
         let of_trace = |(id, bytes)| {
             let span = span(id, bytes);
             Span { key: tidewrack_spans::SpanKey { trace: TraceId([id; 16]), ..span.key }, ..span }

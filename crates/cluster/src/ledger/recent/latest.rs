@@ -2,7 +2,7 @@
 //!
 //! Copies are only appended, and hash tables lead to them. The ledger is cloned for every snapshot, and goes on changing meanwhile.
 //! Clones share the tables while those fill, since an entry that leads to no row or to another key changes no answer.
-//! It is stored as any map is.
+//! It is stored as a sorted map is, so that equal states have equal bytes.
 
 use std::{
     collections::VecDeque,
@@ -172,8 +172,12 @@ impl Latest {
 
 impl Serialize for Latest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut map = serializer.serialize_map(Some(self.len()))?;
-        self.iter().try_for_each(|(key, copy)| map.serialize_entry(key, copy))?;
+        // The time decides nearly every comparison, without a look at the row.
+        let mut rows = Vec::with_capacity(self.len());
+        rows.extend(self.iter().map(|row| (row.0.start, row)));
+        rows.sort_unstable_by_key(|&(start, (key, _))| (start, key));
+        let mut map = serializer.serialize_map(Some(rows.len()))?;
+        rows.into_iter().try_for_each(|(_, (key, copy))| map.serialize_entry(key, copy))?;
         map.end()
     }
 }
@@ -191,11 +195,8 @@ impl<'de> Visitor<'de> for Latest {
         formatter.write_str("a map")
     }
 
-    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Self, A::Error> {
-        while let Some((key, copy)) = entries.next_entry()? {
-            self.insert(key, copy);
-        }
-        Ok(self)
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self, A::Error> {
+        std::iter::from_fn(|| entries.next_entry().transpose()).collect::<Result<_, _>>().map(Self::of)
     }
 }
 
@@ -231,8 +232,8 @@ mod tests {
             assert_eq!((latest.get(&asked), latest.len()), (model.get(&asked).copied(), model.len()));
             if step % 500 == 0 {
                 let stored = postcard::to_stdvec(latest).unwrap();
-                assert_eq!(postcard::from_bytes::<BTreeMap<SpanKey, Copy>>(&stored).unwrap(), *model);
-                let sorted = postcard::from_bytes(&postcard::to_stdvec(model).unwrap()).unwrap();
+                assert!(stored == postcard::to_stdvec(model).unwrap());
+                let sorted = postcard::from_bytes(&stored).unwrap();
                 let clone = (if step % 2_000 == 0 { sorted } else { latest.clone() }, model.clone());
                 maps.truncate(2);
                 maps.insert(0, clone);
