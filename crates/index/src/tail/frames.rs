@@ -5,6 +5,8 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use parking_lot::Mutex;
+
 use super::{Tail, Text};
 use crate::budget::heap;
 
@@ -35,10 +37,14 @@ impl Frames {
         self.0.get_or_init(|| (frames, memory));
     }
 
-    pub fn memory(&self) -> usize {
-        self.0.get().map_or(0, |(_, memory)| *memory)
+    fn memory(&self) -> Option<usize> {
+        self.0.get().map(|(_, memory)| *memory)
     }
 }
+
+/// How many of a tail's first batches have had their frames counted, and the memory of those.
+#[derive(Debug, Default)]
+pub(super) struct Counted(Mutex<(usize, usize)>);
 
 /// The parts of a chunk that get frames of their own.
 pub(super) fn stretches(texts: &[Text]) -> Vec<Range<usize>> {
@@ -64,6 +70,16 @@ pub(super) fn stretches(texts: &[Text]) -> Vec<Range<usize>> {
 }
 
 impl Tail {
+    /// A writer asks after each batch, so only those since are looked at.
+    pub(super) fn frames_memory(&self) -> usize {
+        let (batches, sum) = &mut *self.counted.0.lock();
+        let memory = |frames: &Option<std::sync::Arc<Frames>>| frames.as_ref().map_or(Some(0), |it| it.memory());
+        while let Some(more) = self.frames.get(*batches).and_then(memory) {
+            (*batches, *sum) = (*batches + 1, *sum + more);
+        }
+        *sum + self.frames[*batches..].iter().filter_map(memory).sum::<usize>()
+    }
+
     /// The frame that starts where a text does.
     pub(crate) fn frame_from(&self, text: u32) -> Option<&Frame> {
         let (batch, place) = self.place_of(text);

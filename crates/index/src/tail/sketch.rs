@@ -44,8 +44,11 @@ impl Sketch {
         (self.groups.len() * size_of::<u64>()) << ROW_BITS
     }
 
-    /// Adds the whole blocks that the stream has gained.
+    /// Adds the whole blocks that the stream has gained, once they are worth fetching a group's rows for.
     pub fn extend(&mut self, terms: &Terms) {
+        if terms.len() < self.blocks * BLOCK + SHORTEST.get() / 2 {
+            return;
+        }
         let mut in_block = Vec::new();
         while terms.len() >= SHORTEST.get().max((self.blocks + 1) * BLOCK) {
             self.groups.resize_with(self.blocks / 64 + 1, || Box::new([0; 1 << ROW_BITS]));
