@@ -4,6 +4,7 @@
 //! merges mix AGENTS < TRACES.jsonl > REQUESTS       one trace a line; so many are in progress, each at the same rate
 //! merges seal FILE WRITERS TAIL_MB LAG < REQUESTS   a tail is indexed once LAG of its batches wait
 //! merges merge FILE FAN_IN OUT FORMAT               a FAN_IN of 0 makes one full segment, also as `OUT.last` for `replay search`
+//! merges directories FILE FAN_IN LEVELS             so many copies of the first filter side by side, and then of that
 //! merges peak FILE                                  the memory of that last merge
 //! merges passes FILE < QUERIES                      how many the first filter lets pass in vain
 //! ```
@@ -174,6 +175,23 @@ fn merge_all(file: &str, fan_in: usize, out: &str, format: usize) {
     }
 }
 
+fn directories(file: &str, fan_in: usize, levels: usize) {
+    let shelf = Shelf::default();
+    let (segment, mut directory) = load(&shelf, file).remove(0);
+    for _ in 0..levels {
+        let inputs = vec![(directory.clone(), vec![true; directory.columns()]); fan_in];
+        let (start, mut out) = (cpu_time(), Untimed(shelf.output(), Duration::ZERO));
+        directory = shelf.run(Directory::merge(&shelf, &inputs, &mut out)).unwrap();
+        let (time, input) = (cpu_time() - start - out.1, segment.input_bytes * directory.columns() as u64);
+        let hash = blake3::hash(&shelf.bytes(directory.object));
+        println!(
+            "{} columns: {:.2} CPU-ms a MB, {hash:.8}",
+            directory.columns(),
+            time.as_nanos() as f64 / input as f64
+        );
+    }
+}
+
 fn peak(file: &str) {
     let shelf = Shelf::default();
     let (inputs, keep) = inputs_of(&load(&shelf, file));
@@ -212,6 +230,7 @@ fn main() {
     match arguments[0].as_str() {
         "mix" => mix(number(1)),
         "seal" => seal_all(&arguments[1], [2, 3, 4].map(number)),
+        "directories" => directories(&arguments[1], number(2), number(3)),
         "peak" => peak(&arguments[1]),
         "passes" => passes(&arguments[1]),
         _ => merge_all(&arguments[1], number(2), &arguments[3], number(4)),

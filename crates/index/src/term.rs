@@ -34,6 +34,8 @@ pub(crate) const MAX_SHARED: usize = 7;
 const KEPT_PREFIX: usize = MAX_TERM - 17;
 /// Never part of UTF-8, so a shortened term equals no whole token.
 const SHORTENED: u8 = 0xff;
+/// How many of its bytes the [stem](Term::stem) of noise has. Among a billion such tokens, one in a thousand shares them.
+const STEM: usize = 8;
 
 /// A token as the index knows it: itself, or if it is long, its start and 128 bits of BLAKE3.
 ///
@@ -89,7 +91,13 @@ impl Term {
         &self.bytes[..usize::from(self.len)]
     }
 
-    /// Whether it spells all of its token.
+    /// What a segment with [noise](crate::Part::Noise) lists it under, if it is noise.
+    #[inline]
+    pub fn stem(&self) -> Option<Term> {
+        is_noise(self.token()).then(|| stem_of(&self.bytes))?
+    }
+
+    /// Whether it spells all of its token. This is not for a stem.
     #[inline]
     pub fn is_whole(&self) -> bool {
         self.bytes[KEPT_PREFIX] != SHORTENED
@@ -119,6 +127,29 @@ impl Term {
     }
 }
 
+/// Whether a token, or its term, is like most of base64: it is long, and starts with ASCII that has a digit and a letter past `f`.
+#[inline]
+pub(crate) fn is_noise(token: Token) -> bool {
+    let start = &token.head.to_le_bytes()[..KEPT_PREFIX];
+    let any = |test: fn(u8) -> bool| start.iter().fold(false, |any, &byte| any | test(byte));
+    token.bytes.len() > KEPT_PREFIX
+        && !any(|byte| !byte.is_ascii_alphanumeric()) & any(|byte| byte <= b'9') & any(|byte| byte > b'f')
+}
+
+/// The stem of any noise that starts with these bytes, if they are more than it has.
+#[inline]
+fn stem_of(bytes: &[u8]) -> Option<Term> {
+    let mut stem: [u8; STEM + 1] = *bytes.first_chunk()?;
+    stem[STEM] = SHORTENED;
+    stem[..STEM].iter().all(u8::is_ascii_alphanumeric).then(|| Term::stored(&stem))
+}
+
+/// Whether a stored term is the stem of some noise.
+#[inline]
+pub(crate) fn is_stem(term: &[u8]) -> bool {
+    term.len() == STEM + 1 && term[STEM] == SHORTENED && stem_of(term).is_some()
+}
+
 /// The tokens whose bytes lie in some ranges, which are in order. Either all of those are short, or it is all tokens that start
 /// with some bytes.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -126,26 +157,31 @@ pub(crate) struct TermRange {
     tokens: Vec<Range<Vec<u8>>>,
     /// Those bytes, if they are more than a shortened term keeps.
     long_prefix: Option<Vec<u8>>,
+    /// The stem of any noise among them, if it does not tell which that is.
+    stem: Option<Term>,
 }
 
 impl TermRange {
     pub fn new(tokens: Vec<Range<Vec<u8>>>) -> TermRange {
-        TermRange { tokens, long_prefix: None }
+        TermRange { tokens, long_prefix: None, stem: None }
     }
 
     /// What a phrase's last token may be, if it is a prefix.
     pub fn of_prefix(phrase: &Phrase) -> Option<TermRange> {
         let prefix = phrase.tokens.last().filter(|_| phrase.is_prefix)?.as_bytes();
         let long_prefix = (prefix.len() > KEPT_PREFIX).then(|| prefix.to_vec());
-        Some(TermRange { tokens: vec![prefix.to_vec()..past(prefix)], long_prefix })
+        Some(TermRange { tokens: vec![prefix.to_vec()..past(prefix)], long_prefix, stem: stem_of(prefix) })
     }
 
     /// Ranges that hold all their terms, in order.
-    pub fn terms(&self) -> Vec<Range<Vec<u8>>> {
-        match &self.long_prefix {
+    pub fn terms(&self, has_stems: bool) -> Vec<Range<Vec<u8>>> {
+        let mut terms = match &self.long_prefix {
             Some(prefix) => vec![prefix.clone()..past(&prefix[..KEPT_PREFIX])],
             None => self.tokens.clone(),
-        }
+        };
+        let stem = self.stem.as_ref().filter(|_| has_stems).map(Term::as_bytes);
+        terms.extend(stem.map(|stem| stem.to_vec()..[stem, &[0]].concat()));
+        terms
     }
 
     #[inline]
@@ -157,6 +193,9 @@ impl TermRange {
     /// `None` if the term was shortened, and keeps too little to tell.
     #[inline]
     pub fn has_term(&self, term: &[u8]) -> Option<bool> {
+        if self.stem.as_ref().is_some_and(|stem| stem.as_bytes() == term) {
+            return None;
+        }
         let prefix = self.long_prefix.as_ref().filter(|_| term.get(KEPT_PREFIX) == Some(&SHORTENED));
         prefix.is_none_or(|prefix| !prefix.starts_with(&term[..KEPT_PREFIX])).then(|| self.has_token(term))
     }

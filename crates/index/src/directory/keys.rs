@@ -12,7 +12,7 @@ use super::{
     key_set::KeySet,
     section::{self, LEFT_OUT, WRITE_BYTES, Writer},
 };
-use crate::{Io, Output, Result, budget::Pace, threshold::Threshold};
+use crate::{Io, Output, Result, budget::Pace, term::is_stem, threshold::Threshold};
 
 /// For each section of runs: a segment seems to hold about one absent key in two to this power. A run of four only has to
 /// sift the segments that hold its triples, so a few bits are enough.
@@ -134,10 +134,12 @@ impl Keys {
         key::digest(token)
     }
 
-    /// Notes that the segment holds this token or term. Once is enough.
+    /// Notes that the segment holds this token or term. Once is enough. No search asks for a stem.
     #[inline]
     pub fn add_term(&mut self, term: &[u8]) {
-        self.words.insert_distinct(&[Key::word(term).hash]);
+        if !is_stem(term) {
+            self.words.insert_distinct(&[Key::word(term).hash]);
+        }
     }
 
     /// Adds the runs among consecutive tokens of one value, whose terms are added apart. When a value takes several

@@ -30,6 +30,10 @@ const WINDOW_BYTES: Threshold<u64> = Threshold::new(8 << 20, 4 << 10);
 const LEAST_LOST: u64 = ROWS >> 14;
 /// About how many positions one step handles.
 const STEP_POSITIONS: Threshold<u64> = Threshold::new(32 << 10, 100);
+/// If inputs have so many positions in a row, their rows are copied one by one. That then costs less than sorting all positions.
+const DENSE_ROW: u64 = 2;
+/// A dense row's positions are copied so many at a time, whether or not all belong to it, since a branch on each would often be mispredicted.
+const COPIED: usize = 8;
 /// What a step's buffers and the writer take, with room for steps of twice the usual size.
 const STEP_MEMORY: usize = 64 * STEP_POSITIONS.usual as usize + 3 * WRITE_BYTES;
 /// A frame decodes to at most a position a bit.
@@ -197,7 +201,8 @@ impl<'a> Merge<'a> {
     ) -> Result<Vec<Range<u32>>> {
         let window_rows = ROWS.div_ceil(self.bytes().div_ceil(WINDOW_BYTES.get()).max(1));
         let step_rows = ROWS.div_ceil(self.positions().div_ceil(STEP_POSITIONS.get()).max(1));
-        let (width, mut lost) = (self.width(), Vec::new());
+        let stretches = self.inputs.iter().map(|input| input.kept.len() as u64).sum::<u64>();
+        let (is_dense, mut lost) = (self.positions() >= DENSE_ROW * ROWS * stretches, Vec::new());
         let (mut bits, mut windows) = (Vec::new(), Vec::from_iter(split(rows, window_rows)));
         windows.reverse();
         let start = |window: &Range<u64>| maybe_done(self.read(io, window.clone()).boxed());
@@ -218,18 +223,72 @@ impl<'a> Merge<'a> {
             next = windows.last().map(start);
             next.iter_mut().for_each(|next| _ = next.now_or_never());
             for rows in split(window, step_rows) {
-                bits.clear();
-                for (input, reader) in self.inputs.iter().zip(&mut readers) {
-                    input.take(reader, rows.clone(), &mut bits)?;
+                if is_dense {
+                    self.copy_rows(&mut readers, rows, &mut bits, &mut writer.queue)?;
+                } else {
+                    self.sort_rows(&mut readers, rows, &mut bits, &mut writer.queue)?;
                 }
-                sort_by_row(&mut bits, rows.end - rows.start, self.inputs.len());
-                let position = |bit: &Bit| (rows.start + (bit >> SLOT_BITS)) * width + bit % MAX_WIDTH;
-                writer.queue.extend(bits.iter().map(position));
                 writer.drain(out).await?;
                 pause().await;
             }
         }
         Ok(lost)
+    }
+
+    /// Appends the output's positions in some rows.
+    fn sort_rows(
+        &self,
+        readers: &mut [Reader],
+        rows: Range<u64>,
+        bits: &mut Vec<Bit>,
+        out: &mut Vec<u64>,
+    ) -> Result<()> {
+        bits.clear();
+        for (input, reader) in self.inputs.iter().zip(readers) {
+            input.take(reader, rows.clone(), bits)?;
+        }
+        sort_by_row(bits, rows.end - rows.start, self.inputs.len());
+        let width = self.width();
+        out.extend(bits.iter().map(|bit| (rows.start + (bit >> SLOT_BITS)) * width + bit % MAX_WIDTH));
+        Ok(())
+    }
+
+    /// The same, in a time that grows with the number of rows too.
+    fn copy_rows(
+        &self,
+        readers: &mut [Reader],
+        rows: Range<u64>,
+        all: &mut Vec<u64>,
+        out: &mut Vec<u64>,
+    ) -> Result<()> {
+        let (width, mut nexts) = (self.width(), Vec::with_capacity(readers.len()));
+        all.clear();
+        for (input, reader) in self.inputs.iter().zip(readers) {
+            nexts.push(all.len());
+            reader.take_below(rows.end * input.width, |positions| all.extend_from_slice(positions))?;
+            all.extend([u64::MAX; COPIED]);
+        }
+        let mut len = out.len();
+        out.resize(len + all.len(), 0);
+        for row in rows {
+            for (input, next) in self.inputs.iter().zip(&mut nexts) {
+                for (slots, moved_to) in &input.kept {
+                    let [start, end] = [slots.start, slots.end].map(|slot| row * input.width + slot);
+                    while all[*next] < start {
+                        *next += 1;
+                    }
+                    let (shift, mut count) = ((row * width + moved_to).wrapping_sub(start), COPIED);
+                    while count == COPIED {
+                        let some: [u64; COPIED] = all[*next..].first_chunk().copied().unwrap_or([u64::MAX; COPIED]);
+                        out[len..len + COPIED].copy_from_slice(&some.map(|position| position.wrapping_add(shift)));
+                        count = some.iter().map(|&position| usize::from(position < end)).sum();
+                        (len, *next) = (len + count, *next + count);
+                    }
+                }
+            }
+        }
+        out.truncate(len);
+        Ok(())
     }
 
     /// Some rows of each input, unless they are damaged.
@@ -284,5 +343,38 @@ fn sort_by_row(bits: &mut [Bit], rows: u64, inputs: usize) {
         radsort::sort_by_key(bits, |bit| (bit >> SLOT_BITS) as u16);
     } else {
         radsort::sort_by_key(bits, |bit| (bit >> SLOT_BITS) as u32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Object;
+    use crate::directory::frame::Encoder;
+
+    #[test]
+    fn rows_of_any_density_are_copied_as_they_are_sorted() {
+        for seed in 0..100 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (mut inputs, mut frames) = (Vec::new(), Vec::new());
+            for _ in 0..rng.usize(1..4) {
+                let slot_bits = Vec::from_iter((0..rng.usize(1..5)).map(|_| rng.u8(..6)));
+                let (one_in, mut bytes) = (rng.u32(1..20), Vec::new());
+                let positions = (0..40 * section::width(&slot_bits)).filter(|_| rng.u32(..one_in) == 0);
+                Encoder::new().encode(&Vec::from_iter(positions), true, &mut bytes);
+                let keep = Vec::from_iter((0..slot_bits.len()).map(|column| column == 0 || rng.bool()));
+                let sections = vec![Section::joined(0, slot_bits, std::iter::empty())];
+                inputs.push((Directory::new(Object { id: 0, len: 0 }, sections), keep));
+                frames.push(bytes::Bytes::from(bytes));
+            }
+            let merge = Merge::new(&inputs, 0, Lengths::usual());
+            let [copied, sorted] = [Merge::copy_rows, Merge::sort_rows].map(|way| {
+                let mut readers = Vec::from_iter(frames.iter().map(|frames| Reader::new(frames.clone(), 0).unwrap()));
+                let mut out = Vec::new();
+                split(0..40, 7).for_each(|rows| way(&merge, &mut readers, rows, &mut Vec::new(), &mut out).unwrap());
+                out
+            });
+            assert_eq!(copied, sorted, "seed {seed}");
+        }
     }
 }

@@ -11,8 +11,8 @@ use crate::directory::{Directory, Keys};
 use crate::row::Row;
 use crate::search::{Rows, Text};
 use crate::segment::grams::is_gram;
-use crate::segment::{Entries, SegmentReader, Table, TextBlock};
-use crate::term::Term;
+use crate::segment::{Entries, Part, SegmentReader, Table, TextBlock};
+use crate::term::{Term, is_noise};
 use crate::{Io, Output, Result, Reuse, Segment};
 
 /// How many rows are handled at a time.
@@ -72,9 +72,10 @@ pub async fn filter(io: &impl Io, segment: &Segment, allowance: usize, out: &mut
     keys.write(out).await
 }
 
-/// Every run of a value is whole somewhere in the stream, with a piece's lead before its tokens.
+/// Every run of a value is whole somewhere in the stream, with a piece's lead before its tokens. Only the text spells noise that is listed by stems.
 async fn add_runs<I: Io>(opened: &Inputs<'_, I>, keys: &mut Keys) -> Result<()> {
     let (index, mut blocks) = (opened.readers[0].footer.index(Table::Text), opened.feed(0, Table::Text).await?);
+    let has_stems = opened.readers[0].footer.part(Part::Noise).is_some();
     let (mut block, mut tokenizer, mut digests, mut pace) =
         (TextBlock::default(), Tokenizer::new(), Vec::new(), Pace::default());
     while let Some((number, stored)) = blocks.next().await? {
@@ -83,8 +84,12 @@ async fn add_runs<I: Io>(opened: &Inputs<'_, I>, keys: &mut Keys) -> Result<()> 
             let lead = piece.lead()?;
             digests.truncate(if lead.gap { 0 } else { usize::MAX });
             digests.extend(lead.words.as_slice().iter().map(Term::digest));
-            tokenizer
-                .tokens_with_heads(utf8(piece.text)?, piece.form.mode(), |token| digests.push(Keys::digest(token)));
+            tokenizer.tokens_with_heads(utf8(piece.text)?, piece.form.mode(), |token| {
+                digests.push(Keys::digest(token));
+                if has_stems && is_noise(token) {
+                    keys.add_term(token.bytes);
+                }
+            });
             keys.add_run(&digests);
             keys.catch_up().await;
             digests.drain(..digests.len().saturating_sub(Keys::CONTEXT));

@@ -22,6 +22,7 @@ mod grams;
 mod heritage;
 mod lexicon;
 mod map;
+mod noise;
 mod remap;
 mod sets;
 mod sheet;
@@ -248,6 +249,10 @@ async fn merge_in(
     if inputs.iter().any(Segment::is_outdated) {
         return Err(Error::UnknownFormat("a segment of an earlier format must be rewritten before a merge".into()));
     }
+    let has_stems = inputs.iter().any(|input| input.parts.has(Part::Noise));
+    if has_stems && !keep.has_parts {
+        return Err(Error::UnknownFormat("a segment with stems can't be written in an earlier format".into()));
+    }
     if merge_memory(inputs) == usize::MAX {
         return Err(Error::Outgrown(usize::MAX));
     }
@@ -285,8 +290,12 @@ async fn merge_in(
         return Ok(None);
     }
     let mut collector = shared.is_none().then(|| Collector::new(&commonest, budget, keep)).flatten();
-    let (remaps, positions) =
+    let (remaps, positions, noise) =
         text::copy(&readers, &census.inputs, &heritage, collector.as_mut(), shares.remembered, &mut writer).await?;
+    if has_stems || (keep.has_parts && !keep.is_interim && noise.is_worth_stems()) {
+        writer.tables.parts.insert(Part::Noise, Vec::new());
+        writer.tables.words = None;
+    }
     // This is what the sets may take, if the output gets a map.
     let set_bytes = collector.as_ref().map(Collector::room).or((shared.is_some() && budget > 0).then_some(budget));
     let mut grams = collector.map(|it| Grams::Collected(Box::new(it))).or(shared.as_ref().map(Grams::Shared));

@@ -7,12 +7,13 @@ use self::source::Source;
 use self::tournament::Tournament;
 use super::feed::Inputs;
 use super::grams::Collector;
+use super::noise::Stems;
 use super::remap::Remap;
 use super::sets::SetBuilder;
 use super::stack::{SharedGrams, SharedSets};
 use super::tables::Rest;
 use crate::segment::grams::ranks;
-use crate::segment::{SegmentWriter, Table, TermWriter};
+use crate::segment::{Part, SegmentWriter, Table, TermWriter};
 use crate::term::Term;
 use crate::{Io, Output, Result};
 
@@ -85,6 +86,7 @@ pub(super) async fn merge<I: Io>(
         sources.push(Source::new(feed, remap, shared.map(|grams| grams.ranks(input))));
         sources[input].fill().await?;
     }
+    let mut stems = writer.tables.parts.contains_key(&Part::Noise).then(|| Stems::new(opened.readers[0].io));
     let mut tournament = Tournament::new(sources.iter().map(Source::term));
     while let Some(&term) = tournament.winner().and_then(|at| sources[at].term()) {
         while joined.len() < JOINED
@@ -97,8 +99,14 @@ pub(super) async fn merge<I: Io>(
             tournament.advance(source.term());
         }
         ranks(&term).for_each(|rank| is_used[usize::from(rank)] = true);
-        lists.push(writer, &term, &joined).await?;
+        match &mut stems {
+            Some(stems) => stems.push((&mut lists, writer), &term, &joined).await?,
+            None => lists.push(writer, &term, &joined).await?,
+        }
         joined.clear();
+    }
+    if let Some(mut stems) = stems {
+        stems.flush(&mut lists, writer).await?;
     }
     lists.terms.finish(&mut writer.tables);
     writer.write_words().await?;

@@ -11,11 +11,12 @@ use super::census::Kept;
 use super::feed::Inputs;
 use super::grams::{Collector, WINDOW_MEMORY, window};
 use super::heritage::Heritage;
+use super::noise::Tally;
 use super::remap::Remap;
 use crate::codec::{corrupt, utf8};
 use crate::directory::Keys;
-use crate::segment::{NewPiece, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
-use crate::term::{CONTEXT, Lead, MAX_POSITIONS, Term};
+use crate::segment::{NewPiece, Part, SegmentWriter, StoredPiece, Table, TextBlock, TextWriter};
+use crate::term::{CONTEXT, Lead, MAX_POSITIONS, Term, is_noise};
 use crate::{Io, Output, Result};
 
 /// A block stays whole if no more than one part in so many of it is repeats. Dropping them would compress it again.
@@ -41,6 +42,8 @@ struct Input<'a> {
     kept_end: Option<u32>,
     /// Whether the filter needs no runs from the text.
     is_inherited: bool,
+    /// Whether it needs the tokens of noise, which the terms don't spell.
+    has_stems: bool,
 }
 
 impl Input<'_> {
@@ -90,10 +93,11 @@ struct Copier<'a> {
     grams: Option<&'a mut Collector>,
     /// If there are grams, the rank of each token of the block.
     ranks: Vec<u8>,
+    noise: Tally,
 }
 
 /// Writes the output's text, without repeats within about `remembered` bytes.
-/// Returns where each input's positions went, and how many positions there are.
+/// Returns where each input's positions went, how many positions there are, and how much of it is noise.
 pub(super) async fn copy<I: Io>(
     opened: &Inputs<'_, I>,
     kept: &[Kept],
@@ -101,7 +105,7 @@ pub(super) async fn copy<I: Io>(
     grams: Option<&mut Collector>,
     remembered: u64,
     writer: &mut SegmentWriter<'_, impl Output>,
-) -> Result<(Vec<Remap>, u32)> {
+) -> Result<(Vec<Remap>, u32, Tally)> {
     let pieces: usize = opened.readers.iter().map(|reader| reader.segment.layout.pieces as usize).sum();
     let seen = Seen::new(pieces, remembered).await;
     let mut copier = Copier {
@@ -111,12 +115,13 @@ pub(super) async fn copy<I: Io>(
         digests: Vec::new(),
         grams,
         ranks: Vec::new(),
+        noise: Tally::default(),
     };
     let (mut remaps, mut block) = (Vec::new(), TextBlock::default());
     for ((feed, kept), &is_inherited) in opened.feeds(Table::Text).await?.into_iter().zip(kept).zip(&heritage.inputs) {
         let (mut feed, is_inherited) = (feed.in_turn(), is_inherited || !writer.keys.has_runs());
         let index = feed.reader.footer.index(Table::Text);
-        let used = kept.positions.as_deref();
+        let (used, has_stems) = (kept.positions.as_deref(), feed.reader.footer.part(Part::Noise).is_some());
         let mut input = Input {
             remap: Remap::default(),
             used,
@@ -125,12 +130,14 @@ pub(super) async fn copy<I: Io>(
             value: 0,
             kept_end: None,
             is_inherited,
+            has_stems,
         };
         while used.is_none_or(|used| !used.is_empty())
             && let Some((number, frame)) = feed.next().await?
         {
             block.load(&frame, index.raw_len(number)?, input.position)?;
             copier.copy_block(&mut input, &frame, &block, writer)?;
+            writer.tables.words.take_if(|_| copier.noise.crowds_out_words(remembered));
             writer.keys.catch_up().await;
             if let Some(grams) = &mut copier.grams {
                 grams.catch_up(window(remembered)).await;
@@ -144,7 +151,7 @@ pub(super) async fn copy<I: Io>(
         grams.end_stream().await;
     }
     copier.text.flush(&mut writer.tables);
-    Ok((remaps, copier.text.position()))
+    Ok((remaps, copier.text.position(), copier.noise))
 }
 
 impl Copier<'_> {
@@ -161,7 +168,7 @@ impl Copier<'_> {
         input.words.drain(..input.context().start);
         input.value = 0;
         let mut read = Vec::with_capacity(pieces.len());
-        pieces.iter().try_for_each(|piece| self.read(input, piece).map(|it| read.push(it)))?;
+        pieces.iter().try_for_each(|piece| self.read(input, piece, &mut writer.keys).map(|it| read.push(it)))?;
         let mut repeats = 0;
         for (piece, read) in pieces.iter().zip(&read) {
             if read.identity.is_some_and(|it| self.seen.has(&it)) {
@@ -210,7 +217,7 @@ impl Copier<'_> {
     }
 
     /// Reads the next piece.
-    fn read(&mut self, input: &mut Input, piece: &StoredPiece) -> Result<Read> {
+    fn read(&mut self, input: &mut Input, piece: &StoredPiece, keys: &mut Keys) -> Result<Read> {
         let lead = piece.lead()?;
         if lead.gap || piece.tokens == 0 {
             input.value = input.words.len();
@@ -219,20 +226,22 @@ impl Copier<'_> {
         let (context, first_rank, first_digest) = (input.context(), self.ranks.len(), self.digests.len());
         let identity = input.uses(piece).then(|| self.seen.identity(&input.words[context.clone()], piece));
         if piece.tokens > 0 {
-            self.read_tokens(input, piece, identity.is_some())?;
+            self.read_tokens(input, piece, identity.is_some(), keys)?;
         }
+        self.noise.add(identity.map_or(0, |_| piece.text.len()), &input.words[context.end..]);
         let (ranks, digests) = (first_rank..self.ranks.len(), first_digest..self.digests.len());
         Ok(Read { stored: (lead.gap, lead.words.as_slice().len()), context, identity, ranks, digests })
     }
 
     /// Moves the context past a piece, and notes what the filter and the grams need of its tokens. If they need nothing, only its
     /// end is tokenized.
-    fn read_tokens(&mut self, input: &mut Input, piece: &StoredPiece, is_used: bool) -> Result<()> {
+    fn read_tokens(&mut self, input: &mut Input, piece: &StoredPiece, is_used: bool, keys: &mut Keys) -> Result<()> {
         let (has_runs, grams) = (is_used && !input.is_inherited, self.grams.as_deref().filter(|_| is_used));
         if has_runs {
             self.digests.extend(input.words[input.context()].iter().map(Term::digest));
         }
-        let (wanted, first) = ((!has_runs && grams.is_none()).then_some(CONTEXT), input.words.len());
+        let has_stems = is_used && input.has_stems;
+        let (wanted, first) = ((!has_runs && !has_stems && grams.is_none()).then_some(CONTEXT), input.words.len());
         let mut count = 0;
         self.tokenizer.last_batches(utf8(piece.text)?, piece.form.mode(), wanted, &mut |tokens| {
             if has_runs {
@@ -240,6 +249,9 @@ impl Copier<'_> {
             }
             if let Some(grams) = grams {
                 grams.add_ranks(tokens, &mut self.ranks);
+            }
+            if has_stems {
+                tokens.iter().filter(|&token| is_noise(token)).for_each(|token| keys.add_term(token.bytes));
             }
             count += tokens.iter().len();
             input.words.extend(tokens.last(CONTEXT).iter().map(Term::of));

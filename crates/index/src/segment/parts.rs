@@ -28,6 +28,9 @@ pub enum Part {
     Sheet = 2,
     /// The writers of all its spans gave them [roles](Role), by the rules of this version.
     Roles = 3,
+    /// Most of its text is noise, such as base64, and each token of that is listed only by its start. A match of one is confirmed on the text.
+    /// No reader may pass over this part.
+    Noise = 7,
     /// A list of its words, for parts of them.
     Words = 8,
 }

@@ -16,7 +16,7 @@ use std::ops::Range;
 use super::footer::Footer;
 use super::frame::{self, FRAME, Frame};
 use super::grid::partition_point;
-use super::{SegmentWriter, Table, Tables, grams};
+use super::{Part, SegmentWriter, Table, Tables, grams};
 use crate::codec::{Cursor, put_varint, put_varints};
 use crate::search::List;
 use crate::term::{MAX_SHARED, Term};
@@ -252,8 +252,21 @@ pub(super) fn decode_term(block: &[u8], term: &Term, wanted: Option<&[u32]>, out
 }
 
 impl Footer {
+    pub(super) fn has_stems(&self) -> bool {
+        self.part(Part::Noise).is_some()
+    }
+
+    /// What a term is listed under, unless that is itself.
+    #[inline]
+    pub(super) fn stem(&self, term: &Term) -> Option<Term> {
+        term.stem().filter(|_| self.has_stems())
+    }
+
     /// The blocks that may hold a term, and a guess at the length of its list.
     pub(super) fn list(&self, term: Term) -> Option<List> {
+        if let Some(stem) = self.stem(&term) {
+            return self.list_or(stem, 1).map(|list| List { term, is_exact: false, ..list });
+        }
         // Of a list that hides in a block we know only that longer words are rarer.
         self.list_or(term, 256 >> (term.as_bytes().len().min(12) / 2))
     }

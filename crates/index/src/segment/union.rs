@@ -72,7 +72,10 @@ impl<I: Io> SegmentReader<'_, I> {
         let goes_on = |block: u32| block < index.blocks() && index.key(block) > 0;
 
         let (mut union, mut blocks) = (Union::default(), Vec::new());
-        let covering = range.terms().into_iter().flat_map(|terms| self.term_blocks(&terms.start[..]..&terms.end[..]));
+        let covering = range
+            .terms(footer.has_stems())
+            .into_iter()
+            .flat_map(|terms| self.term_blocks(&terms.start[..]..&terms.end[..]));
         let mut covering = Vec::from_iter(covering);
         covering.sort_unstable();
         covering.dedup();

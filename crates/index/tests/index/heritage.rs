@@ -17,7 +17,7 @@ fn words(rng: &mut Rng, dialect: u32, count: usize) -> Vec<String> {
     (0..count).map(|_| format!("w{}", dialect + 300f64.powf(rng.f64()) as u32)).collect()
 }
 
-fn passes(shelf: &Shelf, filter: &Directory, tokens: &[String]) -> bool {
+pub fn passes(shelf: &Shelf, filter: &Directory, tokens: &[String]) -> bool {
     let lookup = Lookup::new(&phrase(tokens), None).unwrap();
     let first = shelf.run(filter.candidates(shelf, &lookup)).unwrap();
     shelf.run(filter.look_again(shelf, &lookup, &first, 1e4)).unwrap() == [true]

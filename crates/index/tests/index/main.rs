@@ -13,6 +13,7 @@ mod fingerprints;
 mod grams;
 mod heritage;
 mod narrowing;
+mod noise;
 mod notes;
 mod oracle;
 mod paths;

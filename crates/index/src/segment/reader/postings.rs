@@ -88,12 +88,12 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
         out: &mut Vec<u32>,
         claim: &mut Claim<I>,
     ) -> Result<()> {
-        let (mut decoded, mut positions) = (None, Vec::new());
+        let (term, mut decoded, mut positions) = (self.footer.stem(&list.term).unwrap_or(list.term), None, Vec::new());
         for range in ranges {
             for number in self.footer.chunks(list, range) {
                 if decoded.replace(number) != Some(number) {
                     positions.clear();
-                    decode_term(blocks.get(number)?, &list.term, None, &mut positions)?;
+                    decode_term(blocks.get(number)?, &term, None, &mut positions)?;
                 }
                 let from = &positions[positions.partition_point(|&position| position < range.start)..];
                 let within = &from[..from.partition_point(|&position| position < range.end)];
@@ -107,7 +107,8 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
     fn probe(&self, blocks: &Blocks<I>, list: &List, anchors: &[u32], shift: i32, found: &mut [bool]) -> Result<()> {
         let index = self.footer.index(Table::Terms);
         let wanted = |anchor: u32| anchor.saturating_add_signed(shift);
-        let (mut positions, mut here) = (Vec::new(), Vec::new());
+        let (term, mut positions, mut here) =
+            (self.footer.stem(&list.term).unwrap_or(list.term), Vec::new(), Vec::new());
         // Position 0 is always empty, and nothing is before it.
         let mut done = anchors.partition_point(|&anchor| wanted(anchor) == 0);
         while let Some(first) = anchors.get(done).map(|&anchor| wanted(anchor)).filter(|&first| first < u32::MAX) {
@@ -117,7 +118,7 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
             positions.clear();
             here.clear();
             here.extend(anchors[done..done + count].iter().map(|&anchor| wanted(anchor)));
-            decode_term(blocks.get(number)?, &list.term, Some(&here), &mut positions)?;
+            decode_term(blocks.get(number)?, &term, Some(&here), &mut positions)?;
             intersect(&here, &positions, &mut found[done..done + count]);
             done += count;
         }

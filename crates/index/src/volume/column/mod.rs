@@ -57,7 +57,9 @@ const WORD_SET: Threshold = Threshold::new(64, 1);
 impl Volume {
     /// Whether a segment can have a column.
     pub fn suits(segment: &Segment) -> bool {
-        [Part::Secret, Part::Slots].into_iter().all(|part| segment.parts.has(part)) && !segment.has_notes()
+        [Part::Secret, Part::Slots].into_iter().all(|part| segment.parts.has(part))
+            && !segment.parts.has(Part::Noise)
+            && !segment.has_notes()
     }
 
     /// About the most memory that [`Volume::column`] takes. It claims more if a segment's shape needs it.
