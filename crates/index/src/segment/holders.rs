@@ -34,6 +34,9 @@ const BLOCK_POSITIONS: Threshold<u32> = Threshold::new(32 << 10, 50);
 /// How many uses are held unsorted, at 16 bytes each. Sorted, they take two or three.
 const UNSORTED: Threshold = Threshold::new(1 << 18, 100);
 
+/// One value in many fields has as many entries with one start. More than these are never held twice.
+const CROWD: usize = 1 << 10;
+
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry<'a> {
     pub start: u32,
@@ -186,6 +189,8 @@ impl HolderWriter {
         let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows, level };
         let (mut entries, mut group) = (self.entries().peekable(), Vec::new());
         while let Some(entry) = entries.next() {
+            let joining = if group.len() >= CROWD { block.entries.len() } else { 0 };
+            budget::reserve_tightly(&mut group, 1 + joining);
             group.push(entry);
             if entries.peek().is_none_or(|next| next.start > entry.start) {
                 let size = group.iter().map(Entry::size).sum();
@@ -226,7 +231,11 @@ impl<'a> OpenBlock<'a> {
             }
         }
         self.fresh += size;
-        self.entries.append(group);
+        if group.len() > CROWD {
+            budget::append(&mut self.entries, std::mem::take(group));
+        } else {
+            self.entries.append(group);
+        }
     }
 
     fn write(&self, tables: &mut Tables) {
