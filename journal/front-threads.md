@@ -1,6 +1,6 @@
 # Pages run in front
 
-**A page's steps run on threads of full priority, and while pages come the event loop takes no other steps.** Calls to a node that lags are hedged at once, and a stalled writer no longer widens its team.
+**A page's steps run on threads of full priority.** Calls to a node that lags are hedged at once, and a stalled writer no longer widens its team.
 
 ## The problem
 
@@ -28,12 +28,24 @@ The machine was shared with compilers. These are ranges over four runs of 10 s, 
 | ms | pages: median | 90th percentile | writes: median | 90th percentile |
 |---|---|---|---|---|
 | Before | 10-13 | 21-29 | 17-20 | 40-69 |
-| Front threads | 10-11 | 20-27 | 17-19 | 43-77 |
+| **Front threads** | 10-11 | 20-27 | 17-19 | 43-77 |
 | And a thread of full priority that takes the loop's steps | 8-9 | 16-42 | 13-15 | 27-45 |
-| **And the pool takes the loop's steps** | **7-8** | **13-17** | 16-18 | 33-50 |
+| And the pool takes the loop's steps, while pages come | 7-8 | 13-17 | 16-18 | 33-50 |
 
-So in that model the front threads alone gain little, and most comes from sparing the loop. The model has no host that steals, and its pages are spread evenly over teams.
-The third design is kinder to writes, but it adds a kind of worker, and one more thread that competes with the loop.
+In that model the front threads alone gain little, and most comes from sparing the loop. So the last design was landed. Real nodes then said the opposite.
+
+These are three nodes of two cores with 40-50% taken away, 40 MB/s of ingest, and four bursts of 300 (`fleet --slow-cores`). Each is **one run** of a release build beside compilers, and the later builds also have other changes.
+
+| | before | **front threads** | and spared loops |
+|---|---|---|---|
+| Top 20s: the median in the last burst; the p99 of all, ms | 80; 232 | 28; 215 | 29; 209 |
+| Their mean wait for turns in that burst | 7.9 | 0.2 | 0.3 |
+| The slowest 3%: for the CPU; in transit | 24; 16 | 9; 13 | 14; 8 |
+| Counts' p99 | 298 | 328 | **758** |
+| Acknowledgments' p99 in each 10 s with a burst | 90-400 | 77-125 | **111-250** |
+| Cores of the median node in a burst | 0.50-0.65 | 0.49-0.58 | **0.68-0.72** |
+
+Handing every step of a write to another thread took more CPU than the model's long spins showed, and scans then queued behind those steps. So sparing was taken out again, and is [a patch](../experiments/scheduler/spared-loops.patch).
 
 | Other designs | Why not |
 |---|---|
@@ -44,7 +56,7 @@ The third design is kinder to writes, but it adds a kind of worker, and one more
 **A flood is not in front.** Pages may have half a second of each core beyond their part, and then take their turns as before. That part was first a quarter of the cores' time. On a loaded machine a test's flood never got so much,
 and starved a scan for good. It is now half of what other work gets, and time counts only while there is none. This rule is all that is left of `precedence.rs`.
 
-The price is that writes and scans can wait for about two thirds of a second at the start of a flood, and that writes are on slower threads during a burst.
+The price is that writes and scans can wait for about two thirds of a second at the start of a flood.
 
 ## Hedges
 

@@ -1,6 +1,6 @@
 //! Which worker takes which of the queue's jobs next. It has no threads and no lock.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use async_task::Runnable;
 use tokio::time::Instant;
@@ -22,16 +22,14 @@ const DELAY_HOLDS: Duration = Duration::from_millis(100);
 const FLOOD: Duration = Duration::from_millis(500);
 /// That is one in so many of what other work gets, and of the cores' time while there is none.
 const PAGES_PART: (u32, u32) = (2, 4);
-/// The loops are spared while so many steps of pages come within this long. A page passes through one some twenty times.
-const SPARED: (usize, Duration) = (8, Duration::from_millis(200));
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Worker {
     /// One of a thread for each core. They have a low priority, so the kernel interrupts them for the loops and the front.
     Thread,
     /// A task on an event loop, which takes only short steps, of teams that are behind or have no queue. After each slice it lets the
-    /// loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most. It takes hardly any while pages
-    /// [keep coming](SPARED), and all short steps while other programs keep the threads from the cores.
+    /// loop poll the sockets and run its own tasks, so Raft and pings wait for one slice at most. It takes all short steps while
+    /// other programs keep the threads from the cores.
     Loop,
     /// One of as many threads again, of the loops' priority. They take the steps of pages before all else, unless those are a
     /// flood. On a busy machine a thread of low priority waits three times as long as it runs. See `journal/front-threads.md`.
@@ -96,11 +94,8 @@ pub(super) struct State {
     /// The CPU time that pages have had beyond [their part](PAGES_PART), as of the queue's last change.
     excess: Duration,
     changed: Option<Instant>,
-    /// When their last few steps came.
-    last_pages: VecDeque<Instant>,
-    /// These change only with the queue, since workers must then be called anew.
+    /// It changes only with the queue, since workers must then be called anew.
     is_flooded: bool,
-    spares_loops: bool,
     cores: usize,
     pub loops: usize,
     /// How many workers of each kind are in a slice.
@@ -144,12 +139,6 @@ impl State {
         job.is_prompt = flow.tier() == Tier::Pages && self.queue.len_of(flow.tier(), flow.team) == 0;
         self.pass_time(job.since);
         self.is_flooded = self.excess >= FLOOD * self.cores as u32;
-        if job.account.cause() == Cause::Page {
-            self.last_pages.truncate(SPARED.0 - 1);
-            self.last_pages.push_front(job.since);
-        }
-        let are_coming = self.last_pages.get(SPARED.0 - 1).is_some_and(|&first| job.since - first < SPARED.1);
-        self.spares_loops = are_coming && !self.is_flooded && self.cores > self.loops;
         let ticket = self.queue.insert(flow, job.number, job);
         waited.inspect(|&waited| self.pressing.insert(ticket, waited));
     }
@@ -181,8 +170,9 @@ impl State {
     /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
     fn place(&self, Ticket { tier, team, .. }: Ticket, job: &Job) -> Worker {
         let is_alone = || self.queue.len_of(tier, team) == 1 && self.are_threads_below(tier);
-        let is_due = (tier == Tier::Pages || !self.spares_loops) && (self.queue.is_behind(tier, team) || is_alone());
-        let fits_loop = !self.closed && job.length == Length::Short && (is_due || self.stalled_until.is_some());
+        let fits_loop = !self.closed
+            && job.length == Length::Short
+            && (self.queue.is_behind(tier, team) || is_alone() || self.stalled_until.is_some());
         if fits_loop { Worker::Loop } else { Worker::Thread }
     }
 
@@ -199,10 +189,12 @@ impl State {
         let mut pressing = self.pressing.first(&self.queue);
         if in_front {
             let are_all_taken = self.running[Worker::Front as usize] == self.cores;
-            let is_idle = !self.spares_loops && self.queue.len() == 1 && self.on_threads.is_empty();
             for (ticket, job) in pressing.into_iter().chain(self.queue.heads_in(Tier::Pages).take(self.cores + 1)) {
                 next.front.get_or_insert(ticket);
-                let is_placed = self.place(ticket, job) == Worker::Loop && (are_all_taken || is_idle);
+                // The loop is one thread, which every message of every page passes. So it is spared, unless the node has nothing else to do
+                // or the front is full.
+                let is_placed = self.place(ticket, job) == Worker::Loop
+                    && (are_all_taken || (self.queue.len() == 1 && self.on_threads.is_empty()));
                 (if is_placed { &mut next.on_loop } else { &mut next.only_front }).get_or_insert(ticket);
             }
         }

@@ -74,28 +74,6 @@ async fn a_step_runs_on_the_event_loop_unless_it_is_upkeep() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn pages_that_keep_coming_run_in_front_and_keep_writes_off_the_event_loop() {
-    let engine = engine(Limits { inline: false, ..limits() });
-    let thread_of = async |class| {
-        // The runtime must not be idle, or its clock would go on.
-        let work = engine.work(1, class);
-        let mut step = Box::pin(work.step(async { std::thread::current().name().unwrap().to_owned() }));
-        loop {
-            match futures::poll!(&mut step) {
-                Poll::Ready(name) => return name,
-                Poll::Pending => tokio::task::yield_now().await,
-            }
-        }
-    };
-    for _ in 0..8 {
-        thread_of(Class::Search).await;
-    }
-    for _ in 0..20 {
-        assert_eq!([thread_of(Class::Search).await, thread_of(Class::Ingest).await], ["front", "pool"]);
-    }
-}
-
 #[tokio::test]
 async fn work_that_is_repeated_keeps_off_the_event_loop_on_every_node() {
     let here = std::thread::current().id();
