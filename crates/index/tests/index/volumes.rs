@@ -529,6 +529,30 @@ fn only_a_rare_id_is_left_to_the_segments() {
     assert_eq!(queries.map(count), [Some(4), Some(8), None, Some(0)]);
 }
 
+/// Of so many ids, some have the class of the shared one.
+#[test]
+fn a_window_of_shared_text_vouches_for_no_other_words() {
+    let value = |id: u64| format!("one two three four five id{id}x six seven eight");
+    let case = Case::new(0, 1, u32::MAX, |_| {
+        spans((1..1500).map(|start| draft(start, start, vec![text("note", value(start.saturating_sub(70)))])).collect())
+    });
+    for id in 0..1400 {
+        let (count, _) = case.count(&phrase(value(id).split(' ')), &Filter::default(), &everything());
+        assert!(count[0].is_none_or(|count| count == if id == 0 { 140 } else { 2 }), "{id}: {count:?}");
+        assert!(id > 0 || count[0].is_some());
+    }
+}
+
+#[test]
+fn boilerplate_differs_from_a_passage_by_any_one_word() {
+    let (case, prompt) = (conversations(), prompt());
+    for changed in 0..40 {
+        let mut tokens = Vec::from_iter(prompt.split(' ').skip(20).take(40));
+        tokens[changed] = if tokens[changed] == "w1" { "w2" } else { "w1" };
+        assert_eq!(case.count(&phrase(tokens), &Filter::default(), &everything()).0, [Some(0); 16], "{changed}");
+    }
+}
+
 #[test]
 fn a_volume_spells_no_word() {
     let case = Case::new(0, 1, u32::MAX, |_| {
