@@ -164,11 +164,14 @@ impl Case {
         (counts.unwrap(), cost)
     }
 
-    /// With all of the segments in the cache, so that only the volume's reads count.
+    /// With all of the segments in the cache, so that only the volume's reads count. It may repeat their columns.
     fn count_in(&self, volume: &Volume, query: &Query, filter: &Filter) -> (Vec<Option<u64>>, Cost) {
         self.shelf.cache_only(Some((volume.index, 0..volume.index.len)));
         self.segments.iter().for_each(|(segment, _)| self.shelf.cache_too(segment.object, 0..segment.object.len));
-        let (counts, cost) = self.shelf.measure(volume.count(&self.shelf, query, filter, &self.asked(&everything())));
+        let visible = everything();
+        let repeated = self.asked(&visible).into_iter().cycle().zip(0..volume.columns());
+        let asked = Vec::from_iter(repeated.map(|(asked, column)| Asked { column, ..asked }));
+        let (counts, cost) = self.shelf.measure(volume.count(&self.shelf, query, filter, &asked));
         (counts.unwrap(), cost)
     }
 
@@ -323,30 +326,60 @@ fn a_count_takes_one_round_and_a_few_requests_for_all_segments() {
     }
 }
 
+/// One segment of many short spans, and a volume that has its column in every place.
+fn with_long_sets(name: impl Fn(u64) -> String) -> (Case, Volume) {
+    let case = Case::new(0, 1, u32::MAX, |rng| {
+        let span = |start: u64| {
+            let values = ["note", "remark"].map(|field| text(field, words(rng, 2)));
+            let status = start.is_multiple_of(7).then(|| proto::Status { code: 2, ..Default::default() });
+            proto::Span { status, name: name(start), ..draft(start, start, values.into()) }
+        };
+        spans((1..24_000).map(span).collect())
+    });
+    let inputs = vec![(case.columns[0].clone(), vec![true]); MOST_COLUMNS];
+    let volume = transposed(&case.shelf, &inputs, u64::MAX);
+    (case, volume)
+}
+
 #[test]
 fn a_frequent_phrase_is_counted_in_a_field_or_under_a_filter_without_its_set_or_the_map() {
-    let case = Case::new(0, 4, u32::MAX, |rng| {
-        let span = |start: u64| {
-            let mut value = |field| text(field, words(rng, 4));
-            let status = start.is_multiple_of(7).then(|| proto::Status { code: 2, ..Default::default() });
-            proto::Span { status, ..draft(start, start, vec![value("note"), value("remark")]) }
-        };
-        spans((1..12_000).map(span).collect())
-    });
-    let (errors, all) = (Filter { status: Some(Status::Error), ..Filter::default() }, Filter::default());
-    let (volume, visible) = (case.with_short_blocks(), everything());
-    let service = Filter { service: Some(case.segments[0].1[0].span.origin.service().into()), ..Filter::default() };
+    let ((case, volume), all) = (with_long_sets(|_| "step".into()), Filter::default());
+    let errors = Filter { status: Some(Status::Error), ..Filter::default() };
+    let service = Filter { service: Some("agent".into()), ..Filter::default() };
     let searches = [("@note:w1", &all), (r#"@remark:"w1 w1""#, &all), ("w1", &errors), ("w1", &service)];
     let searches = searches.map(|(text, filter)| (filter.with_implied(Query::parse(text).unwrap()), filter));
-    assert!(matches!(searches[3].0, Query::And(_)));
     let expected = searches.each_ref().map(|(query, filter)| {
-        assert_eq!(case.check(query, filter, &visible), [4, 4], "{query}");
-        case.count(query, filter, &visible).0
+        assert_eq!(case.check(query, filter, &everything()), [1, 1], "{query}");
+        case.count(query, filter, &everything()).0[0]
     });
+    let (_, of_set) = case.count_in(&volume, &Query::parse("NOT w1").unwrap(), &all);
     wipe(&case, &["rowmap", "terms", "sets"]);
     for ((query, filter), expected) in searches.into_iter().zip(expected) {
         let (counts, cost) = case.count_in(&volume, &query, filter);
-        assert!(counts == expected && cost.rounds == 1, "{query}: {cost:?}");
+        assert!(
+            counts[0] == expected && cost.rounds == 1 && 4 * cost.bytes < of_set.bytes,
+            "{query}: {cost:?} {of_set:?}"
+        );
+    }
+}
+
+#[test]
+fn a_tally_does_not_count_spans_whose_labels_only_their_rows_tell() {
+    let (case, volume) = with_long_sets(|start| "step".repeat(if start.is_multiple_of(100) { 100 } else { 1 }));
+    let (query, errors) = (Query::parse("w1").unwrap(), Filter { status: Some(Status::Error), ..Filter::default() });
+    assert_eq!(case.check(&query, &errors, &everything()), [1, 1]);
+    assert_eq!(case.count_in(&volume, &query, &errors).0[0], case.count(&query, &errors, &everything()).0[0]);
+}
+
+#[test]
+fn a_field_that_has_both_halves_of_another_fields_passage_does_not_have_it() {
+    let value = |field, numbers: [usize; 2]| text(field, json_array(&numbers.map(message)));
+    let values = || vec![value("remark", [1, 2]), value("note", [1, 4]), value("note", [4, 2])];
+    let case = Case::new(0, 1, u32::MAX, |_| spans((1..9).map(|start| draft(start, start, values())).collect()));
+    let text = [message(1), message(2)].join(" ").replace('-', "");
+    for (field, expected) in [("remark", 1), ("note", 0)] {
+        let query = Query::parse(&format!("@{field}:\"{text}\"")).unwrap();
+        assert_eq!(case.check(&query, &Filter::default(), &everything()), [1, expected], "{field}");
     }
 }
 
