@@ -330,7 +330,7 @@ fn a_count_takes_one_round_and_a_few_requests_for_all_segments() {
 fn with_long_sets(name: impl Fn(u64) -> String) -> (Case, Volume) {
     let case = Case::new(0, 1, u32::MAX, |rng| {
         let span = |start: u64| {
-            let values = ["note", "remark"].map(|field| text(field, words(rng, 2)));
+            let values = ["note", "remark"].map(|field| text(field, format!("{}{}", words(rng, 2), rng.u64(..))));
             let status = start.is_multiple_of(7).then(|| proto::Status { code: 2, ..Default::default() });
             proto::Span { status, name: name(start), ..draft(start, start, values.into()) }
         };

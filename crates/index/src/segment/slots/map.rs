@@ -392,15 +392,21 @@ impl<I: Io> Slotted<'_, I> {
         mut tag: impl FnMut(Class) -> u32 + Send,
         mut each: impl FnMut(Range<u32>, &[(u32, Range<u32>)]) -> Result<()> + Send,
     ) -> Result<()> {
-        let overlaps = |Range { start, end }| {
-            ranges.get(ranges.partition_point(|range| range.end <= start)).is_some_and(|range| range.start < end)
+        // It is asked in order.
+        let mut rest = ranges;
+        let mut overlaps = |Range { start, end }| {
+            rest = &rest[rest.iter().take_while(|range| range.end <= start).count()..];
+            rest.first().is_some_and(|range| range.start < end)
         };
         let (mut runs, mut claim, owners) = (Vec::new(), Claim::empty(self.reader.io), self.owners());
         let (_, classes) = self.grids()?;
         let open = |_, bytes: &Bytes| {
             let (block, mut count) = (Block::read(bytes)?, 0);
             let end_of = |at| if at + 1 < block.groups() { block.first_of(at + 1) } else { u32::MAX };
-            for at in (0..block.groups()).filter(|&at| overlaps(block.first_of(at)..end_of(at))) {
+            for at in 0..block.groups() {
+                if !overlaps(block.first_of(at)..end_of(at)) {
+                    continue;
+                }
                 let mut cells = Cells::new(block.first_of(at), block.group(at)?);
                 while let Some(cell) = cells.next_cell()? {
                     if !overlaps(cell.clone()) {
