@@ -75,7 +75,43 @@ pub fn aggregate(fields: &[&str], numeric: &[&str], rng: &mut Rng) -> Aggregate 
     };
     let more = ["sum", "avg", "p95"].map(|function| format!("{function}(@{})", rng.pick(numeric)));
     let measures = [first].into_iter().chain(more).collect();
-    Aggregate { by, interval_ms: rng.chance(0.3).then_some(3_600_000), measures, limit: *rng.pick(&[3, 100]) }
+    Aggregate {
+        by,
+        interval_ms: rng.chance(0.3).then_some(3_600_000),
+        measures,
+        limit: *rng.pick(&[3, 100]),
+        offset: None,
+    }
+}
+
+/// Turns a search into one that measures runs, orders its hits by a number, or tells when groups begin and end.
+pub fn with_measures(mut search: Search, rng: &mut Rng) -> Search {
+    let numeric = ["call.input_tokens", "call.output_tokens", "span.duration_ms"];
+    let keys = ["call.model", "call.tool", "span.status", "input", "output", "output->role"];
+    if rng.chance(0.6) {
+        let inner = rng.pick(&["", "@call.tool:* ", "@call.model:* ", "the "]);
+        let by = Vec::from_iter((0..rng.below(3)).map(|_| format!("@{}", rng.pick(&keys))));
+        let by = if by.is_empty() { String::new() } else { format!("BY {} ", by.join(", ")) };
+        let (measure, most) = match *rng.pick(&["spans", "spans", "duration_ms", "distinct", "sum", "max", "p50"]) {
+            "spans" => ("spans".into(), 5),
+            "duration_ms" => ("duration_ms".into(), 60_000),
+            "distinct" => (format!("distinct(@{})", rng.pick(&keys)), 5),
+            // The scan rounds a sum of durations.
+            function => (format!("{function}(@{})", rng.pick(&numeric[..2])), 5_000),
+        };
+        let sign = rng.pick(&["<", "<=", ">", ">=", "="]);
+        let old = if search.q.is_empty() || rng.chance(0.5) { String::new() } else { format!("({}) ", search.q) };
+        let not = rng.pick(&["", "", "NOT "]);
+        search.q = format!("{old}{not}TRACE({inner}{by}HAVING {measure} {sign} {})", rng.below(most));
+    }
+    search.largest = rng.chance(0.5).then(|| format!("@{}", rng.pick(&numeric)));
+    search.aggregate = rng.chance(0.5).then(|| {
+        let mut table = Aggregate { offset: Some(rng.below(4)), ..aggregate(&keys[..3], &numeric, rng) };
+        table.measures.insert(rng.below(2), "duration_ms".into());
+        table.measures.extend(["first", "last"].map(String::from));
+        table
+    });
+    search
 }
 
 fn computed_condition(trace: &[Record], rng: &mut Rng) -> String {

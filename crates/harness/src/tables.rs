@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::oracle::Key;
+
 /// The `aggregate` of a search.
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Aggregate {
@@ -11,10 +13,45 @@ pub struct Aggregate {
     pub by: Vec<String>,
     /// The length of the buckets of start times.
     pub interval_ms: Option<u64>,
-    /// `spans`, `traces`, or a function of a field. A percentile has at most one decimal.
+    /// `spans`, `traces`, `duration_ms`, `first`, `last`, or a function of a field. A percentile has at most one decimal.
     pub measures: Vec<String>,
     /// The most rows.
     pub limit: usize,
+    /// How many come before those.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<usize>,
+}
+
+/// `BY key, key HAVING measure > number`.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Having {
+    /// It has that one measure, and all its rows.
+    pub table: Aggregate,
+    sign: String,
+    number: f64,
+}
+
+impl Having {
+    /// The one that a text starts with, and the text from its closing bracket on. Its fields have no commas, spaces or brackets.
+    pub fn split(text: &str) -> Option<(Having, &str)> {
+        let (keys, rest) = text.split_once("HAVING ")?;
+        let keys = if keys.is_empty() { keys } else { keys.strip_prefix("BY ")? };
+        let [measure, sign, rest] = Vec::from_iter(rest.splitn(3, ' '))[..] else { return None };
+        let (number, rest) = rest.split_at(rest.find(')')?);
+        let by = keys.split([',', ' ']).filter(|key| !key.is_empty()).map(String::from).collect();
+        let table =
+            Aggregate { by, interval_ms: None, measures: vec![measure.into()], limit: usize::MAX, offset: None };
+        Some((Having { table, sign: sign.into(), number: number.parse().ok()? }, rest))
+    }
+
+    /// Whether the matches of one trace meet it.
+    pub fn holds(&self, matches: &[impl Match]) -> bool {
+        let meets = |value: f64| {
+            let sides = [('<', value < self.number), ('=', value == self.number), ('>', value > self.number)];
+            sides.into_iter().any(|(sign, is_so)| is_so && self.sign.contains(sign))
+        };
+        self.table.table(matches).rows.iter().filter_map(TableRow::first).any(meets)
+    }
 }
 
 /// That of a reply.
@@ -31,7 +68,20 @@ pub struct Table {
 pub struct TableRow {
     by: Vec<Option<String>>,
     start_time_unix_nano: Option<String>,
-    values: Vec<Option<Rounded>>,
+    values: Vec<Option<Cell>>,
+}
+
+impl TableRow {
+    fn first(&self) -> Option<f64> {
+        if let Some(Cell::Number(Rounded(number))) = self.values[0] { Some(number) } else { None }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+enum Cell {
+    Number(Rounded),
+    Span { start_time_unix_nano: String, trace_id: String, span_id: String },
 }
 
 /// A number that is equal to those very near it. Adding doubles one by one rounds, as the product doesn't.
@@ -49,8 +99,11 @@ pub type Value = ((String, u64), Option<f64>);
 
 /// A matching span.
 pub trait Match {
-    /// Its start time and its trace.
-    fn place(&self) -> (u64, u128);
+    /// Its start time, its trace and its id.
+    fn place(&self) -> Key;
+
+    /// Its end time.
+    fn end(&self) -> u64;
 
     /// What it has for a key, or in an `@field`.
     fn values(&self, key: &str) -> Vec<Value>;
@@ -80,13 +133,29 @@ impl Aggregate {
         let mut rows = Vec::from_iter(groups.iter().map(|((key, start), spans)| TableRow {
             by: key.iter().map(|part| part.clone().ok().map(|(text, _)| text)).collect(),
             start_time_unix_nano: start.map(|start| start.to_string()),
-            values: self.measures.iter().map(|measure| measured(spans, measure).map(Rounded)).collect(),
+            values: self.measures.iter().map(|measure| cell(spans, measure)).collect(),
         }));
-        let first = |row: &TableRow| row.values[0].map_or(f64::NEG_INFINITY, |value| value.0);
+        let first = |row: &TableRow| row.first().unwrap_or(f64::NEG_INFINITY);
         rows.sort_by(|a, b| first(b).total_cmp(&first(a)));
-        rows.truncate(self.limit);
+        let rows = rows.into_iter().skip(self.offset.unwrap_or(0)).take(self.limit).collect();
         Table { groups: groups.len(), rows }
     }
+}
+
+fn cell(spans: &[&impl Match], measure: &str) -> Option<Cell> {
+    let keys = spans.iter().map(|span| span.place());
+    let span = |(start, trace, span): Key| Cell::Span {
+        start_time_unix_nano: start.to_string(),
+        trace_id: format!("{trace:032x}"),
+        span_id: format!("{span:016x}"),
+    };
+    let number = match measure {
+        "first" => return keys.min().map(span),
+        "last" => return keys.max().map(span),
+        "duration_ms" => spans.iter().map(|span| span.end()).max()?.saturating_sub(keys.min()?.0) as f64 / 1e6,
+        _ => measured(spans, measure)?,
+    };
+    Some(Cell::Number(Rounded(number)))
 }
 
 fn measured(spans: &[&impl Match], measure: &str) -> Option<f64> {

@@ -83,7 +83,7 @@ fn search_of(question: &str) -> Search {
         _ => {
             let by = fields(keys).into_iter().map(Dimension::Fields).collect();
             let numbers = fields(numbers).into_iter().map(|fields| (fields, false)).collect();
-            Some(Breakdown::of([Grouping { by, numbers }], usize::MAX))
+            Some(Breakdown::of([Grouping { by, numbers, ..Grouping::default() }], usize::MAX))
         }
     };
     let (query, limit) = (Query::parse(query).unwrap().with_mixed_fields(), limit.parse().unwrap_or(0));

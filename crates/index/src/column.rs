@@ -3,11 +3,12 @@
 use tidewrack_spans::query::{CallField, Fields, SpanField};
 use tidewrack_spans::text::Number;
 
-use crate::Result;
 use crate::budget::{Claim, Pace};
+use crate::codec::utf8;
 use crate::names::{NameList, Names};
 use crate::row::Row;
 use crate::search::{Columns, RowTraces, Rows};
+use crate::{Dimension, Result};
 
 /// So many rows are visited between two chances to pause.
 const STEP: usize = 4096;
@@ -23,6 +24,15 @@ pub(crate) enum Intrinsic {
 }
 
 impl Intrinsic {
+    pub fn of_dimension(dimension: &Dimension) -> Option<Intrinsic> {
+        match dimension {
+            Dimension::Service => Some(Intrinsic::Service),
+            Dimension::Name => Some(Intrinsic::Name),
+            Dimension::Time(_) => None,
+            Dimension::Fields(fields) => Intrinsic::of(fields),
+        }
+    }
+
     pub fn of(fields: &Fields) -> Option<Intrinsic> {
         fields.span_field().map(Intrinsic::Span).or_else(|| fields.call_field().map(Intrinsic::Call))
     }
@@ -110,8 +120,8 @@ impl Column {
         claim.grow(100 * ids.len())?;
         let (mut texts, mut pace) = (NameList::default(), Pace::default());
         for trace in ids {
-            texts.push(&trace.to_string());
-            pace.spent(100).await;
+            texts.push(utf8(&trace.hex())?);
+            pace.spent(30).await;
         }
         numbers.iter_mut().for_each(|number| *number += 1);
         Ok(Column::Texts(numbers, texts))

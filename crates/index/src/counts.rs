@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::TraceId;
+use tidewrack_spans::query::Having;
 
-use crate::{CallFacets, CallListing, GroupKey, Grouping, Groups, ListedNote, NoteListing, Sighting, Sightings};
+use crate::{
+    CallFacets, CallListing, GroupKey, Grouping, Groups, Leaders, ListedNote, NoteListing, Ranking, Sighting, Sightings,
+};
 
 /// So many keys are gathered in a map before they are sorted in with the rest.
 const RECENT: usize = 1 << 13;
@@ -72,7 +75,7 @@ pub struct Counts<K, V = u64> {
     /// The sum of the counts from the cut on.
     left_out: u64,
     room: usize,
-    /// See [`Breakdown::is_indivisible`].
+    /// Format 6 sends it, and only groups had a use for it.
     is_indivisible: bool,
     bytes: usize,
     settled_bytes: usize,
@@ -104,7 +107,6 @@ impl<K: Key, V: Amount> Counts<K, V> {
     /// Adds the counts of another source, and keeps to the room of those.
     pub fn add(&mut self, other: Counts<K, V>) {
         self.room = self.room.min(other.room);
-        self.is_indivisible |= other.is_indivisible;
         self.cut = self.cut.take().into_iter().chain(other.cut).min();
         self.left_out += other.left_out;
         self.extend(other.entries.into_iter());
@@ -126,6 +128,9 @@ impl<K: Key, V: Amount> Counts<K, V> {
     }
 
     fn settle(&mut self) {
+        if self.bytes == self.settled_bytes && self.cut.is_none() && (1..=self.room).contains(&self.bytes) {
+            return;
+        }
         // The stable sort only has to merge the sorted runs that were appended.
         self.entries.sort_by(|a, b| a.0.cmp(&b.0));
         self.entries.dedup_by(|next, kept| {
@@ -140,8 +145,7 @@ impl<K: Key, V: Amount> Counts<K, V> {
         let (mut kept, mut bytes) = (0, 0);
         for (key, amount) in &self.entries {
             // The first key is kept however long it is, or asking again would get no further.
-            let is_needed = kept == 0 && (self.is_indivisible || amount.listed() <= self.room);
-            if !is_needed && bytes + weight(key, amount) > self.room {
+            if kept > 0 && bytes + weight(key, amount) > self.room {
                 break;
             }
             (kept, bytes) = (kept + 1, bytes + weight(key, amount));
@@ -165,24 +169,10 @@ impl<K: Key, V: Amount> Counts<K, V> {
         self.entries.len()
     }
 
-    /// About how many pages the keys from the cut on would fill, if they are like those before it. If there is none before it, they
-    /// are taken to list a number for each span.
+    /// About how many pages the keys from the cut on would fill, if they are like those before it.
     pub fn pages_left(&mut self) -> f64 {
         self.settle();
-        let page = if self.entries.is_empty() { (self.room / size_of::<f64>()) as u64 } else { spans(&self.entries) };
-        self.left_out as f64 / page.max(1) as f64
-    }
-
-    /// About how many bytes its keys take with those from the cut on, and would take if no two spans had the same. It can't tell if
-    /// all were left out.
-    pub fn key_bytes(&mut self) -> Option<[f64; 2]> {
-        self.settle();
-        if self.entries.is_empty() {
-            return self.cut.is_none().then_some([0.0; 2]);
-        }
-        let bytes = self.entries.iter().map(|(key, amount)| weight(key, amount) - amount.listed()).sum::<usize>();
-        let kept = spans(&self.entries).max(1);
-        Some([kept, self.entries.len() as u64].map(|among| bytes as f64 * (kept + self.left_out) as f64 / among as f64))
+        self.left_out as f64 / spans(&self.entries).max(1) as f64
     }
 
     /// The counts in order of key, and the least key that was left out.
@@ -217,12 +207,6 @@ impl<K: Key, V: Amount> Counter<K, V> {
         Counter { first, counts: Counts { room, ..Counts::default() }, recent: BTreeMap::new(), recent_bytes: 0 }
     }
 
-    /// See [`Breakdown::is_indivisible`].
-    pub fn indivisible_if(mut self, is_indivisible: bool) -> Self {
-        self.counts.is_indivisible = is_indivisible;
-        self
-    }
-
     /// Adds to what a key has. Returns about how many nanoseconds that took.
     #[inline]
     pub fn add<Q: Ord + ToOwned<Owned = K> + ?Sized>(&mut self, key: Cow<Q>, amount: V) -> usize
@@ -237,7 +221,6 @@ impl<K: Key, V: Amount> Counter<K, V> {
             return 10;
         }
         let nanos = if let Some(known) = self.recent.get_mut(&*key) {
-            self.recent_bytes += amount.listed();
             known.add(amount);
             30
         } else {
@@ -287,6 +270,12 @@ pub struct Breakdown {
     /// What it takes to pair the calls among them with those of other sources.
     #[serde(with = "crate::stored::since_7")]
     pub calls: Option<Box<CallListing>>,
+    /// With this, a [trace](Self::trace) is not counted by its spans, but as one of the [`Judged`](crate::Judged).
+    #[serde(with = "crate::stored::since_7")]
+    pub having: Option<Box<Having>>,
+    /// Those with the greatest numbers.
+    #[serde(with = "crate::stored::since_7")]
+    pub ranking: Option<Box<Ranking>>,
 }
 
 impl Breakdown {
@@ -311,6 +300,9 @@ pub struct Facets {
     /// What was listed of calls, if anything.
     #[serde(with = "crate::stored::since_7")]
     pub calls: Option<Box<CallFacets>>,
+    /// The answer to a ranking.
+    #[serde(with = "crate::stored::since_7")]
+    pub leaders: Option<Box<Leaders>>,
 }
 
 impl Facets {
@@ -322,15 +314,18 @@ impl Facets {
         self.sightings.add(other.sightings);
         self.notes.add(other.notes);
         other.calls.into_iter().for_each(|more| self.calls.get_or_insert_default().add(*more));
+        self.leaders =
+            self.leaders.take().into_iter().chain(other.leaders).reduce(|all, more| all.with(more.ranks).into());
     }
 
     /// The memory that it holds.
     pub fn memory(&self) -> usize {
-        self.groups.iter().map(Counts::memory).sum::<usize>()
+        self.groups.iter().map(Groups::memory).sum::<usize>()
             + self.trace.memory()
             + self.sightings.memory()
             + self.notes.memory()
             + self.calls.as_ref().map_or(0, |calls| calls.memory())
+            + self.leaders.as_ref().map_or(0, |leaders| size_of_val(&leaders.ranks[..]))
     }
 }
 

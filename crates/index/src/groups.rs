@@ -1,48 +1,18 @@
 //! Groups of matching spans, and what is measured of each. Counts by a field, sums, histograms and `aggregate` all are such groups.
 
+mod group;
+mod page;
+
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::query::Fields;
+use tidewrack_spans::TraceId;
+pub use tidewrack_spans::query::Dimension;
+use tidewrack_spans::query::{Fields, Having, Measure, SpanField, Statistic};
 
+pub use self::group::Group;
+pub use self::page::Groups;
+use crate::Measured;
 use crate::column::Intrinsic;
-use crate::counts::{Amount, Key};
-use crate::{Counts, Numbers};
-
-/// A page of groups.
-pub type Groups = Counts<GroupKey, Group>;
-
-/// What a span has values of.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Dimension {
-    /// Its service.
-    Service,
-    /// Its name.
-    Name,
-    /// The interval of so many nanoseconds in which it starts. See [`GroupKey::time`].
-    Time(u64),
-    /// Some fields. See [`Scalar::of_key`](crate::Scalar::of_key).
-    Fields(Fields),
-}
-
-impl Dimension {
-    /// Its status, by [`name`](tidewrack_spans::Status::name).
-    pub fn status() -> Dimension {
-        Dimension::Fields(Fields::unquoted("span.status"))
-    }
-
-    /// Its trace, in hex.
-    pub fn trace() -> Dimension {
-        Dimension::Fields(Fields::unquoted("span.trace_id"))
-    }
-
-    pub(crate) fn intrinsic(&self) -> Option<Intrinsic> {
-        match self {
-            Dimension::Service => Some(Intrinsic::Service),
-            Dimension::Name => Some(Intrinsic::Name),
-            Dimension::Time(_) => None,
-            Dimension::Fields(fields) => Intrinsic::of(fields),
-        }
-    }
-}
+use crate::counts::Key;
 
 /// How to group spans. One counts once under each distinct combination of its values.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -51,12 +21,102 @@ pub struct Grouping {
     pub by: Vec<Dimension>,
     /// The fields whose numbers are measured, and whether each has them [listed](Numbers::list).
     pub numbers: Vec<(Fields, bool)>,
+    /// Those whose distinct values each group has as a [set](Group::sets).
+    #[serde(with = "crate::stored::since_7")]
+    pub sets: Vec<Dimension>,
+    /// Whether each has its [`ends`](Group::ends),
+    #[serde(with = "crate::stored::since_7")]
+    pub has_ends: bool,
+    /// and its [`times`](Group::times).
+    #[serde(with = "crate::stored::since_7")]
+    pub has_times: bool,
+    /// Whether its keys are never shown. Each is then only a [trace](GroupKey::trace), which must come first, and a digest of the other parts.
+    #[serde(with = "crate::stored::since_7")]
+    pub is_digested: bool,
 }
 
 impl Grouping {
     /// One that only counts spans.
     pub fn by(dimensions: impl IntoIterator<Item = Dimension>) -> Grouping {
-        Grouping { by: dimensions.into_iter().collect(), numbers: Vec::new() }
+        Grouping { by: dimensions.into_iter().collect(), ..Grouping::default() }
+    }
+
+    /// The one whose groups a `HAVING` compares.
+    pub fn of_having(having: &Having) -> Grouping {
+        let by = Grouping::by([Dimension::trace()].into_iter().chain(having.by.iter().cloned()));
+        Grouping { is_digested: true, ..by }.with(&having.measure)
+    }
+
+    /// The same with what it takes to work a measure out.
+    pub fn with(mut self, measure: &Measure) -> Grouping {
+        match measure {
+            Measure::Spans => {}
+            Measure::Traces | Measure::Distinct(_) => {
+                self.sets.extend(Self::counted(measure).filter(|counted| !self.sets.contains(counted)));
+            }
+            Measure::Of(fields, statistic) => {
+                let is_listed = matches!(statistic, Statistic::Quantile(..));
+                match self.place_of(measure) {
+                    Some(at) => self.numbers[at].1 |= is_listed,
+                    None => self.numbers.push((fields.clone(), is_listed)),
+                }
+            }
+            Measure::First | Measure::Last => self.has_ends = true,
+            Measure::Duration => self.has_times = true,
+        }
+        self
+    }
+
+    /// That whose distinct values a measure counts.
+    pub fn counted(measure: &Measure) -> Option<Dimension> {
+        match measure {
+            Measure::Traces => Some(Dimension::trace()),
+            Measure::Distinct(dimension) => Some(dimension.clone()),
+            _ => None,
+        }
+    }
+
+    /// Which of its numbers or of its sets a measure is about.
+    #[inline]
+    pub fn place_of(&self, measure: &Measure) -> Option<usize> {
+        match measure {
+            Measure::Of(fields, _) => self.numbers.iter().position(|(own, _)| own == fields),
+            _ => Self::counted(measure).and_then(|counted| self.sets.iter().position(|own| *own == counted)),
+        }
+    }
+
+    /// A measure of one of its groups, which must have all its lists and sets. `place` is [that of the measure](Self::place_of).
+    #[inline]
+    pub fn value(measure: &Measure, place: Option<usize>, group: &Group) -> Option<Measured> {
+        Some(match measure {
+            Measure::Spans => Measured::Int(group.spans.into()),
+            Measure::Traces | Measure::Distinct(_) => Measured::Int(group.sets.get(place?)?.len() as i128),
+            Measure::Of(_, statistic) => group.numbers.get(place?)?.statistic(*statistic)?,
+            Measure::First => Measured::Span(group.ends.as_ref()?[0]),
+            Measure::Last => Measured::Span(group.ends.as_ref()?[1]),
+            Measure::Duration => {
+                Measured::Double(group.times.map(|[start, end]| SpanField::milliseconds(end.saturating_sub(start)))?)
+            }
+        })
+    }
+
+    /// The one that gives a span's groups as if it had no `@call` fields.
+    pub fn without_calls(&self) -> Grouping {
+        let mut grouping = self.clone();
+        grouping.fields_mut().filter(|it| it.base().call_field().is_some()).for_each(|fields| *fields = fields.blank());
+        grouping
+    }
+
+    /// All the fields that it names.
+    pub fn fields(&self) -> impl Iterator<Item = &Fields> {
+        let keys = self.by.iter().chain(&self.sets).filter_map(Dimension::fields);
+        keys.chain(self.numbers.iter().map(|(fields, _)| fields))
+    }
+
+    fn fields_mut(&mut self) -> impl Iterator<Item = &mut Fields> {
+        let dimensions = self.by.iter_mut().chain(&mut self.sets);
+        let keys = dimensions.filter_map(|it| if let Dimension::Fields(fields) = it { Some(fields) } else { None });
+        keys.chain(self.numbers.iter_mut().map(|(fields, _)| fields))
     }
 
     /// How many of the fields whose numbers it lists have columns. Many spans have a number there, and none has several.
@@ -92,34 +152,65 @@ impl Key for GroupKey {
     }
 }
 
+#[inline]
+pub(crate) fn push_part(key: &mut Vec<u8>, part: Option<&str>) {
+    key.extend(part.unwrap_or_default().bytes().map(|byte| byte + 1));
+    key.push(part.map_or(NONE, |_| 0));
+}
+
 impl GroupKey {
+    /// The least [digested](Grouping::is_digested) key of a trace.
+    pub fn of_trace(trace: TraceId) -> GroupKey {
+        GroupKey(trace.0.into())
+    }
+
+    /// The trace of such a key.
+    pub fn trace(&self) -> Option<TraceId> {
+        self.0.first_chunk().copied().map(TraceId)
+    }
+
+    /// The key that has the parts of some others, end to end.
+    pub fn joined<'a>(parts: impl Iterator<Item = &'a [u8]>) -> GroupKey {
+        GroupKey(parts.fold(Vec::with_capacity(64), |mut key, part| {
+            key.extend_from_slice(part);
+            key
+        }))
+    }
+
+    /// Each of its parts, as the bytes of a key that has only that.
+    pub fn split(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.split_inclusive(|byte| [0, NONE].contains(byte))
+    }
+
     /// The key that has these parts.
     pub fn of<'a>(parts: impl Iterator<Item = Option<&'a str>> + Clone) -> GroupKey {
         let mut bytes = Vec::with_capacity(parts.clone().map(|part| 1 + part.map_or(0, str::len)).sum());
-        for part in parts {
-            bytes.extend(part.unwrap_or_default().bytes().map(|byte| byte + 1));
-            bytes.push(part.map_or(NONE, |_| 0));
-        }
+        parts.for_each(|part| push_part(&mut bytes, part));
         GroupKey(bytes)
     }
 
-    /// Each key that has one part from each of some lists, or none from an empty one.
-    pub fn combinations<T: AsRef<str>>(lists: &[impl AsRef<[T]>]) -> impl ExactSizeIterator<Item = GroupKey> {
-        let count = lists.iter().fold(1_usize, |product, list| product.saturating_mul(list.as_ref().len().max(1)));
-        (0..count).map(move |combination| {
-            GroupKey::of(lists.iter().map(AsRef::as_ref).scan(combination, |rest, list| {
-                let at = *rest % list.len().max(1);
-                *rest /= list.len().max(1);
-                Some(list.get(at).map(T::as_ref))
-            }))
+    /// How many ways there are to take one part from each of some lists, or none from an empty one.
+    pub fn combinations<T>(lists: &[impl AsRef<[T]>]) -> usize {
+        lists.iter().fold(1, |product, list| product.saturating_mul(list.as_ref().len().max(1)))
+    }
+
+    /// The parts of one of those ways.
+    pub fn combination<'a, T: 'a>(lists: &'a [impl AsRef<[T]>], number: usize) -> impl Iterator<Item = Option<&'a T>> {
+        lists.iter().map(AsRef::as_ref).scan(number, |rest, list| {
+            let at = *rest % list.len().max(1);
+            *rest /= list.len().max(1);
+            Some(list.get(at))
         })
+    }
+
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
     }
 
     /// What it was made of.
     pub fn parts(&self) -> impl Iterator<Item = Option<String>> {
-        self.0
-            .split_inclusive(|byte| [0, NONE].contains(byte))
-            .map(|part| String::from_utf8(part.strip_suffix(&[0])?.iter().map(|byte| byte - 1).collect()).ok())
+        self.split().map(|part| String::from_utf8(part.strip_suffix(&[0])?.iter().map(|byte| byte - 1).collect()).ok())
     }
 
     /// Whether its first parts are those of another.
@@ -140,46 +231,5 @@ impl GroupKey {
     /// That part.
     pub fn part_for_time(start: u64) -> String {
         format!("{start:016x}")
-    }
-}
-
-/// What is known of a group.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Group {
-    /// How many spans it has.
-    pub spans: u64,
-    /// For each of [`Grouping::numbers`].
-    pub numbers: Vec<Numbers>,
-}
-
-impl Amount for Group {
-    fn add(&mut self, other: Group) {
-        self.spans += other.spans;
-        if self.numbers.is_empty() {
-            self.numbers = other.numbers;
-        } else {
-            self.numbers.iter_mut().zip(&other.numbers).for_each(|(numbers, more)| numbers.add(more));
-        }
-    }
-
-    fn spans(&self) -> u64 {
-        self.spans
-    }
-
-    #[inline]
-    fn heap(&self) -> usize {
-        size_of_val(&self.numbers[..]) + self.listed()
-    }
-
-    #[inline]
-    fn listed(&self) -> usize {
-        self.numbers.iter().map(|numbers| numbers.list.memory()).sum()
-    }
-
-    fn split_off(&mut self, bytes: usize) -> Option<Group> {
-        let (fields, at) = (self.numbers.len(), self.numbers.iter().position(|it| it.list.memory() > bytes)?);
-        let mut part = Group { spans: 0, numbers: vec![Numbers::default(); fields] };
-        part.numbers[at].list = self.numbers[at].list.split_off(bytes);
-        Some(part)
     }
 }

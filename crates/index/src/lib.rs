@@ -11,6 +11,7 @@ mod form;
 mod groups;
 mod io;
 mod keep;
+mod leaders;
 mod lift;
 mod merge;
 mod model;
@@ -42,6 +43,7 @@ pub use earlier::{
 };
 pub use groups::{Dimension, Group, GroupKey, Grouping, Groups};
 pub use io::{Error, Io, Object, Output, Result, Reuse, pause};
+pub use leaders::{Leaders, Rank, Ranking};
 pub use merge::{
     filter, filter_memory, lean_merge_memory, merge, merge_memory, merge_memory_within, stack_memory, try_stack,
 };
@@ -53,7 +55,7 @@ pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};
 pub use search::Preview;
 pub use segment::{Burial, Dead, Essentials, Fingerprint, Part, Parts, Segment, Written};
-pub use sightings::{Sighting, Sightings};
+pub use sightings::{Judged, Sighting, Sightings};
 pub use source::Source;
 pub use sum::Sum;
 pub use tail::{Draft, Lend, Lender, Loan, Prepared, Salvage, Salvaged, Tail};

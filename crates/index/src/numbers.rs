@@ -3,11 +3,13 @@
 use std::cmp::Ordering;
 
 use serde::{Deserialize, Serialize};
-use tidewrack_spans::query::SpanField;
+use tidewrack_spans::SpanKey;
+use tidewrack_spans::query::{Having, SpanField, Statistic};
 use tidewrack_spans::text::Number;
 
-use crate::Sum;
+use crate::codec::{Cursor, put_len, put_varint};
 use crate::column::tokens;
+use crate::{Result, Sum};
 
 /// A number in a form that sorts: the double that is nearest to it, and how far an integer of over 53 bits is from that.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,7 +26,7 @@ impl Sortable {
 
     /// `None` for NaN. Zero has no sign.
     #[inline]
-    fn of(number: Number) -> Option<Sortable> {
+    pub(crate) fn of(number: Number) -> Option<Sortable> {
         let (nearest, rest) = match number {
             Number::Int(int) if int.unsigned_abs() <= 1 << 53 => (int as f64, 0),
             Number::Int(int) => (int as f64, (i128::from(int) - int as f64 as i128) as i16),
@@ -39,6 +41,17 @@ impl Sortable {
     #[inline]
     fn of_unsigned(double: f64) -> Sortable {
         Sortable { nearest: double.to_bits() | 1 << 63, rest: 0 }
+    }
+
+    #[inline]
+    fn write(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.nearest.to_le_bytes());
+        out.extend_from_slice(&self.rest.to_le_bytes());
+    }
+
+    #[inline]
+    fn read(bytes: &mut Cursor) -> Result<Sortable> {
+        Ok(Sortable { nearest: u64::from_le_bytes(bytes.array()?), rest: i16::from_le_bytes(bytes.array()?) })
     }
 
     fn double(self) -> f64 {
@@ -79,6 +92,16 @@ impl NumberList {
     pub fn add(&mut self, other: &NumberList) {
         self.nearest.extend_from_slice(&other.nearest);
         self.inexact.extend_from_slice(&other.inexact);
+    }
+
+    /// The one that would have so many before it, if they were sorted.
+    pub(crate) fn nth(&self, before: usize) -> Option<Sortable> {
+        let mut all = self.nearest.clone();
+        let nearest = (before < all.len()).then(|| *all.select_nth_unstable(before).1)?;
+        let mut rests = Vec::from_iter(self.inexact.iter().filter(|it| it.nearest == nearest).map(|it| it.rest));
+        rests.resize(all.iter().filter(|&&it| it == nearest).count(), 0);
+        let lesser = all.iter().filter(|&&it| it < nearest).count();
+        Some(Sortable { nearest, rest: *rests.select_nth_unstable(before - lesser).1 })
     }
 
     /// Takes up to so many bytes out of each of its lists. The parts mean something only once they are added up again.
@@ -179,6 +202,50 @@ impl Numbers {
         self.list.add(&other.list);
     }
 
+    #[inline]
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        put_varint(out, self.count);
+        if self.count > 0 {
+            self.sum.write(out);
+            [self.least, self.most].into_iter().for_each(|it| it.write(out));
+        }
+        put_len(out, self.list.nearest.len());
+        out.extend(self.list.nearest.iter().flat_map(|word| word.to_le_bytes()));
+        put_len(out, self.list.inexact.len());
+        self.list.inexact.iter().for_each(|it| it.write(out));
+    }
+
+    #[inline]
+    pub(crate) fn read(bytes: &mut Cursor) -> Result<Numbers> {
+        let mut numbers = Numbers { count: bytes.u64()?, ..Numbers::default() };
+        if numbers.count > 0 {
+            (numbers.sum, numbers.least, numbers.most) =
+                (Sum::read(bytes)?, Sortable::read(bytes)?, Sortable::read(bytes)?);
+        }
+        let listed = bytes.count()?;
+        numbers.list.nearest.extend(bytes.take(8 * listed)?.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        for _ in 0..bytes.count()? {
+            numbers.list.inexact.push(Sortable::read(bytes)?);
+        }
+        Ok(numbers)
+    }
+
+    /// `None` without numbers. For a quantile they must all be in its list.
+    pub fn statistic(&self, statistic: Statistic) -> Option<Measured> {
+        match statistic {
+            _ if self.count == 0 => None,
+            Statistic::Sum => Some(self.sum.value()),
+            Statistic::Min => self.min(),
+            Statistic::Max => self.max(),
+            Statistic::Avg => Some(self.sum.mean(self.count)),
+            Statistic::Quantile(..) => Some(self.measured(self.list.nth(statistic.place_among(self.count)? as usize)?)),
+        }
+    }
+
+    pub(crate) fn greatest(&self) -> Option<Sortable> {
+        (self.count > 0).then_some(self.most)
+    }
+
     /// The least, if there is any.
     pub fn min(&self) -> Option<Measured> {
         (self.count > 0).then(|| self.measured(self.least))
@@ -222,6 +289,8 @@ pub enum Measured {
     Double(f64),
     /// The whole part of a sum that is too large for a double.
     Huge(num_bigint::BigInt),
+    /// A span, which orders nothing. Format 7 added it.
+    Span(SpanKey),
 }
 
 impl Measured {
@@ -230,9 +299,22 @@ impl Measured {
         match self {
             Measured::Int(int) => int.to_string(),
             Measured::Huge(int) => int.to_string(),
+            Measured::Span(SpanKey { start, trace, span }) => {
+                format!(r#"{{"start_time_unix_nano":"{start}","trace_id":"{trace}","span_id":"{span}"}}"#)
+            }
             Measured::Double(double) if double.is_finite() => format!("{double:?}"),
             Measured::Double(double) => format!("\"{double}\"").replace("inf", "Infinity"),
         }
+    }
+
+    /// The number that a query has typed.
+    pub fn typed(number: &str) -> Measured {
+        number.parse().map_or_else(|_| Measured::Double(number.parse().unwrap_or(f64::NAN)), Measured::Int)
+    }
+
+    /// Whether it meets a `HAVING` whose number is `typed`. NaN meets none.
+    pub fn meets(&self, having: &Having, typed: &Measured) -> bool {
+        !matches!(self, Measured::Double(double) if double.is_nan()) && having.accepts(self.compare(typed))
     }
 
     /// The exact order of the numbers, with NaN below all.
@@ -244,9 +326,11 @@ impl Measured {
             Measured::Double(double) => (double + 0.0, 0),
             Measured::Huge(int) if int.sign() == num_bigint::Sign::Minus => (f64::MIN, -1),
             Measured::Huge(_) => (f64::MAX, 1),
+            Measured::Span(_) => (f64::NEG_INFINITY, -1),
         };
         match (self, other) {
             (Measured::Int(a), Measured::Int(b)) => a.cmp(b),
+            (Measured::Double(a), Measured::Double(b)) if let Some(order) = a.partial_cmp(b) => order,
             (Measured::Huge(a), Measured::Huge(b)) => a.cmp(b),
             _ => {
                 let (a, b) = (parts(self), parts(other));

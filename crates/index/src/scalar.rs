@@ -1,12 +1,17 @@
 //! A span's values as searches return and count them. Long texts are cut.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::otlp::Value;
+use xxhash_rust::xxh3::xxh3_128;
 
 /// The bytes that are kept of a longer text, but for the rest of a character.
 const LONGEST: usize = 2000;
 /// The hex digits of the hash that tells cut texts apart.
 const HASH: usize = 32;
+/// Ids are no longer than this, and a search may hash millions of them.
+const QUICKLY_HASHED: usize = 256;
 
 /// A hit's values, for each of the fields that were asked for.
 pub type Values = Vec<Vec<Scalar>>;
@@ -59,12 +64,29 @@ fn cut(text: &str) -> String {
 }
 
 /// What a value is counted by: its text. Zero has no sign, and NaN is not counted.
-pub(crate) fn key(value: Value) -> Option<String> {
+#[inline]
+pub(crate) fn key(value: Value<'_>) -> Option<Cow<'_, str>> {
     match value {
-        Value::Double(double) => (!double.is_nan()).then(|| Value::Double(double + 0.0).to_text().into_owned()),
+        Value::Double(double) => (!double.is_nan()).then(|| Value::Double(double + 0.0).to_text()),
         Value::Text { text, .. } if text.len() > LONGEST => {
-            Some(cut(text) + &blake3::hash(text.as_bytes()).to_hex()[..HASH])
+            Some(format!("{}{:0HASH$x}", cut(text), digest(text.as_bytes())).into())
         }
-        _ => Some(value.to_text().into_owned()),
+        _ => Some(value.to_text()),
     }
+}
+
+/// Stands for a text where only its being equal to others matters. It is part of the stored format.
+#[inline]
+pub(crate) fn digest(text: &[u8]) -> u128 {
+    match text.len() {
+        ..=QUICKLY_HASHED => xxh3_128(text),
+        _ => u128::from_be_bytes(*blake3::hash(text).as_bytes().first_chunk().expect("it has 32")),
+    }
+}
+
+/// That of the text which a [`key`] stands for.
+#[inline]
+pub(crate) fn digest_of_key(key: &str) -> u128 {
+    let of_cut = || u128::from_str_radix(key.get(key.len() - HASH..)?, 16).ok();
+    (key.len() > LONGEST).then(of_cut).flatten().unwrap_or_else(|| digest(key.as_bytes()))
 }

@@ -18,6 +18,15 @@ pub struct Sighting {
 
 impl Key for Sighting {}
 
+/// What a trace counts for in a source that has judged a `HAVING` on its own part of it. The sum of two is neither.
+#[derive(Debug, Clone, Copy)]
+pub enum Judged {
+    /// No group of that part meets it.
+    Fails = 2,
+    /// One does.
+    Holds = 3,
+}
+
 /// Asks for the sightings from `first` on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sightings {

@@ -4,7 +4,8 @@ use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 use tidewrack_spans::text::Number;
 
-use crate::Measured;
+use crate::codec::{Cursor, put_bytes, put_varint};
+use crate::{Measured, Result};
 
 /// Every finite double is a multiple of two to minus this power.
 const SCALE: u32 = 1074;
@@ -93,6 +94,33 @@ impl Sum {
         }
         self.has_doubles |= other.has_doubles;
         self.infinities = [0, 1].map(|sign| self.infinities[sign] || other.infinities[sign]);
+    }
+
+    /// Writes which of its parts it has, and then those.
+    #[inline]
+    pub(crate) fn write(&self, out: &mut Vec<u8>) {
+        let (small, [below, above]) = (u64::try_from(self.integers).ok(), self.infinities);
+        let flags = [small.is_none(), self.usual != 0, self.others.is_some(), self.has_doubles, below, above];
+        out.push(flags.iter().rev().fold(0, |byte, &flag| byte << 1 | u8::from(flag)));
+        match small {
+            Some(small) => put_varint(out, small),
+            None => out.extend_from_slice(&self.integers.to_le_bytes()),
+        }
+        if self.usual != 0 {
+            out.extend_from_slice(&self.usual.to_le_bytes());
+        }
+        self.others.iter().for_each(|others| put_bytes(out, &others.to_signed_bytes_le()));
+    }
+
+    #[inline]
+    pub(crate) fn read(bytes: &mut Cursor) -> Result<Sum> {
+        let byte = bytes.byte()?;
+        let [is_large, has_usual, has_others, has_doubles, below, above] =
+            std::array::from_fn(|at| byte >> at & 1 == 1);
+        let integers = if is_large { i128::from_le_bytes(bytes.array()?) } else { bytes.u64()?.into() };
+        let usual = if has_usual { i128::from_le_bytes(bytes.array()?) } else { 0 };
+        let others = if has_others { Some(BigInt::from_signed_bytes_le(bytes.bytes()?).into()) } else { None };
+        Ok(Sum { integers, usual, others, has_doubles, infinities: [below, above] })
     }
 
     pub(crate) fn has_doubles(&self) -> bool {

@@ -81,6 +81,15 @@ hex_id!(TraceId, 16, u128, "trace id");
 hex_id!(SpanId, 8, u64, "span id");
 
 impl TraceId {
+    /// Its digits.
+    #[inline]
+    pub fn hex(self) -> [u8; 32] {
+        std::array::from_fn(|at| match (self.0[at / 2] >> (4 - at % 2 * 4)) & 15 {
+            digit @ ..10 => b'0' + digit,
+            letter => b'a' - 10 + letter,
+        })
+    }
+
     /// How many of some items, which are sorted by trace, have a lesser one. Most ids are random, so a guess from their first bits
     /// spares a long list's cache misses.
     #[inline]

@@ -140,6 +140,8 @@ fn random_queries_are_refused_or_mean_what_their_echo_says() {
         "@f:<",
         "TRACE(",
         " THEN ",
+        " BY @f, name ",
+        " HAVING p9.5(@f) >= 1)",
         "REGEX(\"a\\\"+\")",
         "word*",
         "@\"a:b\":",
@@ -242,6 +244,43 @@ fn then_binds_loosest_in_a_trace_and_is_a_word_elsewhere() {
         [const { Err(QueryError::MisplacedThen) }; 2]
     );
     assert!(["TRACE(THEN a)", "TRACE(a THEN)", "TRACE(a THEN TRACE(b))"].map(echo).iter().all(Result::is_err));
+}
+
+#[test]
+fn by_and_having_are_operators_only_in_a_trace_that_ends_in_a_comparison() {
+    let echo = |text: &str| Query::parse(text).map(|query| query.to_string()).map_err(|error| error.to_string());
+    for (text, expected) in [
+        (
+            "TRACE(a OR b BY @call.tool,@input->x HAVING spans>=3) c",
+            "TRACE(a OR b BY @call.tool, @input->x HAVING spans >= 3) AND c",
+        ),
+        (
+            r#"TRACE( BY @"a, HAVING )", status HAVING p99.05(@"b c") < -1.5 )"#,
+            r#"TRACE(BY @"a, HAVING )", @span.status HAVING p99.05(@"b c") < -1.5)"#,
+        ),
+        ("TRACE(HAVING duration_ms = 1e3)", "TRACE(HAVING duration_ms = 1e3)"),
+        (
+            "TRACE(caused BY HAVING it) TRACE((BY) HAVING spans > 1)",
+            "TRACE(caused AND by AND having AND it) AND TRACE(by HAVING spans > 1)",
+        ),
+        ("BY HAVING TRACE(HAVING @n:>5)", "by AND having AND TRACE(having AND @n:>5)"),
+    ] {
+        assert_eq!(echo(text).as_deref(), Ok(expected));
+    }
+    for (inner, words) in [
+        ("a THEN b HAVING spans > 1", "TRACE of its own"),
+        ("HAVING first > 1", "HAVING takes"),
+        ("HAVING count(@a) > 1", "HAVING takes"),
+        ("HAVING spans != 1", "the signs are"),
+        ("HAVING spans > 1 AND traces > 0", "side by side"),
+        ("BY TRACE(@a) HAVING spans > 1", "BY takes"),
+        ("BY @a @b HAVING spans > 1", "commas"),
+        ("BY HAVING spans > 1", "BY takes"),
+        ("BY @a, @b, @c, @d, @e HAVING spans > 1", "up to 4"),
+        ("a OR HAVING spans > 1", "dangling"),
+    ] {
+        assert!(echo(&format!("TRACE({inner})")).is_err_and(|error| error.contains(words)), "{inner}");
+    }
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewrack_index::{Dimension, Measured};
 use tidewrack_spans::query::Fields;
+pub use tidewrack_spans::query::{Measure, Statistic};
 
 /// Asks for a row of measures for each group of matching spans.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +16,9 @@ pub struct Aggregate {
     pub measures: Vec<Measure>,
     /// The most rows to return.
     pub limit: usize,
+    /// How many to skip before those.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub offset: u64,
 }
 
 /// A key of a group.
@@ -24,34 +28,6 @@ pub enum By {
     Span(Dimension),
     /// Those that any span of its trace has.
     Trace(Fields),
-}
-
-/// Something that is worked out for a group.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Measure {
-    /// The number of its spans.
-    Spans,
-    /// The number of their traces. Equal ids in two teams are two traces.
-    Traces,
-    /// The number of their distinct values.
-    Distinct(Dimension),
-    /// A statistic of their integers and doubles in some fields.
-    Of(Fields, Statistic),
-}
-
-/// One number that stands for many.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Statistic {
-    /// Their sum.
-    Sum,
-    /// The least.
-    Min,
-    /// The greatest.
-    Max,
-    /// Their mean.
-    Avg,
-    /// The one whose rank is this fraction of their count, rounded up. It is above 0 and below 1.
-    Quantile(u64, u64),
 }
 
 impl By {
@@ -67,12 +43,14 @@ impl Aggregate {
         self.by.iter().filter_map(|by| if let By::Trace(fields) = by { Some(fields) } else { None })
     }
 
+    /// Whether it has a form that the nodes of release 0.4.0 don't know.
+    pub(super) fn needs_format_7(&self) -> bool {
+        self.offset > 0 || self.measures.iter().any(|measure| measure.is_span() || *measure == Measure::Duration)
+    }
+
     /// All the fields that it names.
     pub fn fields(&self) -> Vec<&Fields> {
-        let measured = self.measures.iter().filter_map(|measure| match measure {
-            Measure::Distinct(Dimension::Fields(fields)) | Measure::Of(fields, _) => Some(fields),
-            _ => None,
-        });
+        let measured = self.measures.iter().filter_map(Measure::fields);
         self.by.iter().filter_map(By::own_fields).chain(self.keys_of_traces()).chain(measured).collect()
     }
 }

@@ -27,7 +27,7 @@ pub use notes::NoteRequest;
 pub use seen::Seen;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Late, Overloaded, Past, Permit, Stats};
-use tidewrack_index::{Dimension, Filter, Hit, Order, Snippet, Sum, Values};
+use tidewrack_index::{Dimension, Filter, Hit, Order, Snippet, Sortable, Sum, Values};
 use tidewrack_spans::{
     otlp::Span,
     query::{Fields, Query},
@@ -181,6 +181,9 @@ pub struct SearchRequest {
     pub at: Option<String>,
     /// Only spans whose standing copies were saved after this one.
     pub after: Option<String>,
+    /// Orders the hits by their greatest number in these fields, falling, and only ties by `order`. Spans without one don't match.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub largest: Option<Fields>,
 }
 
 /// A page of more hits than this is scheduled as a scan.
@@ -202,13 +205,22 @@ impl SearchRequest {
             cursor: None,
             at: None,
             after: None,
+            largest: None,
         }
+    }
+
+    /// Those that it lists, counts, measures or orders by.
+    pub fn fields_beside_query(&self) -> impl Iterator<Item = &Fields> {
+        self.fields.iter().chain(self.count_by.fields()).chain(&self.largest)
     }
 
     /// Whether it has a form that the nodes of release 0.4.0 don't know.
     fn needs_format_7(&self) -> bool {
-        let mut fields = self.query.fields().into_iter().chain(self.count_by.fields()).chain(&self.fields);
+        let mut fields = self.query.fields().into_iter().chain(self.fields_beside_query());
         fields.any(Fields::is_of_messages)
+            || self.largest.is_some()
+            || self.count_by.aggregate.as_ref().is_some_and(Aggregate::needs_format_7)
+            || self.query.trace_conditions().iter().any(|condition| condition.having().is_some())
     }
 
     /// Refuses such a form until the cluster's format is raised.
@@ -225,6 +237,7 @@ impl SearchRequest {
         self.count
             || self.count_by != CountBy::default()
             || self.by_trace
+            || self.largest.is_some()
             || self.limit > LONG_PAGE
             || self.query.may_read_all()
             || !self.query.trace_conditions().is_empty()
@@ -289,6 +302,9 @@ pub struct SearchReply {
     pub hits: Vec<(Hit, Vec<Snippet>)>,
     /// For each hit, its values in the fields that were asked for. Empty if none was.
     pub values: Vec<Values>,
+    /// With [`SearchRequest::largest`], each hit's number.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub numbers: Vec<Sortable>,
     /// The exact number of matches, if asked for.
     pub total: Option<u64>,
     /// The counts that were asked for.

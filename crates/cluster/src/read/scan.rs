@@ -99,8 +99,10 @@ impl<'a> Keyed<'a> {
         to_charge: Option<&Work>,
     ) -> Outcome<Option<Rest>> {
         let (mut rest, mut pages) = (Breakdown::default(), 0.0);
-        let [distinct, repeated] = key_bytes(facets);
+        let is_cut = facets.groups.iter_mut().any(|groups| groups.cut().is_some());
+        let [distinct, repeated] = if is_cut { key_bytes(facets) } else { [0.0; 2] };
         rest.trace = take_page(&self.trace, &mut facets.trace, &mut pages, None).await?;
+        rest.having = rest.trace.and_then(|_| asked.having.clone());
         let first = take_page(&self.sightings, &mut facets.sightings, &mut pages, None).await?;
         rest.sightings = first.zip(asked.sightings).map(|(first, asked)| Sightings { first, ..asked });
         if let (Some(&CallListing::Summaries(sides, _)), Some(calls)) = (asked.calls.as_deref(), &mut facets.calls) {
@@ -111,7 +113,11 @@ impl<'a> Keyed<'a> {
             if self.histogram.as_ref() == Some(grouping) {
                 check_buckets(groups.keys())?;
             }
-            let first = take_page(&self.groups[grouping], groups, &mut pages, to_charge).await?;
+            let first = groups.cut().cloned();
+            // If the page is empty, only a shorter window gets any further.
+            let least = if first.is_some() && groups.keys() == 0 { FEW_PAGES + 1.0 } else { 0.0 };
+            pages = groups.pages_left().max(pages).max(least);
+            self.groups[grouping].add_groups(std::mem::take(groups), to_charge.filter(|_| first.is_none())).await?;
             rest.groups.extend(first.map(|first| (grouping.clone(), first)));
         }
         Ok((rest != Breakdown::default()).then_some(Rest { window, spans, asked: rest, pages, distinct, repeated }))
@@ -137,15 +143,18 @@ where
 {
     *pages = pages.max(counts.pages_left());
     let (memory, (page, cut)) = (counts.memory(), std::mem::take(counts).into_page());
-    if page.is_empty() && cut.is_some() {
-        // Only a shorter window gets any further.
-        *pages = pages.max(FEW_PAGES + 1.0);
-    }
     match to_charge.filter(|_| cut.is_none()) {
         Some(work) => spill.keep(page, work.charge(memory)).await?,
         None => spill.add(page).await?,
     }
     Ok(cut)
+}
+
+impl Attempt {
+    /// How many spans the team's segments have.
+    pub fn stored_spans(&self) -> u64 {
+        self.current.catalog().segments.outlines().iter().map(|outline| u64::from(outline.spans)).sum()
+    }
 }
 
 /// One scan of a search that has no `TRACE(...)`.
@@ -184,8 +193,7 @@ impl Scan<'_> {
     fn may_overflow(&self, page: &Breakdown) -> Option<f64> {
         let lists = page.groups.keys().map(Grouping::listed_columns).max().filter(|&lists| lists > 0)?;
         let fitting = (page.room / size_of::<f64>() / lists).max(1) as f64;
-        let outlines = self.attempt.current.catalog().segments.outlines();
-        let stored: f64 = outlines.iter().map(|outline| f64::from(outline.spans)).sum();
+        let stored = self.attempt.stored_spans() as f64;
         (self.search.query.leaves().next().is_none() && stored / fitting > FEW_PAGES + 1.0).then_some(fitting)
     }
 
@@ -268,7 +276,7 @@ impl Scan<'_> {
             let interval = (window.end() - window.start()) / BUCKETS + 1;
             let asked = Breakdown::of([Grouping::by([Dimension::Time(interval)])], usize::MAX);
             let buckets = self.step(&window, Some(asked)).await?.1.groups.pop().unwrap_or_default();
-            for (key, Group { spans, .. }) in buckets.into_page().0 {
+            for (key, Group { spans, .. }) in buckets.into_groups()? {
                 let start = key.time().ok_or_else(Fault::garbled)?;
                 let stretch = start.max(*window.start())..=start.saturating_add(interval - 1).min(*window.end());
                 if spans > most && interval > 1 { crowded.push(stretch) } else { stretches.push((stretch, spans)) }

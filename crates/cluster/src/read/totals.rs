@@ -2,21 +2,23 @@
 
 mod join;
 mod pool;
-mod rank;
 mod shelf;
 mod table;
 
 use std::sync::Arc;
 
 use futures::FutureExt;
-use tidewrack_index::{Breakdown, Dimension, Grouping, Scalar, Search};
-use tidewrack_spans::{TraceId, query::Fields};
+use tidewrack_index::{Breakdown, Dimension, GroupKey, Grouping, Measured, Scalar, Search};
+use tidewrack_spans::{
+    TraceId,
+    query::{Fields, Measure},
+};
 
 pub use self::pool::Pool;
 use self::{
     pool::without_team,
     shelf::Shelf,
-    table::{Distinct, Spills},
+    table::{Rows, Spills},
 };
 use super::{
     attempt::Attempt,
@@ -25,14 +27,19 @@ use super::{
     repeats::Repeats,
     scan::{Keyed, check_buckets},
 };
-use crate::{Commonest, SearchRequest, Totals, base::fault::Outcome};
+use crate::{Aggregate, By, Commonest, SearchRequest, Totals, base::fault::Outcome};
 
 const MAX_COUNTED_VALUES: usize = 1_000;
 
-/// The grouping that lists the traces of each group. In a [`Pool`] a trace is told by its team too.
-fn with_traces(by: impl IntoIterator<Item = Dimension>, is_pooled: bool) -> Grouping {
-    let team = is_pooled.then(|| Dimension::Fields(Fields::team()));
-    Grouping::by(by.into_iter().chain([Dimension::trace()]).chain(team))
+/// How the distinct values and traces of groups are counted.
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    /// Each group has their digests as a set.
+    Sets,
+    /// They are one more key of a second grouping. That is the way of format 6, and of groups that go to a [`Pool`], which adds the team to keys.
+    Keys,
+    /// The same in the pool, where a trace is told by its team too.
+    Pooled,
 }
 
 impl SearchRequest {
@@ -42,20 +49,30 @@ impl SearchRequest {
 
     fn sums(&self) -> Option<Grouping> {
         let numbers = Vec::from_iter(self.count_by.sums.iter().map(|fields| (fields.clone(), false)));
-        (!numbers.is_empty()).then_some(Grouping { by: Vec::new(), numbers })
+        (!numbers.is_empty()).then_some(Grouping { numbers, ..Grouping::default() })
     }
 
-    /// The grouping that counts spans by a dimension, and the one that counts their traces.
-    fn counting_by(&self, dimension: &Dimension, is_pooled: bool) -> (Grouping, Option<Grouping>) {
-        (Grouping::by([dimension.clone()]), self.by_trace.then(|| with_traces([dimension.clone()], is_pooled)))
+    /// The table that has the counts by a dimension.
+    fn counting_by(&self, dimension: &Dimension) -> Aggregate {
+        let measures = [Measure::Spans].into_iter().chain(self.by_trace.then_some(Measure::Traces)).collect();
+        Aggregate {
+            by: vec![By::Span(dimension.clone())],
+            interval: None,
+            measures,
+            limit: MAX_COUNTED_VALUES,
+            offset: 0,
+        }
     }
 
     /// Those of its counts, and those of its aggregate.
-    fn groupings(&self, is_pooled: bool) -> [Vec<Grouping>; 2] {
-        let counts = self.count_by.values.iter().map(|dimension| self.counting_by(dimension, is_pooled));
-        let counts = counts.flat_map(|(spans, traces)| traces.into_iter().chain([spans]));
-        let table = self.count_by.aggregate.iter().flat_map(|aggregate| aggregate.groupings(is_pooled));
+    fn groupings(&self, way: Way) -> [Vec<Grouping>; 2] {
+        let counts = self.count_by.values.iter().flat_map(|dimension| self.counting_by(dimension).groupings(way));
+        let table = self.count_by.aggregate.iter().flat_map(|aggregate| aggregate.groupings(way));
         [counts.chain(self.histogram()).chain(self.sums()).collect(), table.collect()]
+    }
+
+    fn counts_by_team(&self) -> bool {
+        self.count_by.fields().into_iter().any(Fields::is_team)
     }
 }
 
@@ -65,7 +82,7 @@ pub struct Grouped<'a> {
     groups: Spills<'a>,
     /// Those of the aggregate, unless they are among the others.
     table: Option<Spills<'a>>,
-    is_pooled: bool,
+    way: Way,
     /// Whether a key of a trace may have the value of a call's second span.
     pub may_repeat_calls: bool,
 }
@@ -76,10 +93,12 @@ impl Attempt {
         self: &Arc<Self>,
         (matches, repeats): (&Matches<'_>, &Repeats<'_>),
         search: &Search,
-        request: &SearchRequest,
+        (request, is_for_pool): (&SearchRequest, bool),
     ) -> Outcome<Grouped<'_>> {
+        let has_sets = tidewrack_format::current() >= 7 && !is_for_pool && !request.counts_by_team();
+        let way = if has_sets { Way::Sets } else { Way::Keys };
         let trace = (search.by_trace && search.count).then(TraceId::default);
-        let groupings = Vec::from_iter(request.groupings(false).iter().flatten().map(without_team));
+        let groupings = Vec::from_iter(request.groupings(way).iter().flatten().map(without_team));
         let asked = Breakdown { trace, ..Breakdown::of(groupings, 0) };
         let mut keyed = Keyed { histogram: request.histogram(), ..Keyed::new(self, &asked) };
         let mut total = repeats.tally(matches, search, &asked, &mut keyed).await?;
@@ -91,11 +110,11 @@ impl Attempt {
             }
         }
         let table = match request.count_by.aggregate.as_ref().filter(|it| it.keys_of_traces().count() > 0) {
-            Some(aggregate) => Some(self.joined(aggregate, &keyed.groups).boxed().await?),
+            Some(aggregate) => Some(self.joined((aggregate, way), &keyed.groups).boxed().await?),
             None => None,
         };
         let (table, may_repeat) = table.unzip();
-        Ok(Grouped { total, groups: keyed.groups, table, is_pooled: false, may_repeat_calls: may_repeat == Some(true) })
+        Ok(Grouped { total, groups: keyed.groups, table, way, may_repeat_calls: may_repeat == Some(true) })
     }
 
     /// With a `pool`, the groups go there and only the total is returned.
@@ -103,7 +122,7 @@ impl Attempt {
         let team = &self.current.view.settings.name;
         let totals = match pool {
             Some(pool) => pool.add(&grouped, team).await.map(|()| Totals::default())?,
-            None if request.count_by.fields().into_iter().any(Fields::is_team) => {
+            None if request.counts_by_team() => {
                 let pool = Pool::new(&self.reading, &self.work, request);
                 pool.add(&grouped, team).await?;
                 pool.totals(request).await?
@@ -131,13 +150,14 @@ impl Grouped<'_> {
         }
         let ([mut of_counts, mut of_table], mut held) = (rooms, 0);
         for dimension in &by.values {
-            let counting = request.counting_by(dimension, self.is_pooled);
+            let counting = request.counting_by(dimension);
+            let rows = Rows::of(&counting, (&self.groups, self.way), scratch).await?;
             let commonest =
-                Commonest::of(dimension, counting, (&self.groups, scratch), &mut of_counts, &mut held).await?;
+                Commonest::of((dimension, request.by_trace), rows, scratch, &mut of_counts, &mut held).await?;
             totals.values.insert(dimension.clone(), commonest);
         }
         if let Some(aggregate) = &by.aggregate {
-            let groups = (self.table.as_ref().unwrap_or(&self.groups), self.is_pooled);
+            let groups = (self.table.as_ref().unwrap_or(&self.groups), self.way);
             totals.aggregated = aggregate.table(groups, scratch, &mut of_table).boxed().await?;
         }
         of_counts.keep_with(of_table);
@@ -148,34 +168,31 @@ impl Grouped<'_> {
 impl Commonest {
     /// `held` is what the room covers so far, and grows by the values that are kept.
     async fn of(
-        dimension: &Dimension,
-        (spans, traces): (Grouping, Option<Grouping>),
-        (groups, scratch): (&Spills<'_>, &Scratch),
+        (dimension, by_trace): (&Dimension, bool),
+        mut rows: Rows<'_>,
+        scratch: &Scratch,
         room: &mut Room<'_>,
         held: &mut usize,
     ) -> Outcome<Self> {
-        let mut traces = match traces {
-            Some(traces) => Some(Distinct(groups[&traces].merged().await?)),
-            None => None,
-        };
-        let (mut commonest, mut counts) = (Self::default(), groups[&spans].merged().await?);
-        let shelf = Shelf::new(scratch, room);
+        let (mut commonest, shelf) = (Self::default(), Shelf::new(scratch, room));
         // Each value with its spans and its traces.
         let mut leaders = Vec::<(_, u64, _)>::new();
-        while let Some((key, group)) = counts.next().await?.filter(|(key, _)| key.ends_with_text()) {
+        while let Some(key) = rows.next(room, *held + shelf.memory()).await?.filter(GroupKey::ends_with_text) {
             // Values come in order, so of those with equal counts the earlier stay ahead.
-            let place = leaders.partition_point(|&(_, other, _)| other >= group.spans);
-            if place == MAX_COUNTED_VALUES {
-                commonest.other += group.spans;
+            let spans = rows.spans();
+            if leaders.get(MAX_COUNTED_VALUES - 1).is_some_and(|&(_, least, _)| least >= spans) {
+                commonest.other += spans;
                 continue;
             }
-            let traces = if let Some(traces) = &mut traces { Some(traces.of(&key).await?) } else { None };
-            leaders.insert(place, (shelf.put(key)?, group.spans, traces));
+            let place = leaders.partition_point(|&(_, other, _)| other >= spans);
+            let traces = if by_trace { rows.value(&key, 1).await? } else { None };
+            let traces = if let Some(Measured::Int(traces)) = traces { Some(traces as u64) } else { None };
+            leaders.insert(place, (shelf.put(key)?, spans, traces));
             commonest.other += leaders.get(MAX_COUNTED_VALUES).map_or(0, |&(_, spans, _)| spans);
             leaders.truncate(MAX_COUNTED_VALUES);
             room.cover((*held + shelf.memory()).min(room.most()))?;
         }
-        drop((counts, traces));
+        drop(rows);
         for (key, spans, traces) in leaders {
             let value = key.take().await?.parts().next().flatten().unwrap_or_default();
             let value = if let Dimension::Fields(_) = dimension { Scalar::of_key(value) } else { value };

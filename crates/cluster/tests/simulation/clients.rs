@@ -92,6 +92,7 @@ impl Question {
             count_by: Default::default(),
             fields: Vec::new(),
             by_trace: self.by_trace,
+            largest: None,
             at: None,
             after: None,
             cursor: None,

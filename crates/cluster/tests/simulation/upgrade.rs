@@ -98,6 +98,7 @@ async fn count(world: &World, key: &str, query: &str) -> Option<u64> {
                 count_by: Default::default(),
                 fields: Vec::new(),
                 by_trace: false,
+                largest: None,
                 at: None,
                 after: None,
                 cursor: None,

@@ -38,6 +38,9 @@ pub struct Search {
     pub order: Order,
     /// Whether to count every match.
     pub count: bool,
+    /// The `@field` whose greatest numbers come first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub largest: Option<String>,
     /// Whether hits get snippets.
     pub snippets: bool,
     /// The earliest start, in Unix nanoseconds.
@@ -136,6 +139,7 @@ impl Search {
             count_by: Vec::new(),
             sum: Vec::new(),
             aggregate: None,
+            largest: None,
             fields: Vec::new(),
             cursor: None,
             at: None,

@@ -13,7 +13,7 @@ use crate::cluster::Setup;
 use crate::corpus::{Recipe, Spans};
 use crate::feed::{self, Shape};
 use crate::figures;
-use crate::investigations::{investigated, with_computed_fields};
+use crate::investigations::{investigated, with_computed_fields, with_measures};
 use crate::oracle::{hit_of, key_of, reference};
 use crate::otlp::Record;
 use crate::queries::{Ask, Drawer};
@@ -24,7 +24,7 @@ use crate::volley::{self, Shot};
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("teams", |arg| arg.default_value("2")), mut_arg("size", |arg| arg.default_value("200MB")))]
 pub struct Options {
-    /// How many searches to make at each stage. A third as many about computed fields come on top, and as many again about annotations.
+    /// How many searches to make at each stage. A third as many about computed fields come on top, and as many again about annotations and about measures.
     #[arg(long, default_value_t = 300)]
     pub searches: usize,
     /// How many flushes make the segments that compaction merges.
@@ -49,6 +49,7 @@ fn draw(teams: &[Spans], searches: usize, seed: u64) -> anyhow::Result<Vec<Ask>>
         let team = rng.weighted(&shares);
         let search = drawers[team].varied(&mut rng)?;
         let search = match number % 4 {
+            _ if number >= searches + searches / 3 * 2 => with_measures(search, &mut rng),
             _ if number >= searches + searches / 3 => annotations::with_notes(search, &mut rng),
             _ if number >= searches => with_computed_fields(search, &teams[team].any_trace(&mut rng)?, &mut rng),
             3 => investigated(search, &teams[team].any_trace(&mut rng)?, &mut rng),
@@ -56,7 +57,7 @@ fn draw(teams: &[Spans], searches: usize, seed: u64) -> anyhow::Result<Vec<Ask>>
         };
         Ok(Ask { team, label: "varied", search })
     };
-    (0..searches + searches / 3 * 2).into_par_iter().map(ask).collect()
+    (0..searches + searches / 3 * 3).into_par_iter().map(ask).collect()
 }
 
 /// Makes a search in pages of `page` hits, and returns them as if they were one reply.

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::spans::{Draft, Identity, LOTS, Scope, TRACES, WHILE_RUNNING};
 use crate::client::{Reply, Search};
+use crate::oracle::Key;
 use crate::rng::Rng;
-use crate::tables::{Aggregate, Match, Table, Value};
+use crate::tables::{Aggregate, Having, Match, Table, Value};
 
 type Field<T> = (&'static str, fn(&Draft) -> T);
 
@@ -27,19 +28,39 @@ const COUNTED: [Field<String>; 4] = [
     ("status", |draft| draft.status().into()),
 ];
 
-fn aggregate() -> Aggregate {
+/// What a run's spans may be asked to meet.
+const HAVINGS: [&str; 5] = [
+    "BY @lot HAVING spans >= 2",
+    "BY @call.model, @stage HAVING spans = 3",
+    "BY status HAVING distinct(@lot) > 3",
+    "HAVING sum(@call.input_tokens) > 12",
+    "@stage:=2 HAVING max(@cost) < 2",
+];
+
+fn aggregate(has_ends: bool) -> Aggregate {
     let measures =
         ["sum(@call.input_tokens)", "spans", "traces", "distinct(@lot)", "p75(@span.duration_ms)", "max(@cost)"];
+    let measures = measures.into_iter().chain(["duration_ms", "first", "last"].into_iter().filter(|_| has_ends));
     let by = ["@call.model", "TRACE(@stage)"].map(String::from).into();
-    Aggregate { by, interval_ms: None, measures: measures.map(String::from).into(), limit: 100 }
+    Aggregate {
+        by,
+        interval_ms: None,
+        measures: measures.map(String::from).collect(),
+        limit: 100,
+        offset: has_ends.then_some(1),
+    }
 }
 
 /// A match, with the stages that the spans of its trace are at.
 struct InTrace<'a>(&'a Draft, &'a BTreeSet<u8>);
 
 impl Match for InTrace<'_> {
-    fn place(&self) -> (u64, u128) {
-        (self.0.id.key().0, self.0.id.trace.into())
+    fn place(&self) -> Key {
+        self.0.id.key()
+    }
+
+    fn end(&self) -> u64 {
+        self.0.end()
     }
 
     fn values(&self, key: &str) -> Vec<Value> {
@@ -110,6 +131,36 @@ impl Condition {
     }
 }
 
+/// What only a cluster of format 7 can be asked.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Newer {
+    /// The one of [`HAVINGS`] that its traces must meet.
+    having: Option<usize>,
+    /// The one of [`SUMMED`] that orders its hits.
+    largest: Option<usize>,
+    /// Whether its table skips a row, and says when each group begins and ends.
+    has_ends: bool,
+}
+
+impl Newer {
+    /// Any of them, or none.
+    pub fn draw(rng: &mut Rng) -> Newer {
+        Newer {
+            having: rng.chance(0.3).then(|| rng.below(HAVINGS.len())),
+            largest: rng.chance(0.3).then(|| rng.below(SUMMED.len())),
+            has_ends: rng.chance(0.3),
+        }
+    }
+
+    fn holds(self, trace: &[&Draft]) -> bool {
+        let Some(text) = self.having.map(|at| format!("{})", HAVINGS[at])) else { return true };
+        let (clause, stage) = text.strip_prefix("@stage:=2 ").map_or((&*text, None), |clause| (clause, Some(2)));
+        let (matches, none) = (trace.iter().filter(|draft| stage.is_none_or(|it| it == draft.stage)), BTreeSet::new());
+        let (having, _) = Having::split(clause).expect("it is valid");
+        having.holds(&Vec::from_iter(matches.map(|draft| InTrace(draft, &none))))
+    }
+}
+
 /// One search of one chapter.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Question {
@@ -123,6 +174,9 @@ pub struct Question {
     pub tallied: bool,
     /// The most hits.
     pub limit: usize,
+    /// Its forms of format 7.
+    #[serde(default)]
+    pub newer: Newer,
 }
 
 /// What a reply says, besides its hits.
@@ -178,17 +232,19 @@ impl Question {
         };
         let conditions = (0..count).map(condition).collect();
         let (by_trace, tallied) = (rng.chance(0.3), count == 0 || rng.chance(0.6));
-        Question { scope, conditions, by_trace, tallied, limit: *rng.pick(&[0, 5, 50]) }
+        Question { scope, conditions, by_trace, tallied, limit: *rng.pick(&[0, 5, 50]), newer: Newer::default() }
     }
 
     /// The search that asks it.
     pub fn search(&self) -> Search {
         let mut search = Search { count: true, snippets: false, ..self.scope.search(self.limit) };
         search.q.extend(self.conditions.iter().map(|condition| format!(" {}", condition.query())));
+        search.q.extend(self.newer.having.map(|at| format!(" TRACE({})", HAVINGS[at])));
+        search.largest = self.newer.largest.map(|at| SUMMED[at].0.into());
         search.group_by = self.by_trace.then_some("trace");
         if self.tallied {
             search.sum = SUMMED.map(|(field, _)| field.into()).into();
-            search.aggregate = Some(aggregate());
+            search.aggregate = Some(aggregate(self.newer.has_ends));
             search.count_by = COUNTED.map(|(field, _)| field.into()).into();
         }
         search
@@ -198,13 +254,16 @@ impl Question {
     pub fn answer(&self, spans: &[Draft]) -> Answer {
         let qualifies = Vec::from_iter((0..TRACES).map(|trace| {
             let trace = Vec::from_iter(spans.iter().filter(|draft| draft.id.trace == trace));
-            self.conditions.iter().all(|condition| condition.holds(&trace))
+            self.conditions.iter().all(|condition| condition.holds(&trace)) && self.newer.holds(&trace)
         }));
         let is_match = |draft: &&Draft| qualifies[usize::from(draft.id.trace)] && self.scope.matches(draft);
         let mut matches = Vec::from_iter(spans.iter().filter(is_match));
         let tallies = if self.tallied { self.tally(&matches, spans) } else { Tallies::default() };
         if !self.scope.oldest_first {
             matches.reverse();
+        }
+        if let Some((_, number)) = self.newer.largest.map(|at| SUMMED[at]) {
+            matches.sort_by(|a, b| number(b).total_cmp(&number(a)));
         }
         let mut listed = BTreeSet::new();
         matches.retain(|draft| !self.by_trace || listed.insert(draft.id.trace));
@@ -226,6 +285,6 @@ impl Question {
         let mut stages = BTreeMap::<_, BTreeSet<u8>>::new();
         spans.iter().for_each(|draft| _ = stages.entry(draft.id.trace).or_default().insert(draft.stage));
         let matches = Vec::from_iter(matches.iter().map(|draft| InTrace(draft, &stages[&draft.id.trace])));
-        Tallies { sums: sums.into(), counts, table: Some(aggregate().table(&matches)) }
+        Tallies { sums: sums.into(), counts, table: Some(aggregate(self.newer.has_ends).table(&matches)) }
     }
 }

@@ -143,7 +143,7 @@ impl Draft {
         format!("b{}.{}", copy.0, copy.1)
     }
 
-    fn end(&self) -> u64 {
+    pub(super) fn end(&self) -> u64 {
         self.id.key().0 + u64::from(self.stage) * NANOS
     }
 

@@ -8,10 +8,10 @@ use serde_json::{Value, json};
 use super::computed::Name;
 use super::mixed::{Wanted, spots};
 use super::text::Number;
-use super::{Row, key_of};
+use super::{Key, Row, key_of};
 use crate::client::{Reply, Search};
 use crate::otlp::Record;
-use crate::tables::{self, Aggregate, Match};
+use crate::tables::{self, Aggregate, Having, Match};
 
 const LONGEST: usize = 2000;
 
@@ -26,7 +26,8 @@ pub struct Named {
 
 /// The names that a search asks about, without `@`.
 pub fn names(search: &Search) -> impl Iterator<Item = &str> {
-    let marked = search.count_by.iter().chain(&search.sum).filter_map(|field| field.strip_prefix('@'));
+    let marked =
+        search.count_by.iter().chain(&search.sum).chain(&search.largest).filter_map(|field| field.strip_prefix('@'));
     marked.chain(search.fields.iter().map(String::as_str)).chain(search.aggregate.iter().flat_map(Aggregate::fields))
 }
 
@@ -112,8 +113,12 @@ struct InTrace<'a> {
 }
 
 impl Match for InTrace<'_> {
-    fn place(&self) -> (u64, u128) {
-        (self.row.key.0, self.row.key.1)
+    fn place(&self) -> Key {
+        self.row.key
+    }
+
+    fn end(&self) -> u64 {
+        self.row.hit.end_time_unix_nano
     }
 
     fn values(&self, key: &str) -> Vec<tables::Value> {
@@ -129,6 +134,16 @@ impl Match for InTrace<'_> {
         let named = rows.iter().flat_map(|row| &row.values).filter(|value| self.names[value.name] == name);
         named.map(|value| (value.text.clone(), value.number.map(double))).collect()
     }
+}
+
+/// Whether the matches of one trace meet a `HAVING`.
+pub(super) fn meet<'a>(having: &Having, matches: impl Iterator<Item = &'a Row>, names: &[&str]) -> bool {
+    having.holds(&Vec::from_iter(matches.map(|row| InTrace { row, trace: &[], names })))
+}
+
+/// A span's greatest number in an `@field`.
+pub(super) fn greatest(row: &Row, field: &str, names: &[&str]) -> Option<f64> {
+    InTrace { row, trace: &[], names }.values(field).into_iter().filter_map(|(_, number)| number).reduce(f64::max)
 }
 
 /// `rows` are all the team's, in order.

@@ -1,8 +1,8 @@
 //! Compares one answer with the scan.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
-use super::{Answered, History, Row, fields, key_of};
+use super::{Answered, History, Key, Row, fields, key_of};
 use crate::client::{Hit, Order, Reply, Search};
 
 /// The oracle's finding on one answer.
@@ -68,6 +68,12 @@ pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: u
     if search.order == Order::Newest {
         possible.reverse();
     }
+    let mut numbers = HashMap::new();
+    if let Some(field) = &search.largest {
+        numbers.extend(possible.iter().filter_map(|(row, _)| Some((row.key, fields::greatest(row, field, names)?))));
+        possible.retain(|(row, _)| numbers.contains_key(&row.key));
+        possible.sort_by(|(a, _), (b, _)| numbers[&b.key].total_cmp(&numbers[&a.key]));
+    }
     let size = |only_certain: bool| {
         let rows = possible.iter().filter(|(_, certain)| *certain || !only_certain);
         match search.group_by {
@@ -77,11 +83,12 @@ pub(super) fn judge((rows, names): (&[Row], &[&str]), history: History, index: u
     };
     let (least, most) = (size(true), size(false));
     let known: Vec<&Hit> = reply.hits.iter().filter(|hit| !history.shared || find(hit).is_some()).collect();
-    let wrong = check_hits(&possible, &known, index, answer).err().or_else(|| match (search.count, reply.total) {
-        (false, None) => None,
-        (true, Some(total)) if least <= total && (total <= most || history.shared) => None,
-        (_, total) => Some(format!("the total is {total:?}, and {least} to {most} match")),
-    });
+    let wrong =
+        check_hits((&possible, &numbers), &known, index, answer).err().or_else(|| match (search.count, reply.total) {
+            (false, None) => None,
+            (true, Some(total)) if least <= total && (total <= most || history.shared) => None,
+            (_, total) => Some(format!("the total is {total:?}, and {least} to {most} match")),
+        });
     // While requests are in flight, too many sets of counts would be right to be worth checking.
     let settled = !history.shared && possible.iter().all(|(_, certain)| *certain);
     let matches = || possible.iter().map(|(row, _)| &row.hit).collect::<Vec<_>>();
@@ -129,9 +136,19 @@ fn check_facets(matches: &[&Hit], search: &Search, reply: &Reply) -> Result<(), 
     Ok(())
 }
 
-fn check_hits(possible: &[(&Row, bool)], known: &[&Hit], index: usize, answer: &Answered) -> Result<(), String> {
+/// In a search for the largest, `numbers` has that of each possible match.
+fn check_hits(
+    (possible, numbers): (&[(&Row, bool)], &HashMap<Key, f64>),
+    known: &[&Hit],
+    index: usize,
+    answer: &Answered,
+) -> Result<(), String> {
     let (search, hits) = (answer.search, &answer.reply.hits);
-    let before = |a, b| if search.order == Order::Newest { a > b } else { a < b };
+    let before = |a: Key, b: Key| match (numbers.get(&a), numbers.get(&b)) {
+        (own, other) if own != other => own > other,
+        _ if search.order == Order::Newest => a > b,
+        _ => a < b,
+    };
     if hits.len() > search.limit || !hits.is_sorted_by(|a, b| before(key_of(a), key_of(b))) {
         return Err(format!("its {} hits are too many, repeated or out of order", hits.len()));
     }

@@ -10,6 +10,7 @@ use super::query::{Comparison, Leaf, Pattern, Phrase, Query};
 use super::text::{readings_at, spaced, spaced_into, uncoloured};
 use crate::client::Snippet;
 use crate::otlp::Record;
+use crate::tables::Having;
 
 const SNIPPET_CHARS: usize = 400;
 const SNIPPET_BYTES: usize = 16 << 10;
@@ -19,11 +20,12 @@ const HEAD: usize = 40;
 /// A list of queries, compiled.
 pub struct Matcher {
     queries: Vec<Query>,
-    /// These four are the leaves, each with its index.
+    /// These five are the leaves, each with its index.
     phrases: Vec<(usize, Phrase)>,
     patterns: Vec<(usize, Pattern)>,
     comparisons: Vec<(usize, Comparison)>,
     traces: Vec<(usize, Query, Option<Query>)>,
+    measured: Vec<(usize, Query, Having)>,
     automaton: AhoCorasick,
     wanted: Wanted,
 }
@@ -33,9 +35,9 @@ impl Matcher {
     pub fn new<'a>(queries: impl IntoIterator<Item = &'a str>) -> anyhow::Result<Matcher> {
         let (mut phrases, mut comparisons, mut traces, mut known) =
             (Vec::new(), Vec::new(), Vec::new(), HashMap::new());
-        let mut patterns = Vec::new();
+        let (mut patterns, mut measured) = (Vec::new(), Vec::new());
         let mut index = |leaf: Leaf| {
-            let next = phrases.len() + patterns.len() + comparisons.len() + traces.len();
+            let next = phrases.len() + patterns.len() + comparisons.len() + traces.len() + measured.len();
             match leaf {
                 Leaf::Phrase(phrase) => *known.entry(phrase.clone()).or_insert_with(|| {
                     phrases.push((next, phrase));
@@ -47,6 +49,10 @@ impl Matcher {
                 }
                 Leaf::Comparison(comparison) => {
                     comparisons.push((next, comparison));
+                    next
+                }
+                Leaf::Measured(query, having) => {
+                    measured.push((next, query, having));
                     next
                 }
                 Leaf::Trace(first, then) => {
@@ -66,13 +72,20 @@ impl Matcher {
             .build(heads)?;
         let named = phrases.iter().map(|(_, it)| &it.field).chain(patterns.iter().map(|(_, it)| &it.field)).flatten();
         let wanted = Wanted::by(named.chain(comparisons.iter().map(|(_, it)| &it.field)));
-        Ok(Matcher { queries, phrases, patterns, comparisons, traces, automaton, wanted })
+        Ok(Matcher { queries, phrases, patterns, comparisons, traces, measured, automaton, wanted })
     }
 
     /// Which leaves match a span, apart from those about its trace.
     pub fn leaves_in(&self, record: &Record) -> Vec<bool> {
         let (mut found, mut tokens) = (
-            vec![false; self.phrases.len() + self.patterns.len() + self.comparisons.len() + self.traces.len()],
+            vec![
+                false;
+                self.phrases.len()
+                    + self.patterns.len()
+                    + self.comparisons.len()
+                    + self.traces.len()
+                    + self.measured.len()
+            ],
             Vec::new(),
         );
         // For each leaf, the last value in which its field was judged, counted from 1.
@@ -100,8 +113,26 @@ impl Matcher {
         found
     }
 
-    /// Which queries match each span of one whole trace, given their start times and leaves.
-    pub fn in_trace(&self, mut spans: Vec<(u64, Vec<bool>)>) -> Vec<Vec<u32>> {
+    /// The fields whose values its `HAVING`s need, without `@`.
+    pub fn measured_fields(&self) -> impl Iterator<Item = &str> {
+        self.measured.iter().flat_map(|(.., having)| having.table.fields())
+    }
+
+    /// Which queries match each span of one whole trace, given their start times and leaves. They must have no `HAVING`.
+    pub fn in_trace(&self, spans: Vec<(u64, Vec<bool>)>) -> Vec<Vec<u32>> {
+        self.in_measured_trace(spans, |_, _| unreachable!("the caller has no values"))
+    }
+
+    /// The same for any queries. `meets` says whether the spans with some indexes meet a `HAVING`.
+    pub fn in_measured_trace(
+        &self,
+        mut spans: Vec<(u64, Vec<bool>)>,
+        meets: impl Fn(&Having, &[usize]) -> bool,
+    ) -> Vec<Vec<u32>> {
+        for (index, query, having) in &self.measured {
+            let is_met = meets(having, &Vec::from_iter((0..spans.len()).filter(|&at| query.matches(&spans[at].1))));
+            spans.iter_mut().for_each(|(_, found)| found[*index] = is_met);
+        }
         for (index, first, then) in &self.traces {
             let starts =
                 |query: &Query| Vec::from_iter(spans.iter().filter(|span| query.matches(&span.1)).map(|span| span.0));

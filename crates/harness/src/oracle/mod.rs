@@ -119,8 +119,8 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
     for (index, answer) in answers.iter().enumerate().filter(|(_, answer)| answer.search.snippets) {
         answer.reply.hits.iter().for_each(|hit| claims.entry(key_of(hit)).or_default().push((index, hit)));
     }
-    let names = BTreeSet::from_iter(answers.iter().flat_map(|answer| fields::names(answer.search)));
-    let names = Vec::from_iter(names);
+    let names = answers.iter().flat_map(|answer| fields::names(answer.search)).chain(matcher.measured_fields());
+    let names = Vec::from_iter(BTreeSet::from_iter(names));
     let parsed = Vec::from_iter(names.iter().map(|name| computed::Name::of_member(name)));
     let row = |record: &Record| {
         let (hit, found) = (hit_of(record), matcher.leaves_in(record));
@@ -141,8 +141,9 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
         let mut spans = history.spans.map_trace(index, row);
         spans.sort_by_key(|(row, _)| row.key.1);
         for trace in spans.chunk_by_mut(|a, b| a.0.key.1 == b.0.key.1) {
-            let matches =
-                matcher.in_trace(trace.iter_mut().map(|(row, found)| (row.key.0, std::mem::take(found))).collect());
+            let leaves = trace.iter_mut().map(|(row, found)| (row.key.0, std::mem::take(found))).collect();
+            let meets = |having: &_, own: &[usize]| fields::meet(having, own.iter().map(|&at| &trace[at].0), &names);
+            let matches = matcher.in_measured_trace(leaves, meets);
             trace.iter_mut().zip(matches).for_each(|((row, _), matches)| row.matches = matches);
         }
         spans.into_iter().map(|(row, _)| row)

@@ -8,6 +8,7 @@ use regex::Regex;
 use super::aliases::Spot;
 use super::computed::Name;
 use super::text::{Number, spaced, split_at_quote, unescaped, unquoted};
+use crate::tables::Having;
 
 /// Tokens that must stand next to each other in one value.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -104,6 +105,8 @@ pub enum Leaf {
     Comparison(Comparison),
     /// Some span of the trace matches a query, and starts before one that matches the second, if there is that.
     Trace(Query, Option<Query>),
+    /// The spans of the trace that match a query meet a comparison.
+    Measured(Query, Having),
 }
 
 /// A parsed query. Its leaves are indexes into a list of them.
@@ -123,6 +126,7 @@ pub enum Query {
 enum Lexeme<'a> {
     Operator(&'a str),
     Operand(Query),
+    Having(Having),
 }
 
 fn ends_word(c: char) -> bool {
@@ -188,6 +192,11 @@ fn lex<'a>(mut text: &'a str, index: &mut impl FnMut(Leaf) -> usize) -> anyhow::
             text = after;
             continue;
         }
+        if let Some((having, after)) = Having::split(text).filter(|_| is_in_trace(&lexemes)) {
+            lexemes.push(Lexeme::Having(having));
+            text = after;
+            continue;
+        }
         let (field, rest) = split_field(text).map_or((None, text), |(field, rest)| (Some(field), rest));
         if let Some(inside) = rest.strip_prefix("REGEX(") {
             let (typed, _, after) = split_operand(inside.trim_start()).context("unclosed quote")?;
@@ -228,7 +237,12 @@ impl Parser<'_> {
             Some(Lexeme::Operand(query)) => Ok(query),
             Some(Lexeme::Operator("NOT")) => Ok(Query::Not(Box::new(self.one()?))),
             Some(Lexeme::Operator(bracket @ ("(" | "TRACE("))) => {
-                let inner = self.either()?;
+                let inner =
+                    if let Some(Lexeme::Having(_)) = self.0.last() { Query::And(Vec::new()) } else { self.either()? };
+                if let Some(Lexeme::Having(having)) = self.0.pop_if(|next| matches!(next, Lexeme::Having(_))) {
+                    ensure!(self.take(")"), "unclosed bracket");
+                    return Ok(Query::Leaf(self.1(Leaf::Measured(inner, having))));
+                }
                 let then = if bracket != "(" && self.take("THEN") { Some(self.either()?) } else { None };
                 ensure!(self.take(")"), "unclosed bracket");
                 Ok(if bracket == "(" { inner } else { Query::Leaf(self.1(Leaf::Trace(inner, then))) })
@@ -239,7 +253,9 @@ impl Parser<'_> {
 
     fn both(&mut self) -> anyhow::Result<Query> {
         let mut parts = vec![self.one()?];
-        while self.take("AND") || !matches!(self.0.last(), None | Some(Lexeme::Operator("OR" | "THEN" | ")"))) {
+        while self.take("AND")
+            || !matches!(self.0.last(), None | Some(Lexeme::Operator("OR" | "THEN" | ")") | Lexeme::Having(_)))
+        {
             parts.push(self.one()?);
         }
         Ok(Query::And(parts))

@@ -17,8 +17,9 @@ pub const VARIABLE: &str = "TIDEWRACK_REFERENCE";
 /// Fails unless the oracle and the reference agree on every query and span. Returns the number of matches.
 pub fn compare(reference: &Path, queries: &[&str], spans: &[Record]) -> anyhow::Result<usize> {
     // The reference has neither of these.
-    let queries =
-        &Vec::from_iter(queries.iter().copied().filter(|it| !it.contains("REGEX(") && !it.contains(" THEN ")));
+    let queries = &Vec::from_iter(
+        queries.iter().copied().filter(|it| !["REGEX(", " THEN ", "HAVING "].iter().any(|form| it.contains(form))),
+    );
     let matcher = Matcher::new(queries.iter().copied())?;
     let mut spans = spans.to_vec();
     spans.sort_by(|a, b| a.span.trace_id.cmp(&b.span.trace_id));

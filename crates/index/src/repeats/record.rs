@@ -196,9 +196,8 @@ impl CallRecord {
     pub fn suspects(sides: Sides) -> Query {
         let others = ["@name:anthropic @name:messages", "@name:embeddings", "@name:rerank"];
         let ids = [4, 5].map(|at| format!("@{}:*", FIELDS[at].name()));
-        // `Response` is a word of many names.
-        let openai = REQUESTS[0].iter().map(|name| format!("@name:=\"{name}\""));
-        let clients = openai.chain(REQUESTS[1..].concat().into_iter().map(|name| format!("@name:\"{name}\"")));
+        // Their words are common, and a column has the names.
+        let clients = REQUESTS.concat().into_iter().map(|name| format!("@name:=\"{name}\""));
         let models = clients.chain(ids).chain(others.map(String::from)).chain([format!("@rpc.service:\"{BEDROCK}\"")]);
         any_of(sides, models, [format!("@{MCP_METHOD}:*")])
     }

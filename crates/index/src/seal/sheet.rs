@@ -1,19 +1,43 @@
 //! Makes a sealed segment's [sheet](crate::sheet) from the tail's recipes. A short value is one piece there, and so is a field's few numbers.
+//! Only the arguments and the result of a tool's call are put together, to be [abridged](entry).
 
 use foldhash::HashMap;
 use tidewrack_spans::otlp::STATUS_MESSAGE;
-use tidewrack_spans::text::{Mode, Number};
+use tidewrack_spans::query::{Fields, Role, json};
+use tidewrack_spans::text::{Mode, Number, Reading};
 
 use crate::budget::reserve_tightly;
 use crate::codec::utf8;
-use crate::form::Form;
+use crate::form::{self, Form, Joiner};
 use crate::recipe::{Owner, Run, SKELETON, parts_of, values_of};
 use crate::segment::{SegmentWriter, SheetWriter};
 use crate::sheet::{self, BlockWriter, LONG, NONE, entry};
-use crate::{Output, Result, Tail};
+use crate::{Output, Result, Tail, scalar};
 
 /// In the place of a text, for a value that is not one piece.
 const CUT: u32 = u32::MAX;
+/// Longer arguments are abridged, and so are longer results. A longer member is left out.
+const WHOLE_ARGUMENTS: usize = 128;
+const WHOLE_RESULT: usize = 32;
+const LONGEST_MEMBER: usize = 64;
+/// A longer value would take more than a step to hash.
+const LONGEST_ABRIDGED: usize = 512 << 10;
+
+/// What a field is to a tool's call.
+#[derive(Clone, Copy, PartialEq)]
+enum Payload {
+    Arguments,
+    Result,
+}
+
+impl Payload {
+    fn of(field: &str) -> Option<Payload> {
+        let is = |alias, role| {
+            Role::of_field(field).map_or_else(|| Fields::new(alias).contains(field), |it| it.0 == Some(role))
+        };
+        is("input", Role::Input).then_some(Payload::Arguments).or(is("output", Role::Output).then_some(Payload::Result))
+    }
+}
 
 /// Each value of a field, as its owner and its text, in order of owner.
 #[derive(Default)]
@@ -46,9 +70,10 @@ pub(super) async fn write(
 ) -> Result<Option<SheetWriter>> {
     let Some(mut sheet) = SheetWriter::new(&writer.tables) else { return Ok(None) };
     for (rank, field, values) in gather(tail, rows, writer).await? {
-        let mut left = &values.of_rows[..];
+        let (mut left, payload) = (&values.of_rows[..], Payload::of(tail.fields.get(field)));
         for range in sheet.begin(rank, field) {
             let mut cells = Cells { tail, block: sheet.block(&range), of_texts: HashMap::default(), entry: Vec::new() };
+            let (mut has_calls, mut joined) = (false, Vec::new());
             let origin_of = &rows.origin_of[range.start as usize..range.end as usize];
             let inherited = |origin: u32| {
                 let from = &values.of_origins[values.of_origins.partition_point(|&(other, _)| other < origin)..];
@@ -58,8 +83,14 @@ pub(super) async fn write(
             (within, left) = left.split_at(left.partition_point(|&(row, _)| row < range.end));
             for own in within.chunk_by(|a, b| a.0 == b.0) {
                 let at = (own[0].0 - range.start) as usize;
-                cells.block.cells[at] = cells.of(own.iter().map(|&(_, text)| text).chain(inherited(origin_of[at])));
-                writer.spent(60 + 10 * own.len()).await?;
+                let span = rows.spans[own[0].0 as usize];
+                let payload = payload.filter(|_| tail.runs_tool(span) && inherited(origin_of[at]).next().is_none());
+                joined.clear();
+                let abridged = payload.and_then(|payload| cells.abridged(payload, (span, field, own), &mut joined));
+                let texts = own.iter().map(|&(_, text)| text).chain(inherited(origin_of[at]));
+                cells.block.cells[at] = abridged.unwrap_or_else(|| cells.of(texts));
+                has_calls |= payload.is_some();
+                writer.spent(60 + 10 * own.len() + 3 * joined.len()).await?;
             }
             if !values.of_origins.is_empty() {
                 let mut known = HashMap::default();
@@ -72,7 +103,7 @@ pub(super) async fn write(
             }
             // The few short values of a field of prose would spare a search little.
             let [filled, untold] = cells.block.census();
-            if 2 * untold > filled {
+            if 2 * untold > filled && !has_calls {
                 cells.block.forget_entries();
             }
             sheet.add(range.start, &cells.block, &mut writer.tables)?;
@@ -134,6 +165,23 @@ fn text_of(tail: &Tail, value: &[Run]) -> u32 {
     piece.filter(|piece| (piece.start, piece.len) == (run.start, run.len)).map_or(CUT, |piece| piece.text)
 }
 
+fn pieces_of<'t>(tail: &'t Tail, value: &'t [Run]) -> impl Iterator<Item = (&'t [u8], Option<Form>)> {
+    let of_run = |run: &'t Run| {
+        tail.stream.pieces[tail.stream.piece_at(run.start)..].iter().take_while(|it| it.start < run.extent().end)
+    };
+    value.iter().flat_map(of_run).map(|piece| tail.text(piece.text))
+}
+
+fn is_second_reading(form: Form) -> bool {
+    form.mode() != form.mode().read_as(Reading::First)
+}
+
+impl Tail {
+    fn runs_tool(&self, span: u32) -> bool {
+        self.row(span, &[]).call.is_some_and(|call| call.is_tool)
+    }
+}
+
 /// Finds the cells of one block.
 struct Cells<'a> {
     tail: &'a Tail,
@@ -144,6 +192,31 @@ struct Cells<'a> {
 }
 
 impl Cells<'_> {
+    /// That of a span's `own` values in a field, if they are one text that is too long to be kept whole. It is put together in `joined`.
+    fn abridged(
+        &mut self,
+        payload: Payload,
+        (span, field, own): (u32, u32, &[(u32, u32)]),
+        joined: &mut Vec<u8>,
+    ) -> Option<u32> {
+        let (tail, longest) = (self.tail, if payload == Payload::Arguments { WHOLE_ARGUMENTS } else { WHOLE_RESULT });
+        // The value may have a second reading.
+        (own.len() <= 2 && (own[0].1 == CUT || tail.text(own[0].1).0.len() > longest)).then_some(())?;
+        let mut values = values_of(tail.recipe(Owner::Span(span))).filter(|value| value[0].field == field);
+        let mut joiner = Joiner::default();
+        for (bytes, form) in pieces_of(tail, values.next()?) {
+            let is_text =
+                |form: &Form| form.role() == form::Role::Text && ![Mode::NUMBERS, Mode::STRINGS].contains(&form.mode());
+            joiner.push(form.filter(is_text).filter(|_| joined.len() <= LONGEST_ABRIDGED)?, bytes, joined).ok()?;
+        }
+        values.all(|value| pieces_of(tail, value).any(|(_, form)| form.is_some_and(is_second_reading))).then_some(())?;
+        let json = utf8(joined).ok().filter(|_| payload == Payload::Arguments);
+        let members = json.and_then(|json| json::abridged(json, LONGEST_MEMBER, entry::MOST_MEMBERS));
+        self.entry.clear();
+        entry::push_abridged(&mut self.entry, scalar::digest(joined), &members.unwrap_or_default());
+        Some(self.block.cell(&self.entry))
+    }
+
     /// That of a row whose values have these texts.
     fn of(&mut self, mut texts: impl Iterator<Item = u32>) -> u32 {
         let Cells { tail, block, of_texts, entry } = self;
@@ -157,13 +230,14 @@ impl Cells<'_> {
     }
 }
 
-/// The entry of some texts, if they make one. A string counts once however often it comes, as it does in its second reading.
+/// The entry of some texts, if they make one.
 fn make<'e>(tail: &Tail, texts: &mut dyn Iterator<Item = u32>, entry: &'e mut Vec<u8>) -> Option<&'e [u8]> {
-    let (mut strings, mut count) = ([None; entry::MOST_VALUES], 0);
+    let mut count = 0;
     entry.clear();
     for text in texts {
         let (bytes, form) = (text != CUT).then(|| tail.text(text))?;
-        let mode = form.filter(|&form| form == Form::new(form.mode(), false, None))?.mode();
+        let form = form.filter(|&form| form == Form::new(form.mode(), false, None))?;
+        let mode = form.mode();
         if mode == Mode::NUMBERS {
             for number in Number::of_piece(utf8(bytes).ok()?) {
                 count = Some(count + 1).filter(|&count| count <= entry::MOST_VALUES)?;
@@ -171,9 +245,8 @@ fn make<'e>(tail: &Tail, texts: &mut dyn Iterator<Item = u32>, entry: &'e mut Ve
             }
         } else if mode == Mode::STRINGS || bytes.len() > entry::MOST_BYTES {
             return None;
-        } else if !strings.contains(&Some(bytes)) {
-            *strings.get_mut(count)? = Some(bytes);
-            count += 1;
+        } else if !is_second_reading(form) {
+            count = Some(count + 1).filter(|&count| count <= entry::MOST_VALUES)?;
             entry::push_text(entry, bytes);
         }
     }

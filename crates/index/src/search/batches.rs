@@ -6,21 +6,20 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use futures::future::try_join_all;
-use tidewrack_spans::query::Fields;
+use tidewrack_spans::query::{Fields, SpanField};
 use tidewrack_spans::text::Number;
 
 use super::by_field::{FieldReader, FieldValues, Goal};
 use super::by_note::NoteValues;
-use super::by_sheet::whole;
-use super::cells::Sheet;
-use super::selection::Selections;
+use super::cells::{Sheet, stored_in};
 use super::sheet_values::SheetValues;
-use super::{Bits, Reader};
+use super::{Bits, Reader, RowTraces};
 use crate::budget::{Claim, Pace, together};
-use crate::column::{Buckets, Column, Intrinsic, milliseconds, tokens};
+use crate::column::{Column, Intrinsic, milliseconds, tokens};
 use crate::names::NameList;
+use crate::sheet::entry;
 use crate::threshold::Threshold;
-use crate::{Dimension, Error, Io, NoteTable, Result, scalar};
+use crate::{Dimension, Error, GroupKey, Io, NoteTable, Result, scalar};
 
 /// So many rows have their columns read in one round.
 pub(super) const COLUMN_ROWS: Threshold = Threshold::new(128 << 10, 11);
@@ -36,7 +35,54 @@ pub(super) enum Values {
     Sheet(SheetValues),
     Fields(FieldValues),
     Notes(NoteValues),
-    Time(Buckets),
+    Digests(Digests),
+}
+
+/// The [digests](scalar::digest) of the keys of some rows. A trace's id is its own.
+pub(super) struct Digests {
+    /// For each row, the number of its digests.
+    pub items: Vec<u32>,
+    /// Where those start among all, and where the last end.
+    pub starts: Vec<u32>,
+    pub all: Vec<u128>,
+}
+
+impl Digests {
+    /// Those of an item, each once.
+    #[inline]
+    pub fn of_item(&self, item: u32) -> &[u128] {
+        &self.all[self.starts[item as usize] as usize..self.starts[item as usize + 1] as usize]
+    }
+
+    async fn of_traces<R: Reader>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Digests> {
+        let RowTraces { numbers, ids } = RowTraces::read(reader, rows, claim).await?;
+        claim.grow(20 * ids.len())?;
+        let all = Vec::from_iter(ids.iter().map(|id| u128::from_be_bytes(id.0)));
+        Ok(Digests { items: numbers, starts: (0..=all.len() as u32).collect(), all })
+    }
+
+    async fn of_keys(keys: &Values, claim: &mut Claim<'_, impl Io>) -> Result<Digests> {
+        let ((items, size), mut pace) = (keys.items().unwrap_or_default(), Pace::default());
+        claim.grow(4 * items.len() + 12 * size)?;
+        let (mut rows, mut digests) =
+            (vec![None; size], Digests { items: items.into(), starts: vec![0], all: Vec::new() });
+        items.iter().zip(0_u32..).for_each(|(&item, row)| rows[item as usize] = Some(row));
+        // A column has its texts whole.
+        let digest = |key: &str| {
+            if let Values::Column(_) = keys { scalar::digest(key.as_bytes()) } else { scalar::digest_of_key(key) }
+        };
+        for row in rows {
+            if let Some(row) = row {
+                for key in keys.keys(row as usize, claim, &mut pace).await?.unwrap_or_default() {
+                    claim.reserve(&mut digests.all, 1)?;
+                    digests.all.push(digest(key));
+                    pace.spent(50 + key.len()).await;
+                }
+            }
+            digests.starts.push(digests.all.len() as u32);
+        }
+        Ok(digests)
+    }
 }
 
 impl Values {
@@ -47,11 +93,22 @@ impl Values {
             Values::Sheet(sheet) => Some((&sheet.items, sheet.len())),
             Values::Fields(fields) => Some((&fields.items, fields.len())),
             Values::Notes(notes) => Some((&notes.items, notes.distinct.len())),
+            Values::Digests(digests) => Some((&digests.items, digests.starts.len() - 1)),
+            Values::Column(_) => None,
+        }
+    }
+
+    /// The key of the batch's row with this index, or that it has none, if that is quick to tell. Most rows have no more.
+    #[inline]
+    pub fn only_key(&self, row: usize) -> Option<Option<&str>> {
+        match self {
+            Values::Column(Column::Texts(items, texts)) => Some(items[row].checked_sub(1).map(|it| texts.get(it))),
+            Values::Sheet(sheet) => Some(sheet.keys(row)).filter(|keys| keys.len() <= 1).map(|mut keys| keys.next()),
             _ => None,
         }
     }
 
-    /// The keys of the batch's row with this index, each once. `None` for a time, or for numbers.
+    /// All its keys, each once. `None` for numbers or digests.
     pub async fn keys(&self, row: usize, claim: &mut Claim<'_, impl Io>, pace: &mut Pace) -> Result<Option<Vec<&str>>> {
         Ok(Some(match self {
             Values::Sheet(sheet) => sheet.keys(row).collect(),
@@ -60,7 +117,7 @@ impl Values {
             Values::Column(Column::Texts(items, texts)) => {
                 Vec::from_iter(items[row].checked_sub(1).map(|number| texts.get(number)))
             }
-            Values::Column(_) | Values::Time(_) => return Ok(None),
+            Values::Column(_) | Values::Digests(_) => return Ok(None),
         }))
     }
 }
@@ -112,9 +169,15 @@ impl<'a, R: Reader> Batches<'a, R> {
         if has_calls {
             untold.unite(&reader.unkept_calls(&rows).await?);
         }
-        let sheets = inputs.iter().filter_map(|(_, it)| if let Stored::Sheet(sheet) = it { Some(sheet) } else { None });
-        let sheets = Vec::from_iter(sheets.filter(|sheet| sheet.sum(|extent| extent.untold.into()) > 0));
-        let each = together(reader.io(), (0..sheets.len()).map(|at| sheets[at].untold(reader))).await?;
+        let sheets = inputs
+            .iter()
+            .filter_map(|(input, it)| if let Stored::Sheet(sheet) = it { Some((*input, sheet)) } else { None });
+        let sheets = Vec::from_iter(sheets.filter(|(_, sheet)| sheet.sum(|extent| extent.untold.into()) > 0));
+        let of_sheet = |at: usize| {
+            let (input, sheet) = sheets[at];
+            sheet.untold(reader, move |entry| entry::tells(entry, own_fields(input), input.1 == Goal::Keys))
+        };
+        let each = together(reader.io(), (0..sheets.len()).map(of_sheet)).await?;
         each.iter().for_each(|more| untold.unite(more));
         untold.keep(&rows);
         rows.subtract(&untold);
@@ -124,17 +187,19 @@ impl<'a, R: Reader> Batches<'a, R> {
     }
 
     async fn locate(reader: &R, inputs: &'a [Input], rows: &Bits) -> Result<Vec<(&'a Input, Stored)>> {
-        let is_sent = |fields: &&Fields| !fields.is_computed() && reader.lists_numbers();
-        let (sent, mut claim) =
-            (Vec::from_iter(inputs.iter().filter_map(own_fields).filter(is_sent)), Claim::empty(reader.io()));
-        let selections = Selections::of_fields(reader, &sent, &mut claim).await?;
-        let headings = if sent.is_empty() { Vec::new() } else { reader.headings()? };
+        let (named, mut claim) = (Vec::from_iter(inputs.iter().filter_map(own_fields)), Claim::empty(reader.io()));
+        let selections = stored_in(reader, &named, &mut claim).await?;
+        let headings = if selections.iter().any(Option::is_some) { reader.headings()? } else { Vec::new() };
+        let mut selections = selections.into_iter();
         let locate = |input: &'a Input| {
-            let selected = own_fields(input).filter(is_sent).and_then(|fields| whole(fields, &selections));
+            let selected = own_fields(input).and_then(|_| selections.next()?);
             let sheet = selected.map(|fields| Sheet::of(reader, &headings, &fields, rows)).transpose()?.flatten();
             Ok((
                 input,
-                input.0.intrinsic().map(Stored::Column).or(sheet.map(Stored::Sheet)).unwrap_or(Stored::Elsewhere),
+                Intrinsic::of_dimension(&input.0)
+                    .map(Stored::Column)
+                    .or(sheet.map(Stored::Sheet))
+                    .unwrap_or(Stored::Elsewhere),
             ))
         };
         inputs.iter().map(locate).collect()
@@ -199,8 +264,13 @@ impl<'a, R: Reader> Batches<'a, R> {
         let read = |at: usize| Self::read_one(reader, &rows, &self.inputs[at], self.notes);
         let (read, mut claims): (Vec<_>, Vec<_>) =
             try_join_all(Vec::from_iter((0..self.inputs.len()).map(read))).await?.into_iter().unzip();
+        let mut values = Vec::from_iter(read.into_iter().filter_map(|values| values.or_else(|| fields.next())));
+        for (values, ((_, goal), _)) in values.iter_mut().zip(&self.inputs) {
+            if *goal == Goal::Digests && !matches!(values, Values::Digests(_)) {
+                *values = Values::Digests(Box::pin(Digests::of_keys(values, &mut claim)).await?);
+            }
+        }
         claims.push(claim);
-        let values = read.into_iter().filter_map(|values| values.or_else(|| fields.next())).collect();
         Ok(Batch { rows, values, claims })
     }
 
@@ -214,20 +284,30 @@ impl<'a, R: Reader> Batches<'a, R> {
         let mut claim = Claim::empty(reader.io());
         let values = match (dimension, stored) {
             (Dimension::Time(interval), _) => {
-                let buckets = reader.buckets(rows, *interval).await?;
-                claim.grow(2 * size_of_val(&buckets.runs[..]))?;
-                Values::Time(buckets)
+                let (runs, mut pace) = (reader.buckets(rows, *interval).await?.runs, Pace::default());
+                claim.grow(100 * runs.len())?;
+                let (mut items, mut texts) = (Vec::with_capacity(rows.len()), NameList::default());
+                for (start, count) in runs {
+                    texts.push(&GroupKey::part_for_time(start));
+                    items.resize(items.len() + count, texts.len());
+                    pace.spent(100 + count).await;
+                }
+                Values::Column(Column::Texts(items, texts))
             }
             (Dimension::Fields(fields), _) if fields.note().is_some() => {
                 Values::Notes(Box::pin(NoteValues::read(reader, rows, (fields, *goal), notes, &mut claim)).await?)
             }
             (Dimension::Fields(fields), Stored::Sheet(sheet)) => {
-                Values::Sheet(Box::pin(SheetValues::read(reader, (sheet, rows), (fields, *goal), &mut claim)).await?)
+                let values = Box::pin(SheetValues::read(reader, (sheet, rows), (fields, *goal), &mut claim)).await?;
+                if *goal == Goal::Digests { Values::Digests(values.into_digests()) } else { Values::Sheet(values) }
+            }
+            (_, Stored::Column(Intrinsic::Span(SpanField::TraceId))) if *goal == Goal::Digests => {
+                Values::Digests(Box::pin(Digests::of_traces(reader, rows, &mut claim)).await?)
             }
             (_, Stored::Column(field)) => {
                 Values::Column(match (reader.column(rows, *field, &mut claim).await?, goal) {
-                    (Column::Tokens(items), Goal::Keys) => as_texts(items, tokens, &mut claim).await?,
-                    (Column::Durations(items), Goal::Keys) => {
+                    (Column::Tokens(items), Goal::Keys | Goal::Digests) => as_texts(items, tokens, &mut claim).await?,
+                    (Column::Durations(items), Goal::Keys | Goal::Digests) => {
                         as_texts(items, |item| Some(milliseconds(item)), &mut claim).await?
                     }
                     (column, _) => column,

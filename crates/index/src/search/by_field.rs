@@ -35,7 +35,11 @@ const STEP: usize = 1 << 14;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Goal {
     Keys,
-    Numbers { is_listed: bool },
+    /// Those of the keys. A reader that has only text reads the keys themselves.
+    Digests,
+    Numbers {
+        is_listed: bool,
+    },
 }
 
 pub(super) struct FieldReader<'a, R: Reader> {
@@ -103,8 +107,9 @@ impl FieldValues {
 }
 
 impl<'a, R: Reader> FieldReader<'a, R> {
-    pub fn new(reader: &'a R, inputs: Vec<(&'a Fields, Goal)>) -> Self {
+    pub fn new(reader: &'a R, mut inputs: Vec<(&'a Fields, Goal)>) -> Self {
         let (selections, mixed, needed) = Default::default();
+        inputs.iter_mut().filter(|(_, goal)| *goal == Goal::Digests).for_each(|(_, goal)| *goal = Goal::Keys);
         FieldReader { reader, inputs, selections, mixed, needed, numbers: None, kept: Claim::empty(reader.io()) }
     }
 

@@ -55,7 +55,7 @@ impl NoteValues {
 fn picked(fields: &Fields, goal: Goal, json: &str) -> (Vec<String>, Numbers) {
     let (mut keys, mut numbers) = (Vec::new(), Numbers::default());
     fields.pick_from_note(json, |value| match goal {
-        Goal::Keys => keys.extend(scalar::key(value)),
+        Goal::Keys | Goal::Digests => keys.extend(scalar::key(value).map(String::from)),
         Goal::Numbers { is_listed } => value.number().into_iter().for_each(|number| numbers.push(number, is_listed)),
     });
     keys.sort_unstable();

@@ -3,7 +3,7 @@
 use tidewrack_spans::otlp::STATUS_MESSAGE;
 use tidewrack_spans::query::{Fields, Pacer, Query, Test, Tester};
 
-use super::cells::{Blocks, Sheet};
+use super::cells::{Blocks, Sheet, stored_in, whole};
 use super::inspect::Slices;
 use super::selection::{Selection, Selections};
 use super::{Bits, Gate, Reader, Sifted};
@@ -17,7 +17,7 @@ use crate::{Io, Order, Result, Search};
 
 /// A longer column has ids, whose words find a value sooner.
 const LONGEST_FOR_EQUALITY: Threshold<u64> = Threshold::new(1 << 20, 100);
-/// Trying a pattern on the entries of a block takes about so many times as long as reading it.
+/// Trying a pattern or a path on the entries of a block takes about so many times as long as reading it.
 const PATTERN_COST: u64 = 16;
 /// A position of a rare word is held by about so many rows.
 const HOLDERS: u64 = 4;
@@ -33,6 +33,8 @@ fn conditions<'q>(query: &'q Query, found: &mut Vec<&'q Query>) {
         Query::And(parts) | Query::Or(parts) => parts.iter().for_each(|part| conditions(part, found)),
         Query::Equals(equality) if equality.text.is_empty() && equality.fields.name() == STATUS_MESSAGE => {}
         Query::Equals(_) | Query::Compares(_) | Query::HasField(_) => found.push(query),
+        Query::Inspects(it) if it.fields.has_path() => found.push(query),
+        Query::Inspects(it) if it.fields == Fields::all() => {}
         // With another test it is about an alias's mixed fields alone.
         Query::Inspects(it) if matches!(it.test, Test::Exists | Test::Pattern(_)) && !it.is_default() => {
             found.push(query);
@@ -42,19 +44,19 @@ fn conditions<'q>(query: &'q Query, found: &mut Vec<&'q Query>) {
 }
 
 /// The fields that a leaf is about and its test, if whole values of those decide it.
-fn asked(leaf: &Query, selections: &Selections) -> Option<(Selection, Test)> {
+fn asked(leaf: &Query, selections: &Selections, of_path: Option<Selection>) -> Option<(Selection, Test)> {
     Some(match leaf {
         Query::Equals(it) => (selections.of(&it.fields), Test::Equals(it.clone())),
         Query::Compares(it) => (selections.of(&it.fields), Test::Compares(it.clone())),
         Query::HasField(name) => (selections.only(name), Test::Exists),
-        Query::Inspects(it) => (whole(&it.fields, selections)?, it.test.clone()),
+        Query::Inspects(it) => (of_path.or_else(|| whole(&it.fields, selections))?, it.test.clone()),
         _ => return None,
     })
 }
 
-/// What some fields select, unless they take anything that is not all of a stored value.
-pub(super) fn whole(fields: &Fields, selections: &Selections) -> Option<Selection> {
-    (!fields.is_computed() && selections.mixed(fields).is_empty()).then(|| selections.of(fields))
+/// The fields of a leaf that follows a path.
+fn with_path(leaf: &Query) -> Option<&Fields> {
+    if let Query::Inspects(it) = leaf { Some(&it.fields).filter(|fields| fields.has_path()) } else { None }
 }
 
 /// The rows that pass, and those that must be read to tell, for each leaf whose columns are worth reading. They are added to `claim`.
@@ -87,10 +89,16 @@ async fn sift_leaves<'q, R: Reader>(
     // Leaves about the same fields share the reading of them.
     let mut alike = Vec::<(Sheet, Vec<(&Query, Test)>)>::new();
     let (mut slices, left) = (Slices::new(reader.io()), most_matches(reader, &search.query));
+    let paths = Vec::from_iter(leaves.iter().filter_map(|leaf| with_path(leaf)));
+    let of_paths = stored_in(reader, &paths, claim).await?;
     for (_, &leaf) in leaves.iter().enumerate().filter(|&(at, leaf)| !leaves[..at].contains(leaf)) {
-        let Some((fields, test)) = asked(leaf, selections).filter(|(fields, _)| !fields.is_empty()) else { continue };
+        let of_path = paths.iter().position(|&it| Some(it) == with_path(leaf)).and_then(|at| of_paths[at].clone());
+        let Some((fields, test)) = asked(leaf, selections, of_path).filter(|(fields, _)| !fields.is_empty()) else {
+            continue;
+        };
         slices.spent(2000 + 10 * leaves.len() + reader.rows() as usize / 32, 0).await?;
-        let Some(sheet) = Sheet::of(reader, headings, &fields, scope)?.filter(|it| is_worth(it, &test, left)) else {
+        let Some(sheet) = Sheet::of(reader, headings, &fields, scope)?.filter(|it| is_worth(it, (leaf, &test), left))
+        else {
             continue;
         };
         claim.grow(reader.rows() as usize / 4)?;
@@ -126,9 +134,10 @@ fn has_ids(sheet: &Sheet) -> bool {
 }
 
 /// Otherwise up to so many `rows` are read.
-fn is_worth(sheet: &Sheet, test: &Test, rows: u64) -> bool {
+fn is_worth(sheet: &Sheet, (leaf, test): (&Query, &Test), rows: u64) -> bool {
     let is_mostly_told = 2 * sheet.sum(|it| it.untold.into()) <= sheet.sum(|it| it.filled.into());
     match test {
+        _ if with_path(leaf).is_some() => !has_ids(sheet) || PATTERN_COST * sheet.cost_in_rows() <= rows,
         Test::Exists => !has_ids(sheet) || sheet.cost_in_rows() <= rows,
         Test::Equals(_) => is_mostly_told && !has_ids(sheet),
         Test::Pattern(_) => is_mostly_told && (!has_ids(sheet) || PATTERN_COST * sheet.cost_in_rows() <= rows),
@@ -144,7 +153,7 @@ async fn sift_alike<R: Reader>(
     (search, scope): (&Search, &Bits),
 ) -> Result<Vec<Sifted>> {
     let none = || Bits::with_size(reader.rows());
-    let mut trials = Vec::from_iter(tests.iter().map(|(_, test)| Trial::new(test)));
+    let mut trials = Vec::from_iter(tests.iter().map(|(leaf, test)| Trial::new(test, with_path(leaf))));
     let mut found = Vec::from_iter(tests.iter().map(|_| Sifted { admitted: none(), unknown: none() }));
     let mut extents = Vec::new();
     for (heading, own) in &sheet.columns {
@@ -184,15 +193,20 @@ async fn try_blocks(
     trials: &mut [Trial<'_>],
     found: &mut [Sifted],
 ) -> Result<()> {
-    let (mut blocks, mut slices, mut passes) = (Blocks::new(reader, extents), Slices::new(reader.io()), Vec::new());
+    let (mut blocks, mut slices) = (Blocks::new(reader, extents), Slices::new(reader.io()));
+    let (mut passes, mut is_untold) = (Vec::new(), Vec::new());
     while let Some((extent, mut block, stored)) = blocks.next().await? {
         let _claim = Claim::new(reader.io(), 2 * block.kinds())?;
         for (trial, Sifted { admitted, unknown }) in trials.iter_mut().zip(&mut *found) {
-            let is_any = *trial.test == Test::Exists;
+            let is_any = *trial.test == Test::Exists && trial.path.is_none();
             passes.clear();
             passes.extend((0..FIRST_ENTRY).map(|cell| is_any && cell == LONG));
+            is_untold.clear();
+            is_untold.extend((0..FIRST_ENTRY).map(|cell| cell == UNKNOWN || !is_any && cell == LONG));
             for entry in block.entries.iter() {
-                passes.push(is_any || trial.accepts(entry, &mut slices).await?);
+                let tells = is_any || entry::tells(entry, trial.path, !matches!(trial.test, Test::Compares(_)));
+                is_untold.push(!tells);
+                passes.push(is_any || tells && trial.accepts(entry, &mut slices).await?);
             }
             let Extent { rows, filled, untold, .. } = extent;
             if *filled as usize == rows.len() && *untold == 0 && !passes[FIRST_ENTRY as usize..].contains(&false) {
@@ -203,7 +217,7 @@ async fn try_blocks(
             }
             if *untold > 0 {
                 block.unpack(&stored)?;
-                block.mark(unknown, |cell| (cell == UNKNOWN) | (!is_any & (cell == LONG)));
+                block.mark(unknown, |cell| is_untold[cell as usize]);
             }
             slices.spent(2 * rows.len() + 10 * passes.len(), 0).await?;
         }
@@ -214,24 +228,26 @@ async fn try_blocks(
 /// Tries a test on entries. It leaves to a [`Tester`] only what takes more than comparing two texts or two doubles.
 struct Trial<'a> {
     test: &'a Test,
+    /// The fields whose path is followed first.
+    path: Option<&'a Fields>,
     tester: Tester<'a>,
     /// The double that is nearest to the number in the test, or NaN. Numbers that are nearest to another are on that one's side.
     nearest: f64,
 }
 
 impl<'a> Trial<'a> {
-    fn new(test: &'a Test) -> Self {
+    fn new(test: &'a Test, path: Option<&'a Fields>) -> Self {
         let number = match test {
             Test::Equals(equality) => &equality.text,
             Test::Compares(comparison) if !comparison.keys().is_empty() => &comparison.number,
             _ => "",
         };
-        Trial { test, tester: Tester::new(test), nearest: number.parse().unwrap_or(f64::NAN) }
+        Trial { test, path, tester: Tester::new(test), nearest: number.parse().unwrap_or(f64::NAN) }
     }
 
     /// False if the bounds of a column rule out all its entries.
     fn may_pass(&self, heading: &Heading) -> bool {
-        let Test::Compares(comparison) = self.test else { return true };
+        let (Test::Compares(comparison), None) = (self.test, self.path) else { return true };
         let may_pass = |(least, most)| if comparison.is_above { most >= self.nearest } else { least <= self.nearest };
         heading.bounds.clone().is_some_and(|bounds| may_pass(bounds.into_inner()))
     }
@@ -241,8 +257,16 @@ impl<'a> Trial<'a> {
         let mut rest = Cursor(entry);
         while let Some(value) = entry::next(&mut rest)? {
             let passes = match (self.test, value) {
+                _ if let Some(fields) = self.path => {
+                    slices.spent(100 + 3 * entry.len(), 0).await?;
+                    let mut passes = false;
+                    for held in fields.at_path(value.json()?) {
+                        passes = passes || self.tester.accepts(held.value(), slices).await?;
+                    }
+                    passes
+                }
                 (Test::Equals(equality), Stored::Text(text)) => text == equality.text.as_bytes(),
-                (Test::Compares(_), Stored::Text(_)) => false,
+                (Test::Compares(_), Stored::Text(_) | Stored::Abridged { .. }) => false,
                 (Test::Equals(_), Stored::Number(number)) if entry::nearest(number) != self.nearest => false,
                 (Test::Compares(it), Stored::Number(number)) if entry::nearest(number) != self.nearest => {
                     if it.is_above {

@@ -1,9 +1,10 @@
 //! Reads the columns of a source's [sheet](crate::sheet).
 
 use bytes::Bytes;
+use tidewrack_spans::query::{Fields, Phrase, Query};
 
-use super::selection::Selection;
-use super::{Bits, Columns};
+use super::selection::{Selection, Selections};
+use super::{Bits, Columns, Reader};
 use crate::budget::{Claim, Pace};
 use crate::sheet::{Block, Dictionary, Entries, Extent, FIRST_ENTRY, Heading, LONG};
 use crate::threshold::Threshold;
@@ -13,6 +14,29 @@ use crate::{Io, Result};
 const ROUND_BYTES: Threshold<u64> = Threshold::new(4 << 20, 50);
 /// Reading a row's recipe and text costs about as much as so many bytes of a column.
 const ROW_BYTES: Threshold<u64> = Threshold::new(64 << 10, 20);
+
+/// What some fields select, unless they take anything that is not all of a stored value.
+pub(super) fn whole(fields: &Fields, selections: &Selections) -> Option<Selection> {
+    (!fields.is_computed() && selections.mixed(fields).is_empty()).then(|| selections.of(fields))
+}
+
+/// The same for each of some fields, with the roles of aliases. For a path, those are the fields that it is followed in.
+pub(super) async fn stored_in<R: Reader>(
+    reader: &R,
+    all: &[&Fields],
+    claim: &mut Claim<'_, R::Io>,
+) -> Result<Vec<Option<Selection>>> {
+    let is_stored = |fields: &&&Fields| !fields.base().is_computed() && reader.lists_numbers();
+    let named = all.iter().filter(is_stored).flat_map(|fields| {
+        let base = Query::Phrase(Phrase::new(Some(fields.base().clone()), Vec::new()));
+        fields.entries().map(Query::HasField).chain([base])
+    });
+    let named = Query::And(named.collect());
+    let selections = Selections::new(reader, &named, claim).await?;
+    let lacks_lists = |fields: &&&Fields| fields.entries().all(|entry| selections.named(&entry).is_none());
+    let select = |fields| whole(Some(fields).filter(is_stored).filter(lacks_lists)?.base(), &selections);
+    Ok(all.iter().map(select).collect())
+}
 
 /// The blocks that some fields have for some rows.
 #[derive(Debug)]
@@ -43,15 +67,17 @@ impl Sheet {
         self.columns.iter().flat_map(|(_, extents)| extents).map(of).sum()
     }
 
-    /// The rows of its blocks whose cells don't tell their values.
-    pub async fn untold<R: Columns>(&self, reader: &R) -> Result<Bits> {
+    /// The rows of its blocks that have a value, and no entry that `tells` it.
+    pub async fn untold<R: Columns>(&self, reader: &R, tells: impl Fn(&[u8]) -> bool) -> Result<Bits> {
         let mut rows = Bits::with_size(reader.rows());
         let extents = self.columns.iter().flat_map(|(_, extents)| extents).filter(|extent| extent.untold > 0);
         let extents = Vec::from_iter(extents.cloned());
         let mut blocks = Blocks::new(reader, &extents);
         while let Some((_, mut block, stored)) = blocks.next().await? {
             block.unpack(&stored)?;
-            block.mark(&mut rows, |cell| (LONG..FIRST_ENTRY).contains(&cell));
+            let of_entries = block.entries.iter().map(|entry| !tells(entry));
+            let is_untold = Vec::from_iter((0..FIRST_ENTRY).map(|cell| cell >= LONG).chain(of_entries));
+            block.mark(&mut rows, |cell| is_untold[cell as usize]);
         }
         Ok(rows)
     }
@@ -123,9 +149,12 @@ impl Numbered {
             let _claim = Claim::new(reader.io(), 4 * block.kinds())?;
             let (within, mut of_cells) = (place(extent.rows.start)..place(extent.rows.end), vec![0; block.kinds()]);
             let items = &mut items[within.clone()];
-            for (item, &row) in items.iter_mut().zip(&rows[within]) {
-                *item = block.cell(row);
-                of_cells[*item as usize] = 1;
+            block.gather(&rows[within], items);
+            items.iter().for_each(|&item| of_cells[item as usize] = 1);
+            // One block has each of its entries once.
+            let distinct = distinct && extents.len() > 1;
+            if distinct {
+                known.expect(items.len().min(block.kinds()) * (extents.len() - 1).min(4), claim)?;
             }
             let (untold, of_entries) = of_cells.split_at_mut(FIRST_ENTRY as usize);
             untold.fill(0);
@@ -139,7 +168,13 @@ impl Numbered {
     }
 
     /// The same rows with the values of both.
-    pub async fn join(mut self, other: &Numbered, claim: &mut Claim<'_, impl Io>) -> Result<Numbered> {
+    pub async fn join(mut self, other: Numbered, claim: &mut Claim<'_, impl Io>) -> Result<Numbered> {
+        if other.entries.len() == 0 {
+            return Ok(self);
+        }
+        if self.entries.len() == 0 {
+            return Ok(other);
+        }
         let (mut known, mut of_pairs, mut pace) = (Growing::default(), foldhash::HashMap::default(), Pace::default());
         of_pairs.insert([0, 0], 0);
         for (item, &more) in self.items.iter_mut().zip(&other.items) {
@@ -171,6 +206,16 @@ struct Growing {
 }
 
 impl Growing {
+    /// Makes room for so many, if it is still empty.
+    fn expect(&mut self, entries: usize, claim: &mut Claim<'_, impl Io>) -> Result<()> {
+        if self.claimed == 0 {
+            self.claimed = 12 * entries;
+            claim.grow(self.claimed)?;
+            self.dictionary.expect(entries);
+        }
+        Ok(())
+    }
+
     #[inline]
     fn number(&mut self, entry: &[u8], distinct: bool, claim: &mut Claim<'_, impl Io>) -> Result<u32> {
         // Each of its parts is copied as it doubles.

@@ -1,5 +1,8 @@
 //! Makes the facets of a source's matches. All but the list of notes take only a bitmap of those.
 
+mod having;
+mod leaders;
+
 use super::measure::measure;
 use super::{Bits, Reader, repeats, traces};
 use crate::counts::weight;
@@ -8,13 +11,19 @@ use crate::{Breakdown, Counts, Facets, ListedNote, Result, Search};
 
 /// Whether [`add`] has anything to make.
 pub(super) fn are_asked(asked: &Breakdown) -> bool {
-    !asked.groups.is_empty() || asked.trace.is_some() || asked.sightings.is_some() || asked.calls.is_some()
+    let Breakdown { groups, trace, sightings, calls, ranking, .. } = asked;
+    !groups.is_empty() || trace.is_some() || sightings.is_some() || calls.is_some() || ranking.is_some()
 }
 
 /// Makes the facets that a search asks for of some rows.
 pub(super) async fn add(reader: &impl Reader, search: &Search, matches: Bits, facets: &mut Facets) -> Result<()> {
     let Some(asked) = search.facets.as_ref().filter(|_| !matches.is_empty()) else { return Ok(()) };
-    if asked.trace.is_some() || asked.sightings.is_some() {
+    if let Some(ranking) = &asked.ranking {
+        facets.leaders = Some(Box::pin(leaders::find(reader, ranking, &search.notes, matches.clone())).await?.into());
+    }
+    if let Some((having, first)) = asked.having.as_deref().zip(asked.trace) {
+        facets.trace = Box::pin(having::judge(reader, (search, having), (first, asked.room), &matches)).await?;
+    } else if asked.trace.is_some() || asked.sightings.is_some() {
         Box::pin(traces::tally(reader, asked, &matches, facets)).await?;
     }
     if let Some(listing) = &asked.calls {

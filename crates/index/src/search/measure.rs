@@ -1,26 +1,28 @@
 //! Groups a source's matches and measures each group, a batch of rows at a time.
 //!
-//! Rows are first grouped by the numbers that [stand for their values](super::batches), so
-//! keys are made only once for each group of a batch. See `journal/grouped-measures.md`.
+//! Rows are first sorted by the numbers that [stand for their values](super::batches), so a key is written only once for each
+//! group of a batch. See `journal/grouped-measures.md`.
 
-use std::borrow::Cow;
-use std::ops::Range;
+mod bounds;
+mod members;
+
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::batches::{Batches, Input, Values};
+use self::bounds::Bounds;
+use self::members::Members;
+use super::batches::{Batch, Batches, Digests, Input, Values};
 use super::by_field::Goal;
 use super::{Bits, Reader};
 use crate::budget::{Claim, Pace};
 use crate::column::Column;
-use crate::counts::{Amount, Counter, Key};
+use crate::counts::Amount;
+use crate::groups::push_part;
 use crate::threshold::Threshold;
 use crate::{Breakdown, Dimension, Group, GroupKey, Grouping, Groups, Io, NoteTable, Numbers, Result, Sortable};
 
-/// The most groups that are filled together.
-const OPEN_GROUPS: Threshold = Threshold::new(8 << 10, 2);
-/// The groups that are filled together list about so many bytes of numbers at most.
+/// A group that lists more bytes of numbers than this is added to its page in parts.
 const OPEN_LISTS: Threshold = Threshold::new(1 << 20, 40);
 
 /// The groups of each of the groupings that are asked for.
@@ -31,248 +33,257 @@ pub(super) async fn measure<R: Reader>(
 ) -> Result<Vec<Groups>> {
     let mut inputs = Vec::new();
     let mut tallies = Vec::from_iter(asked.groups.iter().map(|(grouping, first)| {
-        let counter = Counter::new(first.clone(), asked.room).indivisible_if(asked.is_indivisible);
-        Tally::new(grouping, counter, &mut inputs, reader.io())
+        Tally::new(
+            grouping,
+            Page::new(first, Groups::within(asked.room, asked.is_indivisible), reader.io()),
+            &mut inputs,
+        )
     }));
     let (mut batches, mut pace) = (Batches::new(reader, &inputs, notes, matches).await?, Pace::default());
     while let Some(batch) = batches.next().await? {
         for tally in &mut tallies {
-            tally.add(&batch.values, batch.rows.len(), &mut pace).await?;
+            tally.add(reader, &batch, &mut pace).await?;
         }
     }
     let mut groups = Vec::new();
-    let (counters, _claims): (Vec<_>, Vec<_>) = tallies.into_iter().map(|it| (it.counter, it.claim)).unzip();
-    for counter in counters {
-        pace.spent(counter.memory()).await;
-        groups.push(counter.finish());
+    let (pages, _claims): (Vec<_>, Vec<_>) = tallies.into_iter().map(|it| (it.page.groups, it.page.claim)).unzip();
+    for page in pages {
+        pace.spent(page.memory()).await;
+        groups.push(page.settled());
     }
     Ok(groups)
 }
 
 /// Makes the groups of one grouping.
 struct Tally<'a, I: Io> {
-    io: &'a I,
-    /// The inputs of its keys,
+    grouping: &'a Grouping,
+    /// The inputs of its keys, its numbers and its sets.
     by: Vec<usize>,
-    /// and those of its numbers, with whether they are listed.
-    numbers: Vec<(usize, bool)>,
-    counter: Counter<GroupKey, Group>,
-    claim: Claim<'a, I>,
+    numbers: Vec<usize>,
+    sets: Vec<usize>,
+    page: Page<'a, I>,
 }
 
 impl<'a, I: Io> Tally<'a, I> {
     /// Adds what it needs to `inputs`.
-    fn new(grouping: &Grouping, counter: Counter<GroupKey, Group>, inputs: &mut Vec<Input>, io: &'a I) -> Self {
+    fn new(grouping: &'a Grouping, page: Page<'a, I>, inputs: &mut Vec<Input>) -> Self {
         let mut place = |input: Input| {
             inputs.iter().position(|known| *known == input).unwrap_or_else(|| {
                 inputs.push(input);
                 inputs.len() - 1
             })
         };
-        let by = grouping.by.iter().map(|dimension| place((dimension.clone(), Goal::Keys))).collect();
-        let numbers = grouping.numbers.iter().map(|&(ref fields, is_listed)| {
-            (place((Dimension::Fields(fields.clone()), Goal::Numbers { is_listed })), is_listed)
-        });
-        Tally { io, by, numbers: numbers.collect(), counter, claim: Claim::empty(io) }
+        let of_keys = if grouping.is_digested { Goal::Digests } else { Goal::Keys };
+        let by = grouping.by.iter().map(|dimension| place((dimension.clone(), of_keys))).collect();
+        let sets = grouping.sets.iter().map(|dimension| place((dimension.clone(), Goal::Digests))).collect();
+        let numbers = grouping.numbers.iter();
+        let numbers =
+            numbers.map(|&(ref it, is_listed)| place((Dimension::Fields(it.clone()), Goal::Numbers { is_listed })));
+        Tally { grouping, by, numbers: numbers.collect(), sets, page }
     }
 
-    async fn add(&mut self, values: &[Values], rows: usize, pace: &mut Pace) -> Result<()> {
-        let mut claim = Claim::empty(self.io);
-        let (items, size) = self.combinations(values, rows, &mut claim, pace).await?;
-        let of_time = |&input: &usize| if let Values::Time(it) = &values[input] { Some(&it.runs[..]) } else { None };
-        let all = [(0, rows)];
-        let runs = self.stretches(values, self.by.iter().find_map(of_time).unwrap_or(&all));
-        let (most, each) = (OPEN_GROUPS.get(), size_of::<Group>() + self.numbers.len() * size_of::<Numbers>());
-        let listed = self.numbers.iter().filter(|(_, is_listed)| *is_listed).count();
-        claim.grow(8 * size + 2 * size.min(most) * each + (8 * self.numbers.len().min(1) + 16 * listed) * rows)?;
-        let (mut spans, mut places, mut next) = (vec![0u32; size], vec![0u32; size], 0);
-        for &(start, count) in runs.iter() {
-            let (time, end) = (GroupKey::part_for_time(start), next + count);
-            while next < end {
-                // The first row of each open group.
-                let (first, mut firsts) = (next, Vec::new());
-                if size == 1 {
-                    (spans[0], firsts, next) = (count as u32, vec![first], end);
+    async fn add<R: Reader<Io = I>>(&mut self, reader: &R, batch: &Batch<'_, I>, pace: &mut Pace) -> Result<()> {
+        let Grouping { numbers, has_ends, has_times, is_digested, .. } = self.grouping;
+        let of = |inputs: &[usize]| Vec::from_iter(inputs.iter().map(|&input| &batch.values[input]));
+        let (keys, values, mut claim) = (of(&self.by), of(&self.numbers), Claim::empty(reader.io()));
+        let (of_keys, sets) = (digests(&keys), digests(&of(&self.sets)));
+        let is_measured = !values.is_empty() || !sets.is_empty() || *has_ends || *has_times;
+        let members = Members::of(&keys, (batch.rows.len(), is_measured), &mut claim, pace).await?;
+        let bounds = match has_ends | has_times {
+            true => Box::pin(Bounds::read(reader, self.grouping, (&batch.rows, &members), &mut claim)).await?,
+            false => Bounds::default(),
+        };
+        claim.grow(sets.iter().map(|it| 4 * it.starts.len() + 3 * size_of_val(&it.all[..])).sum())?;
+        claim.grow(12 * batch.rows.len() * values.len().min(1))?;
+        // For each set and item, the last group that has taken it.
+        let mut takers = Vec::from_iter(sets.iter().map(|digests| vec![u32::MAX; digests.starts.len()]));
+        let mut group = Group { sets: vec![Vec::new(); sets.len()], ..Group::default() };
+        let (mut cells, mut lists) = (Cells::default(), Claim::empty(reader.io()));
+        let listed = values.iter().zip(numbers).filter_map(|(values, &(_, is_listed))| is_listed.then_some(*values));
+        let listed = Vec::from_iter(listed);
+        for ((count, mut left), number) in members.iter().zip(0..) {
+            bounds.fill(left, &mut group);
+            while !left.is_empty() {
+                let (rows, bytes);
+                ((rows, left), bytes) = stretch(&listed, left);
+                lists.cover(4 * bytes)?;
+                group.spans = if is_measured { rows.len() as u64 } else { count.into() };
+                group.numbers.clear();
+                for (values, &(_, is_listed)) in values.iter().zip(numbers) {
+                    group.numbers.push(cells.numbers(values, rows, is_listed));
+                    pace.spent(20 + 10 * rows.len() + bytes).await;
                 }
-                next += count_items(&items[next..end], &mut spans, |at| {
-                    firsts.push(first + at);
-                    firsts.len() < most
-                });
-                let open = firsts.iter().zip(0..).map(|(&row, place)| {
-                    places[items[row] as usize] = place;
-                    let spans = std::mem::take(&mut spans[items[row] as usize]).into();
-                    Group { spans, numbers: vec![Numbers::default(); self.numbers.len()] }
-                });
-                let (mut open, mut lists) = (Vec::from_iter(open), Claim::empty(self.io));
-                pace.spent(200 + 2 * (next - first)).await;
-                self.add_numbers(values, (first..next, &items, &places), &mut open, (&mut lists, pace)).await?;
-                for (row, group) in firsts.into_iter().zip(open) {
-                    self.close(group, (values, row), &time, pace).await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Cuts runs of rows, each with its time and its length, wherever their numbers have filled [`OPEN_LISTS`].
-    fn stretches<'r>(&self, values: &[Values], runs: &'r [(u64, usize)]) -> Cow<'r, [(u64, usize)]> {
-        let listed = self.numbers.iter().filter(|(_, is_listed)| *is_listed).map(|&(input, _)| &values[input]);
-        let fields =
-            Vec::from_iter(listed.filter_map(|it| if let Values::Fields(own) = it { Some(own) } else { None }));
-        if fields.is_empty() {
-            return runs.into();
-        }
-        let (mut stretches, mut first, most) = (Vec::new(), 0, OPEN_LISTS.get());
-        for &(time, count) in runs {
-            let (rows, mut bytes) = (first..first + count, 0);
-            for row in rows.clone() {
-                bytes += fields.iter().flat_map(|it| it.numbers(row)).map(|it| it.list.memory()).sum::<usize>();
-                if bytes > most || row + 1 == rows.end {
-                    stretches.push((time, row + 1 - first));
-                    (first, bytes) = (row + 1, 0);
-                }
-            }
-        }
-        stretches.into()
-    }
-
-    /// [`Values::items`] for all its keys together.
-    async fn combinations<'v>(
-        &self,
-        values: &'v [Values],
-        rows: usize,
-        claim: &mut Claim<'_, I>,
-        pace: &mut Pace,
-    ) -> Result<(Cow<'v, [u32]>, usize)> {
-        let mut keys = Vec::from_iter(self.by.iter().filter_map(|&input| values[input].items())).into_iter();
-        let Some((first, mut size)) = keys.next() else { return Ok((vec![0; rows].into(), 1)) };
-        let mut items = Cow::from(first);
-        for (more, factor) in keys {
-            let pairs = items.to_mut().iter_mut().zip(more);
-            if size * factor <= rows {
-                pairs.for_each(|(item, more)| *item = *item * factor as u32 + more);
-                size *= factor;
-            } else {
-                claim.cover(40 * rows)?;
-                let mut known = HashMap::<(u32, u32), u32>::default();
-                for (item, &more) in pairs {
-                    let next = known.len() as u32;
-                    *item = *known.entry((*item, more)).or_insert(next);
-                }
-                size = known.len();
-            }
-            pace.spent(8 * rows).await;
-        }
-        Ok((items, size))
-    }
-
-    /// Gives the numbers of some rows to their groups, which are at the `places` of their `items`.
-    async fn add_numbers(
-        &self,
-        values: &[Values],
-        (rows, items, places): (Range<usize>, &[u32], &[u32]),
-        open: &mut [Group],
-        (claim, pace): (&mut Claim<'_, I>, &mut Pace),
-    ) -> Result<()> {
-        let items = &items[rows.clone()];
-        for (at, &(input, is_listed)) in self.numbers.iter().enumerate() {
-            let mut numbers = vec![Numbers::default(); open.len()];
-            match &values[input] {
-                Values::Column(Column::Tokens(all)) => {
-                    numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
-                        Numbers::of_tokens(own, is_listed)
-                    });
-                }
-                Values::Column(Column::Durations(all)) => {
-                    numbers = of_each_group(&all[rows.clone()], (items, places), open, |own| {
-                        Numbers::of_durations(own, is_listed)
-                    });
-                }
-                Values::Sheet(sheet) => {
-                    let listed = if is_listed { rows.clone().map(|row| sheet.numbers(row).len()).sum() } else { 0 };
-                    claim.grow(3 * size_of::<Sortable>() * listed)?;
-                    for (row, &item) in rows.clone().zip(items) {
-                        let own = &mut numbers[places[item as usize] as usize];
-                        sheet.numbers(row).iter().for_each(|&number| own.push(number, is_listed));
-                    }
-                }
-                Values::Fields(fields) => {
-                    for (row, &item) in rows.clone().zip(items) {
-                        for more in fields.numbers(row) {
-                            claim.grow(2 * more.list.memory())?;
-                            numbers[places[item as usize] as usize].add(more);
-                            pace.spent(30 + more.list.memory()).await;
+                for ((set, digests), takers) in group.sets.iter_mut().zip(&sets).zip(&mut takers) {
+                    set.clear();
+                    for item in rows.iter().map(|&row| digests.items[row as usize]) {
+                        if std::mem::replace(&mut takers[item as usize], number) != number {
+                            set.extend_from_slice(digests.of_item(item));
                         }
                     }
+                    set.sort_unstable();
+                    pace.spent(2 * rows.len() + 20 * set.len()).await;
                 }
-                Values::Notes(notes) => {
-                    for (&own, &item) in notes.items[rows.clone()].iter().zip(items) {
-                        let (_, more) = &notes.distinct[own as usize];
-                        claim.grow(2 * more.list.memory())?;
-                        numbers[places[item as usize] as usize].add(more);
-                        pace.spent(30 + more.list.memory()).await;
-                    }
+                let row = rows[0] as usize;
+                let nanos = match self.page.begin(&mut group) {
+                    page if *is_digested => page.add_by_only_digests(&of_keys, row)?,
+                    page => page.add_by_only_keys(&keys, row)?,
+                };
+                match nanos {
+                    Some(nanos) => pace.spent(nanos).await,
+                    None => Box::pin(self.page.add_by_each((&keys, &of_keys), row, pace)).await?,
                 }
-                Values::Column(Column::Texts(..)) | Values::Time(_) => {}
             }
-            open.iter_mut().zip(numbers).for_each(|(group, numbers)| group.numbers[at] = numbers);
-            pace.spent(8 * rows.len()).await;
         }
         Ok(())
     }
+}
 
-    /// Counts a group under each combination of the keys of one of its rows.
-    async fn close(
+fn digests<'v>(values: &[&'v Values]) -> Vec<&'v Digests> {
+    values.iter().filter_map(|it| if let Values::Digests(digests) = it { Some(digests) } else { None }).collect()
+}
+
+/// Splits off the first rows whose `listed` numbers fill [`OPEN_LISTS`], and returns about how many bytes those take.
+#[inline]
+fn stretch<'r>(listed: &[&Values], rows: &'r [u32]) -> ((&'r [u32], &'r [u32]), usize) {
+    if listed.is_empty() {
+        return ((rows, &[]), 0);
+    }
+    let (most, mut bytes) = (OPEN_LISTS.get(), 0);
+    let of_row = |values: &Values, row: usize| match values {
+        Values::Sheet(sheet) => size_of::<Sortable>() * sheet.numbers(row).len(),
+        Values::Fields(fields) => fields.numbers(row).map(|numbers| numbers.list.memory()).sum(),
+        Values::Notes(notes) => notes.distinct[notes.items[row] as usize].1.list.memory(),
+        Values::Column(_) | Values::Digests(_) => size_of::<u64>(),
+    };
+    let fills = |&row: &u32| {
+        bytes += listed.iter().map(|values| of_row(values, row as usize)).sum::<usize>();
+        bytes > most
+    };
+    let count = rows.iter().position(fills).map_or(rows.len(), |last| last + 1);
+    (rows.split_at(count), bytes)
+}
+
+/// One group's cells of a column, side by side, so that its numbers are added up in registers.
+#[derive(Default)]
+struct Cells {
+    tokens: Vec<u32>,
+    durations: Vec<u64>,
+}
+
+impl Cells {
+    #[inline]
+    fn numbers(&mut self, values: &Values, rows: &[u32], is_listed: bool) -> Numbers {
+        fn gather<'c, T: Copy>(all: &[T], rows: &[u32], cells: &'c mut Vec<T>) -> &'c [T] {
+            cells.clear();
+            cells.extend(rows.iter().map(|&row| all[row as usize]));
+            cells
+        }
+        let (mut numbers, each) = (Numbers::default(), rows.iter().map(|&row| row as usize));
+        match values {
+            Values::Column(Column::Tokens(all)) => {
+                return Numbers::of_tokens(gather(all, rows, &mut self.tokens), is_listed);
+            }
+            Values::Column(Column::Durations(all)) => {
+                return Numbers::of_durations(gather(all, rows, &mut self.durations), is_listed);
+            }
+            Values::Sheet(sheet) => each.flat_map(|row| sheet.numbers(row)).for_each(|&it| numbers.push(it, is_listed)),
+            Values::Fields(fields) => each.flat_map(|row| fields.numbers(row)).for_each(|more| numbers.add(more)),
+            Values::Notes(notes) => each.for_each(|row| numbers.add(&notes.distinct[notes.items[row] as usize].1)),
+            Values::Column(Column::Texts(..)) | Values::Digests(_) => {}
+        }
+        numbers
+    }
+}
+
+/// Takes each group under the keys of one of its rows.
+struct Page<'a, I: Io> {
+    io: &'a I,
+    /// The least key that is wanted.
+    first: &'a GroupKey,
+    groups: Groups,
+    claim: Claim<'a, I>,
+    /// The bytes of the group in hand, and of its key.
+    group: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl<'a, I: Io> Page<'a, I> {
+    fn new(first: &'a GroupKey, groups: Groups, io: &'a I) -> Self {
+        Page { io, first, groups, claim: Claim::empty(io), group: Vec::new(), key: Vec::new() }
+    }
+
+    #[inline]
+    fn begin(&mut self, group: &mut Group) -> &mut Self {
+        self.group.clear();
+        self.group.reserve(group.listed());
+        group.write(&mut self.group);
+        self.key.clear();
+        self
+    }
+
+    /// Returns about how many nanoseconds that took.
+    #[inline]
+    fn add(&mut self) -> Result<usize> {
+        if *self.key < *self.first.as_bytes() {
+            return Ok(20);
+        }
+        // Its bytes are copied as they double, and as they are sorted.
+        self.claim.cover((4 * (self.groups.memory() + self.key.len() + self.group.len())).next_multiple_of(4 << 10))?;
+        Ok(60 + self.groups.push_written(&self.key, &self.group))
+    }
+
+    /// `None` if the row may have several keys, or long ones.
+    #[inline]
+    fn add_by_only_keys(&mut self, keys: &[&Values], row: usize) -> Result<Option<usize>> {
+        for values in keys {
+            let Some(key) = values.only_key(row).filter(|key| key.is_none_or(|key| key.len() < 4 << 10)) else {
+                return Ok(None);
+            };
+            push_part(&mut self.key, key);
+        }
+        self.add().map(Some)
+    }
+
+    #[inline]
+    fn add_by_only_digests(&mut self, keys: &[&Digests], row: usize) -> Result<Option<usize>> {
+        let each = || keys.iter().map(|digests| digests.of_item(digests.items[row]));
+        if each().any(|own| own.len() > 1) {
+            return Ok(None);
+        }
+        self.set_digested(each().map(<[_]>::first));
+        self.add().map(Some)
+    }
+
+    /// Makes the key in hand of a trace, and of a digest or none for each further part.
+    #[inline]
+    fn set_digested<'d>(&mut self, parts: impl Iterator<Item = Option<&'d u128>>) {
+        self.key.clear();
+        parts.for_each(|part| self.key.extend_from_slice(&part.unwrap_or(&0).to_be_bytes()));
+        if self.key.len() > 32 {
+            let digest = xxh3_128(&self.key[16..]);
+            self.key.truncate(16);
+            self.key.extend_from_slice(&digest.to_be_bytes());
+        }
+    }
+
+    /// Adds the group under each combination of a row's keys, or of its digests if there are those.
+    async fn add_by_each(
         &mut self,
-        mut group: Group,
-        (values, row): (&[Values], usize),
-        time: &str,
+        (keys, digests): (&[&Values], &[&Digests]),
+        row: usize,
         pace: &mut Pace,
     ) -> Result<()> {
-        let (mut lists, mut claim) = (Vec::with_capacity(self.by.len()), Claim::empty(self.io));
-        for &input in &self.by {
-            lists.push(values[input].keys(row, &mut claim, pace).await?.unwrap_or_else(|| vec![time]));
+        let (mut texts, mut claim) = (Vec::new(), Claim::empty(self.io));
+        for values in keys {
+            texts.extend(values.keys(row, &mut claim, pace).await?);
         }
-        let longest = lists.iter().filter_map(|keys| keys.iter().map(|key| key.len()).max()).sum::<usize>();
-        self.claim.cover(self.counter.memory() + longest)?;
-        let mut keys = GroupKey::combinations(&lists);
-        while let Some(key) = keys.next() {
-            let size = key.heap() + group.heap();
-            self.claim.cover((self.counter.memory() + size).next_multiple_of(4 << 10))?;
-            let group = if keys.len() == 0 { std::mem::take(&mut group) } else { group.clone() };
-            pace.spent(200 + size / 4 + self.counter.add(Cow::<GroupKey>::Owned(key), group)).await;
+        claim.grow(2 * texts.iter().filter_map(|keys| keys.iter().map(|key| key.len()).max()).sum::<usize>())?;
+        let digests = Vec::from_iter(digests.iter().map(|digests| digests.of_item(digests.items[row])));
+        for combination in 0..GroupKey::combinations(&texts).max(GroupKey::combinations(&digests)) {
+            self.set_digested(GroupKey::combination(&digests, combination));
+            GroupKey::combination(&texts, combination).for_each(|part| push_part(&mut self.key, part.copied()));
+            pace.spent(self.add()?).await;
         }
         Ok(())
     }
-}
-
-/// Sorts the cells of a column by their rows' groups, so that `measure` can keep one group's numbers in registers.
-fn of_each_group<T: Copy + Default>(
-    cells: &[T],
-    (items, places): (&[u32], &[u32]),
-    groups: &[Group],
-    measure: impl Fn(&[T]) -> Numbers,
-) -> Vec<Numbers> {
-    if groups.len() == 1 {
-        return vec![measure(cells)];
-    }
-    let sizes = groups.iter().map(|group| group.spans as usize);
-    let starts = Vec::from_iter(sizes.clone().scan(0, |next, size| Some(std::mem::replace(next, *next + size))));
-    let (mut sorted, mut ends) = (vec![T::default(); cells.len()], starts.clone());
-    for (&cell, &item) in cells.iter().zip(items) {
-        let end = &mut ends[places[item as usize] as usize];
-        sorted[std::mem::replace(end, *end + 1)] = cell;
-    }
-    starts.into_iter().zip(sizes).map(|(start, size)| measure(&sorted[start..][..size])).collect()
-}
-
-/// Counts items until `is_new`, which gets the index of each that had not been counted, returns false. Returns how many it counted.
-fn count_items(items: &[u32], counts: &mut [u32], mut is_new: impl FnMut(usize) -> bool) -> usize {
-    for (at, &item) in items.iter().enumerate() {
-        counts[item as usize] += 1;
-        if counts[item as usize] == 1 && !is_new(at) {
-            return at + 1;
-        }
-    }
-    items.len()
 }

@@ -12,7 +12,7 @@ use super::batches::{Batches, COLUMN_ROWS};
 use super::by_field::Goal;
 use super::traces::{RowTraces, rows_of};
 use super::{Bits, Gate, Reader, Sifted};
-use crate::budget::{Claim, Pace, sort};
+use crate::budget::{Claim, Pace, sort, sort_by};
 use crate::column::{Column, Intrinsic};
 use crate::repeats::{About, FIELDS, MCP_METHOD, reach};
 use crate::row::Row;
@@ -41,7 +41,8 @@ struct Cluster {
 /// The calls among some rows. A row whose call is not kept is taken for one of each side, until it is read.
 #[derive(Default)]
 struct Calls {
-    traces: Vec<TraceId>,
+    /// What it has of each of their traces, before anything is judged.
+    traces: Vec<CallSummary>,
     clusters: Vec<Cluster>,
     members: Vec<u32>,
 }
@@ -58,7 +59,7 @@ pub(super) async fn rows(reader: &impl Reader, gate: &Gate<'_>, pairing: &Pairin
         Some(traces) => rows_of(reader, gate, &Traces::Among(traces.clone()), None).await?,
         None => Bits::of_ranges(&reader.scope(gate).await?, reader.rows()),
     };
-    let calls = Calls::among(reader, &admitted(reader, gate, rows).await?, pairing.sides, &mut claim).await?;
+    let calls = Calls::among(reader, &admitted(reader, gate, rows).await?, (pairing.sides, false), &mut claim).await?;
     let mut repeats = Bits::with_size(reader.rows());
     let note = |judged: Vec<Judged>| {
         judged.into_iter().filter(|it| it.verdict.is_repeat).for_each(|it| _ = repeats.insert(it.row));
@@ -101,18 +102,18 @@ pub(super) async fn list(reader: &impl Reader, listing: &CallListing, room: usiz
     let (mut claim, mut facets) = (Claim::empty(reader.io()), CallFacets::default());
     match listing {
         CallListing::Summaries(sides, first) => {
-            let calls = Calls::among(reader, rows, *sides, &mut claim).await?;
+            let calls = Calls::among(reader, rows, (*sides, false), &mut claim).await?;
             claim.grow(3 * size_of::<(CallSummary, u64)>() * calls.traces.len())?;
             let mut summaries = calls.summaries(reader, first.trace).await?;
             summaries.retain(|(summary, _)| summary >= first && (summary.has_tools || summary.models.is_some()));
-            sort(&mut summaries).await;
+            sort_by(&mut summaries, |a, b| a.0.trace.cmp(&b.0.trace)).await;
             facets.summaries = Counts::of(summaries, room);
         }
         CallListing::Records(windows, first) => {
             let (models, tools) = (windows.iter().any(|it| it.models.is_some()), windows.iter().any(|it| it.tools));
-            let calls = Calls::among(reader, rows, Sides { models, tools }, &mut claim).await?;
+            let calls = Calls::among(reader, rows, (Sides { models, tools }, true), &mut claim).await?;
             let is_wanted = |cluster: &Cluster| {
-                let trace = calls.traces[cluster.trace as usize];
+                let trace = calls.traces[cluster.trace as usize].trace;
                 let window = windows.get(trace.place_in(windows, |it| it.trace)).filter(|it| it.trace == trace);
                 window.filter(|_| trace >= first.trace).is_some_and(|window| match (cluster.reach, &window.models) {
                     (Some([first, last]), Some(times)) => first <= *times.end() && *times.start() <= last,
@@ -144,7 +145,13 @@ struct Judged {
 }
 
 impl Calls {
-    async fn among<R: Reader>(reader: &R, rows: &Bits, sides: Sides, claim: &mut Claim<'_, R::Io>) -> Result<Calls> {
+    /// Unless it is to have `every` cluster, it has only those of the traces with a suspect one.
+    async fn among<R: Reader>(
+        reader: &R,
+        rows: &Bits,
+        (sides, every): (Sides, bool),
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<Calls> {
         claim.grow(reader.rows() as usize)?;
         let of = |is_wanted: bool, fields: &'static [CallField]| {
             rows_with(reader, rows, if is_wanted { fields } else { &[] })
@@ -167,15 +174,29 @@ impl Calls {
         )?;
         let Column::Durations(durations) = durations else { unreachable!("it is their column") };
 
-        let (mut calls, mut pace) = (Calls { traces: ids, ..Calls::default() }, Pace::default());
-        let traces_of = |rows: &Bits| {
-            Vec::from_iter(
-                all.iter().zip(&numbers).filter(|(row, _)| rows.has(**row)).map(|(&row, &trace)| (trace, row)),
-            )
+        let traces = ids.into_iter().map(|trace| CallSummary { trace, ..CallSummary::default() }).collect();
+        let (mut calls, mut pace) = (Calls { traces, ..Calls::default() }, Pace::default());
+        // For each trace, whether its models' calls get clusters, and whether its tools' do.
+        let mut are_wanted = vec![[every; 2]; calls.traces.len()];
+        let each = || all.iter().copied().zip(numbers.iter().copied());
+        let of_models = || {
+            let reaches = starts.iter().zip(&durations).map(|(&start, &duration)| reach(start, duration));
+            each().filter(|&(row, _)| models.has(row)).zip(reaches).map(|((row, trace), it)| (trace, (it, row)))
         };
-        let reaches = starts.into_iter().zip(durations).map(|(start, duration)| reach(start, duration));
-        let models =
-            Vec::from_iter(traces_of(&models).into_iter().zip(reaches).map(|((trace, row), it)| (trace, (it, row))));
+        for (trace, ([first, last], _)) in of_models() {
+            // Rows are in order of time, so one that overlaps an earlier one starts within what those have reached.
+            let known = &mut calls.traces[trace as usize].models;
+            are_wanted[trace as usize][0] |= known.is_some_and(|[_, reached]| first <= reached);
+            *known = Some(known.map_or([first, last], |known| [known[0].min(first), known[1].max(last)]));
+        }
+        let of_tools = || each().filter(|&(row, _)| sides.tools && tools.has(row)).map(|(row, trace)| (trace, row));
+        for (trace, row) in of_tools() {
+            calls.traces[trace as usize].has_tools = true;
+            are_wanted[trace as usize][1] |= mcp.has(row);
+        }
+        let most = |side: usize| if are_wanted.iter().any(|it| it[side]) { usize::MAX } else { 0 };
+        let models = Vec::from_iter(of_models().take(most(0)).filter(|&(trace, _)| are_wanted[trace as usize][0]));
+        let tools = Vec::from_iter(of_tools().take(most(1)).filter(|&(trace, _)| are_wanted[trace as usize][1]));
         pace.spent(10 * all.len()).await;
         for own in by_trace(&models, calls.traces.len()).chunk_by_mut(|a, b| a.0 == b.0) {
             sort(own).await;
@@ -193,7 +214,7 @@ impl Calls {
             }
             pace.spent(20 * own.len()).await;
         }
-        for own in by_trace(&traces_of(&tools), calls.traces.len()).chunk_by(|a, b| a.0 == b.0) {
+        for own in by_trace(&tools, calls.traces.len()).chunk_by(|a, b| a.0 == b.0) {
             calls.begin(own[0].0);
             own.iter().for_each(|&(_, row)| calls.add(row).is_suspect |= mcp.has(row));
             pace.spent(10 * own.len()).await;
@@ -216,15 +237,7 @@ impl Calls {
 
     /// Each trace's, with a count of one. Only those from `first` on are judged.
     async fn summaries(&self, reader: &impl Reader, first: TraceId) -> Result<Vec<(CallSummary, u64)>> {
-        let mut summaries =
-            Vec::from_iter(self.traces.iter().map(|&trace| (CallSummary { trace, ..Default::default() }, 1)));
-        for Cluster { trace, reach, .. } in &self.clusters {
-            let (summary, _) = &mut summaries[*trace as usize];
-            summary.has_tools |= reach.is_none();
-            // A trace's clusters are in order of time.
-            summary.models =
-                reach.map(|[first, last]| [summary.models.map_or(first, |it| it[0]), last]).or(summary.models);
-        }
+        let mut summaries = Vec::from_iter(self.traces.iter().map(|&summary| (summary, 1)));
         let note = |judged: Vec<Judged>| {
             for Judged { record, verdict, trace, .. } in judged {
                 let (summary, _) = &mut summaries[trace as usize];
@@ -234,7 +247,7 @@ impl Calls {
             }
             Ok(())
         };
-        self.judge(reader, |it| it.is_suspect && self.traces[it.trace as usize] >= first, note).await?;
+        self.judge(reader, |it| it.is_suspect && self.traces[it.trace as usize].trace >= first, note).await?;
         Ok(summaries)
     }
 

@@ -67,6 +67,17 @@ impl RowTraces {
     }
 }
 
+/// The keys of some rising rows, which are added to `claim`.
+pub(super) async fn keys_of<R: Reader>(reader: &R, rows: &[u32], claim: &mut Claim<'_, R::Io>) -> Result<Vec<SpanKey>> {
+    claim.grow(size_of::<SpanKey>() * rows.len())?;
+    let (mut keys, mut pace) = (Vec::with_capacity(rows.len()), Pace::default());
+    for rows in rows.chunks(STEP.get()) {
+        reader.visit_keys(rows, |_, key| keys.push(*key)).await?;
+        pace.spent(50 * rows.len()).await;
+    }
+    Ok(keys)
+}
+
 /// The rows in the gate's scope that a set has. Only those `among` some others matter.
 pub(super) async fn rows_of(
     reader: &impl Reader,

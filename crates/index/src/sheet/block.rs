@@ -17,7 +17,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
-use super::{BLOCK_ROWS, FIRST_ENTRY, LONG, NONE};
+use super::{BLOCK_ROWS, FIRST_ENTRY, LONG, NONE, entry};
 use crate::budget::{Claim, heap};
 use crate::codec::{Cursor, compress, corrupt, decompress, put_bytes, put_len};
 use crate::search::Bits;
@@ -102,6 +102,12 @@ impl Dictionary {
         Some(number)
     }
 
+    /// Spares its table growing step by step to so many more entries.
+    pub fn expect(&mut self, more: usize) {
+        let Dictionary { entries, numbers, hasher } = self;
+        numbers.reserve(more, |&number| hasher.hash_one(entries.get(number)));
+    }
+
     pub fn memory(&self) -> usize {
         heap(&self.entries.bytes) + heap(&self.entries.ends) + self.numbers.allocation_size()
     }
@@ -134,7 +140,11 @@ impl BlockWriter {
     /// Its [`filled`](super::Extent::filled) and [`untold`](super::Extent::untold) cells.
     pub fn census(&self) -> [u32; 2] {
         let count = |of: Range<u32>| self.cells.iter().map(|cell| u32::from(of.contains(cell))).sum();
-        [count(LONG..u32::MAX), count(LONG..FIRST_ENTRY)]
+        let is_abridged =
+            |cell: &&u32| cell.checked_sub(FIRST_ENTRY).is_some_and(|it| entry::is_abridged(self.entries().get(it)));
+        let has_any = self.entries().iter().any(entry::is_abridged);
+        let abridged = if has_any { self.cells.iter().filter(is_abridged).count() as u32 } else { 0 };
+        [count(LONG..u32::MAX), count(LONG..FIRST_ENTRY) + abridged]
     }
 
     /// Leaves it only with which rows have a value.
@@ -249,6 +259,17 @@ impl Block {
     #[inline]
     pub fn cell(&self, row: u32) -> u32 {
         self.cells[(row - self.rows.start) as usize]
+    }
+
+    /// Copies those of some of its rows, which are rising.
+    #[inline]
+    pub fn gather(&self, rows: &[u32], out: &mut [u32]) {
+        match rows.first().zip(rows.last()) {
+            Some((first, last)) if (last - first) as usize + 1 == rows.len() => {
+                out.copy_from_slice(&self.cells[(first - self.rows.start) as usize..][..rows.len()]);
+            }
+            _ => out.iter_mut().zip(rows).for_each(|(out, &row)| *out = self.cell(row)),
+        }
     }
 
     /// Adds the rows whose cells pass to a set.

@@ -43,7 +43,7 @@ pub(crate) struct Extent {
     pub block: u32,
     pub rows: Range<u32>,
     pub bytes: u64,
-    /// How many of its cells are not [`NONE`], and how many of those have no entry.
+    /// How many of its cells are not [`NONE`], and how many of those have no entry, or an abridged one.
     pub filled: u32,
     pub untold: u32,
 }

@@ -654,10 +654,10 @@ fn a_sum_of_many_values_reads_their_terms_and_not_the_text_around_them() {
     let segment = sealed(&shelf, spans((1..=300).map(with_numbers).collect()), 1);
     let counted = Grouping::by([Dimension::Fields(tokens.clone())]);
     let facets =
-        Some(Breakdown::of([Grouping { by: Vec::new(), numbers: vec![(tokens, false)] }, counted], usize::MAX));
+        Some(Breakdown::of([Grouping { numbers: vec![(tokens, false)], ..Grouping::default() }, counted], usize::MAX));
     let search = Search { facets, ..Search::new(Query::And(Vec::new()), 0) };
     let (found, cost) = shelf.measure(Source::Segment(&segment).search(&shelf, &search, &everything()));
-    let [all, counts] = [0, 1].map(|at| found.as_ref().unwrap().facets.groups[at].clone().into_page().0);
+    let [all, counts] = [0, 1].map(|at| found.as_ref().unwrap().facets.groups[at].clone().into_groups().unwrap());
     assert_eq!(all[0].1.numbers[0].sum.to_json(), "0.0");
     let count = |key: &str| counts.iter().find(|(other, _)| other.parts().flatten().eq([key])).map(|(_, it)| it.spans);
     assert_eq!(

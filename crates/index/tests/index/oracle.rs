@@ -197,8 +197,9 @@ impl Copy {
     }
 
     /// Its values in some fields, as text, and each with its number.
-    fn values_in(&self, fields: &Fields) -> Vec<(String, Option<f64>)> {
-        if fields.is_computed() {
+    pub fn values_in(&self, fields: &Fields) -> Vec<(String, Option<f64>)> {
+        let is_mixed = |mixed: Fields| self.values.iter().any(|value| mixed.contains(&value.field));
+        if fields.is_computed() || fields.mixed_fields().is_some_and(is_mixed) {
             let mut values = Vec::new();
             self.pick(fields, |_, value| {
                 let text = value.to_text().into_owned();
@@ -374,10 +375,15 @@ fn check_preview(shelf: &Shelf, segment: &Segment, page: &[&Copy], search: &Sear
 pub fn by_fields(fields: &[Fields]) -> Breakdown {
     let keys = || fields.iter().cloned().map(Dimension::Fields);
     let numbers = |is_listed| fields.iter().rev().map(move |fields| (fields.clone(), is_listed));
-    let all = Grouping { by: Vec::new(), numbers: numbers(false).collect() };
+    let all =
+        Grouping { by: Vec::new(), numbers: numbers(false).collect(), sets: keys().collect(), ..Grouping::default() };
     let combined = Grouping {
         by: keys().take(2).chain([Dimension::Time(64)]).collect(),
         numbers: numbers(true).take(2).collect(),
+        sets: vec![Dimension::trace(), Dimension::Name],
+        has_ends: true,
+        has_times: true,
+        is_digested: false,
     };
     Breakdown::of(keys().map(|key| Grouping::by([key])).chain([all, combined]), usize::MAX)
 }
@@ -413,7 +419,7 @@ fn check_facets(mut found: Facets, matches: &[&Copy], asked: &Breakdown) {
     assert_eq!(found.trace.into_page(), (counts.into_iter().collect(), None));
 }
 
-fn keys_of(copy: &Copy, dimension: &Dimension) -> Vec<Option<String>> {
+pub fn keys_of(copy: &Copy, dimension: &Dimension) -> Vec<Option<String>> {
     let one = match dimension {
         Dimension::Service => copy.span.origin.service().to_owned(),
         Dimension::Name => copy.span.name().to_owned(),
@@ -429,7 +435,7 @@ fn keys_of(copy: &Copy, dimension: &Dimension) -> Vec<Option<String>> {
     vec![Some(one)]
 }
 
-fn check_groups(found: Groups, matches: &[&Copy], grouping: &Grouping) {
+fn check_groups(mut found: Groups, matches: &[&Copy], grouping: &Grouping) {
     let mut expected = BTreeMap::<Vec<Option<String>>, Vec<&Copy>>::new();
     for &copy in matches {
         let mut keys = vec![Vec::new()];
@@ -438,11 +444,19 @@ fn check_groups(found: Groups, matches: &[&Copy], grouping: &Grouping) {
         }
         keys.into_iter().for_each(|key| expected.entry(key).or_default().push(copy));
     }
-    let (page, rest) = found.into_page();
+    let (rest, page) = (found.cut().cloned(), found.into_groups().unwrap());
     assert_eq!((page.len(), rest), (expected.len(), None), "{grouping:?}");
     for (key, group) in page {
         let copies = expected.remove(&Vec::from_iter(key.parts())).unwrap_or_default();
         assert_eq!((group.spans, group.numbers.len()), (copies.len() as u64, grouping.numbers.len()), "{grouping:?}");
+        let keys = || copies.iter().map(|copy| copy.span.key);
+        let ends = keys().min().zip(keys().max()).map(<[_; 2]>::from);
+        let times = ends.zip(copies.iter().map(|copy| copy.span.end).max()).map(|([first, _], end)| [first.start, end]);
+        assert_eq!(group.ends.map(|it| *it), ends.filter(|_| grouping.has_ends));
+        assert_eq!(group.times, times.filter(|_| grouping.has_times));
+        let distinct = |of| BTreeSet::from_iter(copies.iter().flat_map(|copy| keys_of(copy, of)).flatten()).len();
+        let sizes = Vec::from_iter(group.sets.iter().map(Vec::len));
+        assert_eq!(sizes, Vec::from_iter(grouping.sets.iter().map(distinct)), "{grouping:?}");
         for ((fields, is_listed), mut found) in grouping.numbers.iter().zip(group.numbers) {
             let numbers = copies.iter().flat_map(|copy| copy.values_in(fields)).filter_map(|(_, number)| number);
             let mut numbers = Vec::from_iter(numbers.filter(|number| !number.is_nan()));

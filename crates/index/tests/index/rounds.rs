@@ -387,7 +387,7 @@ fn text_that_values_share_counts_once_towards_a_round() {
     let copies: Vec<Copy> = spans.iter().map(|span| Copy::new(span, 1)).collect();
     let (segment, input) = (sealed(&shelf, spans, 1), Fields::new("input"));
     let counted = Grouping::by([Dimension::Fields(input.clone())]);
-    for grouping in [counted, Grouping { by: Vec::new(), numbers: vec![(input, false)] }] {
+    for grouping in [counted, Grouping { numbers: vec![(input, false)], ..Grouping::default() }] {
         let facets = Breakdown::of([grouping], usize::MAX);
         let search = Search { facets: Some(facets), limit: 0, ..newest("") };
         check(&shelf, Source::Segment(&segment), &copies, &search, &everything());

@@ -1,5 +1,7 @@
 //! Conditions and measures on short values, which a segment answers from its sheet.
 
+mod tools;
+
 use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::{AnyValue, ArrayValue, KeyValue, any_value::Value};
 use tidewrack_index::directory::{Directory, Lookup};
@@ -140,8 +142,11 @@ fn conditions_and_measures_take_one_round_and_leave_text_rows_and_recipes_unread
     let [new, old] = [true, false].map(|has_parts| merged(&shelf, &inputs, &Keep { has_parts, ..Keep::default() }));
     assert!(new.parts.has(Part::Sheet) && !old.parts.has(Part::Sheet));
     let count = |text: &str| Search { count: true, ..Search::new(Query::parse(text).unwrap().with_mixed_fields(), 0) };
-    let by_user =
-        Grouping { by: vec![Dimension::Fields(Fields::new("user"))], numbers: vec![(Fields::new("cost"), false)] };
+    let by_user = Grouping {
+        by: vec![Dimension::Fields(Fields::new("user"))],
+        numbers: vec![(Fields::new("cost"), false)],
+        ..Grouping::default()
+    };
     let by_trace = Breakdown { trace: Some(Default::default()), room: usize::MAX, ..Breakdown::default() };
     for (search, total, rounds) in [
         (count("@user:=user-7"), 60, 1),

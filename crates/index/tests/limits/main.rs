@@ -162,7 +162,8 @@ impl Case {
 
         let fields = ["list", "name", "input"].map(Fields::new);
         let counted = fields.iter().map(|fields| Grouping::by([Dimension::Fields(fields.clone())]));
-        let sums = Grouping { by: Vec::new(), numbers: fields.iter().map(|fields| (fields.clone(), false)).collect() };
+        let sums =
+            Grouping { numbers: fields.iter().map(|fields| (fields.clone(), false)).collect(), ..Grouping::default() };
         let facets = Some(Breakdown::of(counted.chain([sums]), ROOM));
         let search = Search { facets, ..Search::new(Query::And(Vec::new()), 20) };
         let found =
@@ -171,7 +172,7 @@ impl Case {
         let places = Vec::from_iter(hits.iter().map(|hit| hit.place.clone()));
         let values = self.run(&format!("{kind} values"), 0, async |meter| source.values(meter, &fields, &places).await);
         assert!(
-            !names.into_page().0.is_empty()
+            !names.into_groups().unwrap().is_empty()
                 && values.unwrap().iter().all(|values| !values[1].is_empty() && values[0].len() <= 10_001)
         );
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fields, Phrase};
+use super::{Fields, Phrase, Query};
 use crate::text::{Key, Number, Tag};
 
 /// Some integer or double of these fields compares so with a number.
@@ -45,6 +45,13 @@ impl Comparison {
     /// The phrase that a span holds if it has [`Number::UNLISTED`] doubles in these fields.
     pub fn unlisted(&self) -> Phrase {
         Phrase::new(Some(self.fields.clone()), vec![Number::UNLISTED.to_owned()])
+    }
+}
+
+impl Query {
+    /// The condition that some fields have an integer or a double.
+    pub fn has_number(fields: Fields) -> Query {
+        Query::Compares(Comparison { fields, is_above: true, or_equal: true, number: "-1e999".into() }).or_inspection()
     }
 }
 

@@ -21,8 +21,7 @@ pub(super) fn guard(fields: &Fields, tests: &[&Test]) -> Query {
             let ends = steps.iter().take(1).chain(steps[1..].last());
             let within =
                 |keys: Fields| Query::And(ends.clone().map(|it| words(it, &keys)).chain([inside(&keys)]).collect());
-            let entries =
-                Vec::from_iter(fields.keys_of_lists().map(|key| Query::HasField(format!("{key}.{}", steps.join(".")))));
+            let entries = Vec::from_iter(fields.entries().map(Query::HasField));
             let listed = (!entries.is_empty()).then(|| Query::And(vec![Query::Or(entries), inside(base)]));
             let mixed = base.mixed().map(|_| base.guard(within));
             Query::Or([within(base.clone())].into_iter().chain(mixed).chain(listed).collect())

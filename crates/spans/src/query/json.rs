@@ -59,3 +59,19 @@ pub fn text(value: &str) -> Cow<'_, str> {
 pub fn unescaped(inside: &str) -> Cow<'_, str> {
     if inside.contains('\\') { unescape(inside).into() } else { inside.into() }
 }
+
+/// Short JSON that has what a text has at any path, except in the members that it gives as `null`: those of over `longest` bytes.
+/// `None` if it would be over `room` bytes, or the text is an array.
+pub fn abridged(text: &str, longest: usize, room: usize) -> Option<String> {
+    let text = text.trim_start_matches([' ', '\t', '\n', '\r']);
+    if !text.starts_with(['{', '[']) || serde_json::from_str::<serde::de::IgnoredAny>(text).is_err() {
+        return Some("{}".into());
+    }
+    let (mut short, mut items) = (String::new(), text.starts_with('{').then(|| items(text))?);
+    while let Some((name, value)) = items.next().zip(items.next()) {
+        let value = if value.len() <= longest { value } else { "null" };
+        (short.len() + name.len() + value.len() + 3 <= room).then_some(())?;
+        short.extend([if short.is_empty() { "{" } else { "," }, name, ":", value]);
+    }
+    Some(if short.is_empty() { "{}".into() } else { short + "}" })
+}

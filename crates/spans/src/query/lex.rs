@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::{
-    Comparison, Equality, Fields, Inspection, MAX_BYTES, MAX_PATTERNS, MAX_TOKENS, MIN_PREFIX, Pattern, Phrase, Query,
-    QueryError, Test, foreign, naming, pattern::Effort,
+    Comparison, Equality, Fields, Having, Inspection, MAX_BYTES, MAX_PATTERNS, MAX_TOKENS, MIN_PREFIX, Pattern, Phrase,
+    Query, QueryError, Test, foreign, naming, pattern::Effort,
 };
 use crate::text::{Key, Mode, Tokenizer, unescape};
 
@@ -22,6 +22,7 @@ pub(super) enum Lexeme {
     Or,
     Not,
     Then,
+    Having(Box<Having>),
     /// An equality, a comparison, or a word or phrase: one reading, or either of two.
     Text(Query),
 }
@@ -51,6 +52,8 @@ struct Lexer<'a> {
     effort: Effort,
     /// How many brackets are open, from that of a `TRACE` on.
     in_trace: usize,
+    /// Whether that is known not to end in a comparison, so that `BY` and `HAVING` are words in it.
+    lacks_having: bool,
     /// The same from a bracket that follows the word `TRACE` after a space, and whether the last lexeme was that word.
     in_detached: usize,
     follows_trace: bool,
@@ -75,6 +78,7 @@ impl<'a> Lexer<'a> {
             patterns: 0,
             effort: Effort::default(),
             in_trace: 0,
+            lacks_having: false,
             in_detached: 0,
             follows_trace: false,
             quoted: None,
@@ -90,6 +94,15 @@ impl<'a> Lexer<'a> {
             _ => word(self.rest),
         };
         let follows_trace = std::mem::replace(&mut self.follows_trace, bare == "TRACE");
+        self.lacks_having &= self.in_trace > 0;
+        if matches!(bare, "BY" | "HAVING") && self.in_trace == 1 && !self.lacks_having {
+            match Having::parse(self.rest) {
+                Some(read) => {
+                    return Some(read.inspect(|(_, rest)| self.rest = rest).map(|(it, _)| Lexeme::Having(it.into())));
+                }
+                None => self.lacks_having = true,
+            }
+        }
         let lexeme = match bare {
             "(" => Lexeme::Open,
             ")" => Lexeme::Close,
@@ -210,7 +223,7 @@ fn after_detached_bracket(text: &str) -> Option<&str> {
 }
 
 /// Unicode's white space, and the four ASCII information separators.
-fn is_space(c: char) -> bool {
+pub(super) fn is_space(c: char) -> bool {
     c.is_whitespace() || matches!(c, '\x1C'..='\x1F')
 }
 

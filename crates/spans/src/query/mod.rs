@@ -8,10 +8,12 @@ mod equality;
 mod fields;
 mod foreign;
 mod guard;
+mod having;
 mod inspection;
 pub mod json;
 mod kind;
 mod lex;
+mod measures;
 mod mixed;
 mod models;
 mod naming;
@@ -36,7 +38,9 @@ pub use comparison::Comparison;
 pub use computed::{CallField, Header, SpanField};
 pub use equality::Equality;
 pub use fields::Fields;
+pub use having::{Having, MAX_KEYS};
 pub use inspection::{Inspection, Test};
+pub use measures::{Dimension, Measure, Statistic};
 pub use models::is_same_model;
 pub use notes::OnNotes;
 pub use pacer::{Pacer, Unpaced, pause};
@@ -45,7 +49,7 @@ pub use picker::{Held, Picked, Picker};
 pub use roles::{Meaning, Members, Role, RoleReader, Roles};
 use serde::{Deserialize, Serialize};
 pub use tester::Tester;
-pub use traces::{Condition, Pairing, Sides, Traces};
+pub use traces::{Condition, Further, Pairing, Sides, Traces};
 
 /// The longest query, in bytes.
 pub const MAX_BYTES: usize = 16 * 1024;
@@ -171,6 +175,14 @@ pub enum QueryError {
         "THEN stands once in a TRACE, and outside other brackets, as in TRACE((a OR b) THEN c); write then for the word"
     )]
     MisplacedThen,
+    /// A `TRACE(...)` ends in a comparison, but something is wrong with that or with its keys.
+    #[error("{part} in TRACE(query BY key, key HAVING measure > number): {advice}")]
+    BadHaving {
+        /// As it was typed.
+        part: String,
+        /// What may stand there.
+        advice: &'static str,
+    },
     /// Over [`MAX_STEPS`].
     #[error("a path after -> has more than {MAX_STEPS} steps")]
     TooManySteps,
@@ -232,7 +244,7 @@ impl Query {
             Query::Phrase(phrase) => phrase.fields.iter().collect(),
             Query::Equals(Equality { fields, .. }) | Query::Compares(Comparison { fields, .. }) => vec![fields],
             Query::Inspects(inspection) => vec![&inspection.fields],
-            Query::Trace(inner) => inner.queries().flat_map(Query::fields).collect(),
+            Query::Trace(inner) => inner.fields(),
             _ => Vec::new(),
         });
         named.collect()

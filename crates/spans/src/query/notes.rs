@@ -74,6 +74,14 @@ impl Query {
         self.replace_notes(false, &mut |condition, _| by(condition))
     }
 
+    /// Whether it has any such condition.
+    pub fn has_notes(&self) -> bool {
+        self.leaves().any(|leaf| match leaf {
+            Query::Trace(inner) => inner.queries().any(Query::has_notes),
+            leaf => leaf.fields().iter().any(|fields| fields.note().is_some()),
+        })
+    }
+
     /// Its conditions on annotations that give snippets.
     pub fn shown_notes(&self) -> Vec<&Inspection> {
         match self {
@@ -87,13 +95,7 @@ impl Query {
     pub(super) fn replace_notes(&self, is_negated: bool, by: &mut dyn FnMut(OnNotes, bool) -> Query) -> Query {
         match self {
             Query::Inspects(inspection) if let Some(condition) = inspection.on_notes() => by(condition, is_negated),
-            Query::Trace(inner) => {
-                let mut inner = inner.clone();
-                for query in std::iter::once(&mut inner.first).chain(&mut inner.then) {
-                    *query = query.replace_notes(is_negated, by);
-                }
-                Query::Trace(inner)
-            }
+            Query::Trace(inner) => Query::Trace(inner.map(|query| query.replace_notes(is_negated, by)).into()),
             Query::Not(inner) => Query::Not(Box::new(inner.replace_notes(!is_negated, by))),
             Query::And(parts) => Query::And(parts.iter().map(|part| part.replace_notes(is_negated, by)).collect()),
             Query::Or(parts) => {

@@ -1,10 +1,10 @@
-//! Builds a query from its lexemes. `NOT` binds tightest, then `AND`, written or implied, then `OR`, and in a `TRACE` last `THEN`.
+//! Builds a query from its lexemes. `NOT` binds tightest, then `AND`, written or implied, then `OR`, and in a `TRACE` last `THEN` or `HAVING`.
 
 use std::iter::Peekable;
 use std::vec::IntoIter;
 
 use super::lex::Lexeme;
-use super::{Condition, MAX_DEPTH, Query, QueryError};
+use super::{Condition, Further, MAX_DEPTH, Query, QueryError};
 
 type Lexemes = Peekable<IntoIter<Lexeme>>;
 
@@ -50,6 +50,7 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
         Some(Lexeme::Open) => either(rest, depth + 1).and_then(|inner| close(rest).map(|()| inner)),
         Some(Lexeme::OpenTrace) => condition(rest, depth + 1).map(|inner| Query::Trace(Box::new(inner))),
         Some(Lexeme::Then) => Err(QueryError::MissingOperand("THEN")),
+        Some(Lexeme::Having(_)) => Err(QueryError::MissingOperand("BY or HAVING")),
         Some(Lexeme::Close) => Err(QueryError::MissingOperand(")")),
         Some(Lexeme::And) => Err(QueryError::MissingOperand("AND")),
         Some(Lexeme::Or) => Err(QueryError::MissingOperand("OR")),
@@ -58,10 +59,14 @@ fn one(rest: &mut Lexemes, depth: usize) -> Result<Query, QueryError> {
 }
 
 fn condition(rest: &mut Lexemes, depth: usize) -> Result<Condition, QueryError> {
-    let first = either(rest, depth)?;
-    let then = rest.next_if_eq(&Lexeme::Then).map(|_| either(rest, depth)).transpose()?;
+    let first = if let Some(Lexeme::Having(_)) = rest.peek() { Query::And(Vec::new()) } else { either(rest, depth)? };
+    let further = match rest.next_if(|next| matches!(next, Lexeme::Then | Lexeme::Having(_))) {
+        Some(Lexeme::Having(having)) => Further::Having(having),
+        Some(_) => Further::Then(either(rest, depth)?),
+        None => Further::Nothing,
+    };
     close(rest)?;
-    let condition = Condition { first, then };
+    let condition = Condition { first, further };
     let is_nested = condition.queries().any(|query| !query.trace_conditions().is_empty());
     if is_nested { Err(QueryError::NestedTrace) } else { Ok(condition) }
 }
@@ -70,6 +75,9 @@ fn close(rest: &mut Lexemes) -> Result<(), QueryError> {
     match rest.next() {
         Some(Lexeme::Close) => Ok(()),
         Some(Lexeme::Then) => Err(QueryError::MisplacedThen),
+        Some(Lexeme::Having(_)) => {
+            Err(QueryError::BadHaving { part: "THEN".into(), advice: "it takes a TRACE of its own, beside this one" })
+        }
         _ => Err(QueryError::UnclosedBracket),
     }
 }

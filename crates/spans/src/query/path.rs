@@ -2,7 +2,8 @@
 
 use serde::de::IgnoredAny;
 
-use super::json::{skip_separators, text, value_len};
+use super::Fields;
+use super::json::{items, skip_separators, text, value_len};
 use super::picker::Held;
 use crate::otlp::Value;
 
@@ -67,6 +68,31 @@ impl Walk {
             (self.is_valid, nanos) = (true, nanos + json.len());
         }
         Some((nanos, scalar))
+    }
+}
+
+impl Fields {
+    /// Whether it has a path.
+    pub fn has_path(&self) -> bool {
+        self.path().is_some()
+    }
+
+    /// The values at its path in a short text.
+    pub fn at_path<'j>(&self, json: &'j str) -> impl Iterator<Item = Held<'j>> {
+        let (mut walk, path) = (Walk::default(), self.path().unwrap_or_default());
+        std::iter::from_fn(move || walk.step(json, path)).filter_map(|(_, scalar)| scalar.map(value_of))
+    }
+
+    /// Whether its path leads into a member that [abridged](super::json::abridged) JSON may have left out.
+    pub fn is_left_out(&self, abridged: &str) -> bool {
+        let (mut items, first) = (items(abridged), self.path().and_then(<[_]>::first));
+        let mut members = std::iter::from_fn(|| items.next().zip(items.next()));
+        members.any(|(name, value)| value == "null" && first.is_some_and(|first| text(name) == **first))
+    }
+
+    /// The fields that its path takes as they are, since they are the entries of key-value lists.
+    pub fn entries(&self) -> impl Iterator<Item = String> {
+        self.keys_of_lists().map(|key| format!("{key}.{}", self.path().unwrap_or_default().join(".")))
     }
 }
 

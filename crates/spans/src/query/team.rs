@@ -1,6 +1,6 @@
 //! `@span.team`, which has one value for all spans of a search's sources.
 
-use super::{Fields, Query, computed::Computed};
+use super::{Fields, Further, Measure, Query, computed::Computed};
 use crate::otlp::Value;
 
 impl Fields {
@@ -23,7 +23,16 @@ impl Query {
                 true => Query::And(Vec::new()),
                 false => Query::Or(Vec::new()),
             },
-            Query::Trace(_) => leaf.map_conditions(&|inner| inner.in_team(name)),
+            Query::Trace(inner) => {
+                let mut inner = inner.map(|query| query.in_team(name));
+                if let Further::Having(having) = &mut inner.further
+                    && matches!(&having.measure, Measure::Distinct(of) if of.fields().is_some_and(Fields::is_team))
+                {
+                    // A trace's spans have one of each.
+                    having.measure = Measure::Traces;
+                }
+                Query::Trace(inner.into())
+            }
             _ => leaf.clone(),
         })
     }

@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::Query;
+use super::{Fields, Having, Query};
 use crate::{SpanId, SpanKey, TraceId, note};
 
 /// What stands in a `TRACE(...)`. Its queries have no such condition themselves.
@@ -13,26 +13,59 @@ use crate::{SpanId, SpanKey, TraceId, note};
 pub struct Condition {
     /// Some span of the trace matches this,
     pub first: Query,
-    /// and starts strictly before one that matches this.
-    pub then: Option<Query>,
+    /// and this holds too.
+    pub further: Further,
+}
+
+/// What more a `TRACE(...)` asks. The first two are encoded as the `Option` of format 6.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Further {
+    /// Nothing.
+    Nothing,
+    /// That span starts strictly before one that matches this.
+    Then(Query),
+    /// The spans that match meet this. Format 7 added it.
+    Having(Box<Having>),
 }
 
 impl Condition {
+    /// That some span matches a query.
+    pub fn any(first: Query) -> Condition {
+        Condition { first, further: Further::Nothing }
+    }
+
+    /// Its `HAVING`, if it has one.
+    pub fn having(&self) -> Option<&Having> {
+        if let Further::Having(having) = &self.further { Some(having) } else { None }
+    }
+
     /// Its one or two queries.
     pub fn queries(&self) -> impl Iterator<Item = &Query> {
-        std::iter::once(&self.first).chain(&self.then)
+        std::iter::once(&self.first).chain(if let Further::Then(then) = &self.further { Some(then) } else { None })
+    }
+
+    /// The fields that it names, from left to right.
+    pub fn fields(&self) -> Vec<&Fields> {
+        self.queries().flat_map(Query::fields).chain(self.having().into_iter().flat_map(Having::fields)).collect()
     }
 
     /// The same with its queries changed.
-    pub fn map(&self, change: &impl Fn(&Query) -> Query) -> Condition {
-        Condition { first: change(&self.first), then: self.then.as_ref().map(change) }
+    pub fn map(&self, mut change: impl FnMut(&Query) -> Query) -> Condition {
+        let first = change(&self.first);
+        let further =
+            if let Further::Then(then) = &self.further { Further::Then(change(then)) } else { self.further.clone() };
+        Condition { first, further }
     }
 }
 
 impl fmt::Display for Condition {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.first)?;
-        self.then.iter().try_for_each(|then| write!(f, " THEN {then}"))
+        match &self.further {
+            Further::Nothing => write!(f, "{}", self.first),
+            Further::Then(then) => write!(f, "{} THEN {then}", self.first),
+            Further::Having(having) if self.first == Query::And(Vec::new()) => write!(f, "{having}"),
+            Further::Having(having) => write!(f, "{} {having}", self.first),
+        }
     }
 }
 
@@ -136,11 +169,7 @@ impl Query {
             let stays = matches!(part, Query::Not(_))
                 || !part.trace_conditions().is_empty()
                 || !std::mem::replace(&mut has_first, true);
-            across.push(if stays {
-                part.clone()
-            } else {
-                Query::Trace(Box::new(Condition { first: part.clone(), then: None }))
-            });
+            across.push(if stays { part.clone() } else { Query::Trace(Box::new(Condition::any(part.clone()))) });
         }
         (across != *parts).then_some(Query::And(across))
     }

@@ -2,20 +2,18 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tidewrack_cluster::{self as cluster, By, Measure, Statistic};
+use tidewrack_cluster::{self as cluster, By, Measure};
 use tidewrack_index::{self as index, Measured};
-use tidewrack_spans::query::{self, Fields};
+use tidewrack_spans::query::{self, Fields, MAX_KEYS};
 use utoipa::ToSchema;
 
 use super::{
     error::{Error, Result},
-    search::{MAX_LIMIT, dimension, field},
+    search::{MAX_LIMIT, dimension},
     types::Dimension,
 };
 
-const MAX_KEYS: usize = 4;
 const MAX_MEASURES: usize = 16;
-const MAX_DECIMALS: usize = 15;
 pub(super) const DEFAULT_ROWS: usize = 100;
 
 /// Groups the matching spans, and gives a row of exact measures for each group.
@@ -28,12 +26,16 @@ pub struct Aggregate {
     /// Also groups by start time, in buckets of this many milliseconds.
     #[schema(nullable = false)]
     pub interval_ms: Option<u64>,
-    /// 1 to 16 of `spans` (the default), `traces`, `distinct(@field)`, `sum(@field)`, `min(@field)`, `max(@field)`, `avg(@field)` and percentiles such as `p95(@span.duration_ms)`. The first orders the rows.
+    /// 1 to 16 of `spans` (the default), `traces`, `distinct(@field)`, `sum(@field)`, `min(@field)`, `max(@field)`, `avg(@field)`, percentiles such as `p95(@span.duration_ms)`, `duration_ms` from the earliest start to the latest end, and `first` and `last`, which name a span. The first measure orders the rows, and must be a number.
     #[schema(nullable = false)]
     pub measures: Option<Vec<String>>,
     /// The most rows to return, up to 10,000. The default is 100.
     #[schema(nullable = false)]
     pub limit: Option<usize>,
+    /// How many rows to skip before those. With `at`, that pages through one table.
+    #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub offset: Option<u64>,
 }
 
 /// The table that `aggregate` asked for.
@@ -53,7 +55,7 @@ pub struct Row {
     /// The start of its bucket, if `interval_ms` was given.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_time_unix_nano: Option<String>,
-    /// One for each measure. It is null if there are no numbers, and a string if it is not finite.
+    /// One for each measure. It is null if there are no numbers, and a string if it is not finite. `first` and `last` have `start_time_unix_nano`, `trace_id` and `span_id`.
     #[schema(value_type = Vec<Value>)]
     pub values: Vec<Box<RawValue>>,
 }
@@ -78,26 +80,27 @@ impl Aggregate {
         if let Some((_, message)) = limits.into_iter().find(|(is_kept, _)| !is_kept) {
             return Err(Error::invalid(message));
         }
+        let measures = measures.into_iter().map(measure).collect::<Result<Vec<_>>>()?;
+        if measures[0].is_span() {
+            return Err(Error::invalid(
+                "aggregate.measures: the first one orders the rows, so it can't be `first` or `last`; put `spans` before it",
+            ));
+        }
         Ok(cluster::Aggregate {
             by: by.iter().map(|text| key(text)).collect::<Result<_>>()?,
             interval: self.interval_ms.map(|ms| ms.saturating_mul(1_000_000)),
-            measures: measures.into_iter().map(measure).collect::<Result<_>>()?,
+            measures,
             limit,
+            offset: self.offset.unwrap_or(0),
         })
     }
-}
-
-/// The name and the field of a text such as `sum(@tokens)`.
-fn applied<'a>(member: &str, text: &'a str) -> Result<Option<(&'a str, Fields)>> {
-    let Some((name, inner)) = text.strip_suffix(')').and_then(|text| text.split_once("(@")) else { return Ok(None) };
-    Ok((!inner.is_empty()).then_some((name, field(member, inner)?)))
 }
 
 fn key(text: &str) -> Result<By> {
     if let Ok(own) = Dimension::try_from(text.to_owned()) {
         return dimension("aggregate.by", &own).map(By::Span);
     }
-    match applied("aggregate.by", text)? {
+    match Fields::applied(text).map_err(|error| Error::invalid(format!("aggregate.by: {error}")))? {
         Some(("TRACE", fields)) if fields.is_team() => Ok(By::Span(index::Dimension::Fields(fields))),
         Some(("TRACE", fields)) => Ok(By::Trace(fields)),
         _ => Err(Error::invalid(format!(
@@ -107,29 +110,12 @@ fn key(text: &str) -> Result<By> {
 }
 
 fn measure(text: &str) -> Result<Measure> {
-    let known = match (text, applied("aggregate.measures", text)?) {
-        ("spans", _) => Some(Measure::Spans),
-        ("traces", _) => Some(Measure::Traces),
-        (_, Some(("distinct", fields))) => Some(Measure::Distinct(index::Dimension::Fields(fields))),
-        (_, Some((name, fields))) => statistic(name).map(|statistic| Measure::Of(fields, statistic)),
-        (_, None) => None,
-    };
+    let known = Measure::parse(text).map_err(|error| Error::invalid(format!("aggregate.measures: {error}")))?;
     known.ok_or_else(|| {
         Error::invalid(format!(
-            "aggregate.measures: {text:?} is no measure; use `spans`, `traces`, or one of distinct, sum, min, max, avg and \
-             p1 to p99.9 with a field, as in `p95(@span.duration_ms)`"
+            "aggregate.measures: {text:?} is no measure; use `spans`, `traces`, `duration_ms`, `first`, `last`, or one of distinct, \
+             sum, min, max, avg and p1 to p99.9 with a field, as in `p95(@span.duration_ms)`"
         ))
-    })
-}
-
-fn statistic(name: &str) -> Option<Statistic> {
-    let named = [("sum", Statistic::Sum), ("min", Statistic::Min), ("max", Statistic::Max), ("avg", Statistic::Avg)];
-    named.into_iter().find_map(|(own, statistic)| (own == name).then_some(statistic)).or_else(|| {
-        let percent = name.strip_prefix('p').filter(|it| !it.starts_with('+') && !it.ends_with('.'))?;
-        let (whole, decimals) = percent.split_once('.').unwrap_or((percent, ""));
-        let one = (decimals.len() <= MAX_DECIMALS).then(|| 10_u64.pow(decimals.len() as u32))?;
-        let part = format!("{whole}{decimals}").parse().ok().filter(|part| (one..100 * one).contains(part))?;
-        Some(Statistic::Quantile(part, 100 * one))
     })
 }
 
@@ -148,7 +134,10 @@ impl Table {
 
     /// About how long its JSON is.
     pub(super) fn size(&self) -> usize {
-        let size = |row: &Row| 96 + 24 * row.values.len() + row.by.iter().flatten().map(String::len).sum::<usize>();
+        let size = |row: &Row| {
+            let values = row.values.iter().map(|value| 8 + value.get().len());
+            96 + values.chain(row.by.iter().flatten().map(String::len)).sum::<usize>()
+        };
         self.rows.iter().map(size).sum()
     }
 }

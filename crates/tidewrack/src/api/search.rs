@@ -252,7 +252,18 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         cursor: search.cursor.clone(),
         at: search.at.clone(),
         after: search.after.clone(),
+        largest: search.largest.as_deref().map(largest).transpose()?,
     })
+}
+
+fn largest(text: &str) -> Result<Fields> {
+    let name = text.strip_prefix('@').filter(|name| (1..=query::MAX_BYTES).contains(&name.len()));
+    field(
+        "largest",
+        name.ok_or_else(|| {
+            Error::invalid("largest takes one field of up to 16 KiB with its @, such as `@span.duration_ms`")
+        })?,
+    )
 }
 
 fn fields<'a, T: FromIterator<Fields>>(member: &str, names: impl Iterator<Item = &'a str> + Clone) -> Result<T> {

@@ -61,7 +61,7 @@ pub struct ErrorBody {
 #[derive(Debug, Clone, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Search {
-    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span.
+    /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern"), TRACE(query), TRACE(query THEN query) and TRACE(query BY key HAVING measure > number). Empty matches every span.
     pub q: Option<String>,
     /// With a key across teams: only these teams. The default is all that it covers.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -71,6 +71,9 @@ pub struct Search {
     /// The order of hits.
     #[schema(schema_with = order_schema, required = false)]
     pub order: Option<Order>,
+    /// Orders the hits by their greatest number in this field, such as `@span.duration_ms` or `@call.input_tokens`, falling, and only ties by `order`. Spans without a number there don't match.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub largest: Option<String>,
     /// Whether to count all matches.
     pub count: Option<bool>,
     /// Whether hits get snippets. The default is true.

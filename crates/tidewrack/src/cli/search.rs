@@ -1,6 +1,6 @@
 //! `tidewrack search` and `tidewrack fields`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use chrono::{DateTime, SecondsFormat};
@@ -38,6 +38,9 @@ pub struct Args {
     /// `newest` or `oldest` first
     #[arg(long, default_value = "newest", value_parser = super::word::<Order>)]
     order: Order,
+    /// Show the spans with the greatest numbers in this field first, such as `@span.duration_ms`. Spans without one don't match
+    #[arg(long, value_name = "@FIELD")]
+    largest: Option<Box<str>>,
     /// Count all matches
     #[arg(long, short)]
     count: bool,
@@ -62,7 +65,7 @@ pub struct Args {
     #[arg(long)]
     no_snippets: bool,
     /// Wait for matching spans that are saved from now on, whatever their times, and show each when it is saved or replaced
-    #[arg(long, short, conflicts_with_all = ["count", "count_by", "sum", "TableArgs", "histogram", "order", "at"])]
+    #[arg(long, short, conflicts_with_all = ["count", "count_by", "sum", "TableArgs", "histogram", "order", "largest", "at"])]
     follow: bool,
     /// Go on from this `next_cursor` of an earlier line of JSON, with the same query and --after
     #[arg(long, requires_all = ["follow", "after"], allow_hyphen_values = true)]
@@ -83,7 +86,7 @@ struct TableArgs {
     /// Show a table with a row for each combination of these: `name`, `service`, a field such as `@call.model`, or `'TRACE(@field)'`
     #[arg(long, value_name = "KEY", value_delimiter = ',')]
     by: Option<Vec<String>>,
-    /// The table's columns, of which the first orders it: `spans`, `traces`, or distinct, sum, min, max, avg or a percentile of a field, as in `'p95(@span.duration_ms)'`
+    /// The table's columns, of which the first orders it: `spans`, `traces`, `duration_ms`, `first`, `last`, or distinct, sum, min, max, avg or a percentile of a field, as in `'p95(@span.duration_ms)'`
     #[arg(long, value_name = "MEASURE", value_delimiter = ',')]
     measure: Option<Vec<String>>,
     /// Give the table rows for each interval of start times this long, such as 1d
@@ -92,6 +95,9 @@ struct TableArgs {
     /// The most rows in the table [default: 100]
     #[arg(long)]
     rows: Option<usize>,
+    /// Skip so many rows of the table. With --at, that pages through one table
+    #[arg(long, value_name = "ROWS")]
+    offset: Option<u64>,
 }
 
 fn milliseconds(interval: Duration) -> u64 {
@@ -101,7 +107,7 @@ fn milliseconds(interval: Duration) -> u64 {
 /// Which spans match.
 #[derive(Debug, clap::Args)]
 pub struct Filters {
-    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, @field:*, @field->json.path:word, REGEX("pattern"), TRACE(query) and TRACE(query THEN query). Empty matches every span. Every span also has @span.team, @span.status, @span.duration_ms, @span.root and @span.trace_id, and a call has @call.model, @call.input_tokens and @call.output_tokens, or @call.tool. A model's call has its new messages in @said.KIND and all its prompt in @seen.KIND, as in @said.tool_result:timeout. An annotation is @note.NAME
+    /// Words, "phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, @field:*, @field->json.path:word, REGEX("pattern"), TRACE(query), TRACE(query THEN query) and TRACE(query BY key HAVING measure > number). Empty matches every span. Every span also has @span.team, @span.status, @span.duration_ms, @span.root and @span.trace_id, and a call has @call.model, @call.input_tokens and @call.output_tokens, or @call.tool. A model's call has its new messages in @said.KIND and all its prompt in @seen.KIND, as in @said.tool_result:timeout. An annotation is @note.NAME
     query: Vec<String>,
     /// Only spans that started within this time, such as 90m
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, conflicts_with = "start")]
@@ -150,16 +156,21 @@ impl Filters {
     }
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let aggregate = args.table.map(|TableArgs { by, measure, interval, rows }| Aggregate {
+pub async fn run(mut args: Args) -> Result<()> {
+    let aggregate = args.table.map(|TableArgs { by, measure, interval, rows, offset }| Aggregate {
         by,
         interval_ms: interval.map(milliseconds),
         measures: measure,
         limit: rows,
+        offset,
     });
     let limit = args.limit.unwrap_or(if aggregate.is_some() { 0 } else { 20 });
+    // The number that orders a hit is shown with it.
+    let ordering = args.largest.as_deref().and_then(|field| field.strip_prefix('@')).map(String::from);
+    args.fields.extend(ordering.filter(|field| !args.json && !args.fields.contains(field)));
     let search = Search {
         teams: args.teams,
+        largest: args.largest.map(String::from),
         order: Some(args.order),
         count: Some(args.count || limit == 0),
         snippets: Some(!args.no_snippets),
@@ -316,16 +327,29 @@ impl Warnings {
     }
 }
 
+/// A measure's JSON, as a table shows it.
+fn cell(json: &str) -> String {
+    match serde_json::from_str::<BTreeMap<&str, &str>>(json) {
+        Ok(span) => {
+            let member = |name| span.get(name).copied().unwrap_or_default();
+            format!("{} {} {}", instant(member("start_time_unix_nano")), member("trace_id"), member("span_id"))
+        }
+        Err(_) => json.trim_matches('"').replace("null", "-"),
+    }
+}
+
 fn print_table((asked, table): (&Aggregate, &Table)) -> Result<()> {
     let keys = asked.by.iter().flatten().map(String::as_str);
     let header = Vec::from_iter(keys.chain(asked.interval_ms.map(|_| "from")).chain(asked.measures()));
     let rows = table.rows.iter().map(|row| {
         let keys = row.by.iter().map(|key| key.as_deref().unwrap_or("(none)").to_owned());
-        let values = row.values.iter().map(|value| value.get().trim_matches('"').replace("null", "-"));
+        let values = row.values.iter().map(|value| cell(value.get()));
         Vec::from_iter(keys.chain(row.start_time_unix_nano.as_deref().map(instant)).chain(values))
     });
     terminal::table_of(&header, rows)?;
-    print(&format!("{} of {}", table.rows.len(), count(table.groups, "group")))?;
+    let skipped =
+        asked.offset.filter(|&rows| rows > 0).map(|rows| format!(", after the first {rows}")).unwrap_or_default();
+    print(&format!("{} of {}{skipped}", table.rows.len(), count(table.groups, "group")))?;
     print("")
 }
 

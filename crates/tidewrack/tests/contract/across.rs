@@ -56,11 +56,18 @@ fn for_union(search: &Value) -> Value {
 fn pages_are_those_of_one_team_with_all_the_spans() {
     let (names, across, union) = &*TEAMS;
     let two = format!("red (@span.team:={} OR NOT @span.team:={})", names[0], names[1]);
-    let queries = [("green", 23), ("blue TRACE(green)", 90), (&two, 300), ("", 1_000), ("absent", 20)];
-    for ((q, limit), turn) in queries.into_iter().flat_map(|query| (0..4).map(move |turn| (query, turn))) {
+    let queries = [
+        ("green", 23),
+        ("blue TRACE(green)", 90),
+        ("TRACE(BY @output.value HAVING spans > 1)", 200),
+        (&two, 300),
+        ("", 1_000),
+        ("absent", 20),
+    ];
+    for ((q, limit), turn) in queries.into_iter().flat_map(|query| (0..8).map(move |turn| (query, turn))) {
         let search = json!({
-            "q": q, "limit": limit, "order": (["newest", "oldest"][turn % 2]), "group_by": (turn / 2 == 1).then_some("trace"),
-            "count": turn % 3 == 0, "fields": ["span.team", "tokens"],
+            "q": q, "limit": limit, "order": (["newest", "oldest"][turn % 2]), "group_by": (turn / 2 % 2 == 1).then_some("trace"),
+            "count": turn % 3 == 0, "fields": ["span.team", "tokens"], "largest": (turn >= 4).then_some("@tokens"),
         });
         let (mut ours, mut theirs) = (search.clone(), for_union(&search));
         loop {
@@ -85,8 +92,15 @@ fn pages_are_those_of_one_team_with_all_the_spans() {
 #[test]
 fn counts_and_measures_are_exact() {
     let (_, across, union) = &*TEAMS;
-    let measures =
-        ["p90(@tokens)", "traces", "distinct(@tokens)", "distinct(@span.team)", "avg(@tokens)", "sum(@span.team)"];
+    let measures = [
+        "p90(@tokens)",
+        "traces",
+        "distinct(@tokens)",
+        "distinct(@span.team)",
+        "avg(@tokens)",
+        "sum(@span.team)",
+        "duration_ms",
+    ];
     let keys =
         [json!([]), json!(["@output.value", "@span.team"]), json!(["@span.team", "TRACE(@output.value)", "name"])];
     for (by, limit) in
@@ -101,6 +115,11 @@ fn counts_and_measures_are_exact() {
             assert!(!found[member].is_null());
             assert_eq!(found[member], expected[member], "{member} of {search}");
         }
+    }
+    let page = json!({"limit": 0, "aggregate": {"by": ["@tokens"], "measures": ["spans", "first", "last"], "offset": 7, "limit": 3}});
+    let [found, expected] = [across, union].map(|team| team.search(page.clone())["aggregate"].take());
+    for member in ["/2/by", "/2/values/0", "/0/values/1/span_id", "/1/values/2/start_time_unix_nano"] {
+        assert_eq!(found["rows"].pointer(member).unwrap(), expected["rows"].pointer(member).unwrap());
     }
     let ids = across.search(json!({"limit": 0, "aggregate": {"measures": ["distinct(@span.trace_id)"]}}));
     assert_eq!(ids["aggregate"]["rows"][0]["values"], json!([70]));

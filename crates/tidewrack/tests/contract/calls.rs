@@ -160,6 +160,17 @@ fn a_repeat_is_a_span_without_a_call_in_every_kind_of_answer() {
         assert_eq!(team.find(json!({"q": "NOT @call.model:*", "limit": 3})), [32, 30, 22]);
         assert_eq!(team.find(json!({"q": "@call.model:*", "group_by": "trace"})), [31, 21, 11]);
         assert_eq!(team.count("@name:agent TRACE(@call.model:* THEN @call.model:*)"), 0);
+        for having in
+            ["HAVING sum(@call.input_tokens) = 100", "@call.model:* BY name HAVING max(@call.input_tokens) = 100"]
+        {
+            assert_eq!(team.count(&format!("TRACE({having})")), 9, "{having}");
+        }
+        assert_eq!(team.count("TRACE(@call.model:* HAVING spans > 1)"), 0);
+        assert_eq!(
+            team.count("TRACE(BY @call.model HAVING distinct(@call.model) = 0) TRACE(BY @call.model HAVING spans = 1)"),
+            9
+        );
+        assert_eq!(team.find(json!({"largest": "@call.input_tokens"})), [31, 21, 11]);
         let hits = &team.search(json!({"fields": ["call.input_tokens"]}))["hits"];
         assert_eq!([0, 1].map(|at| hits[at]["fields"]["call.input_tokens"].clone()), [json!([]), json!([100])]);
         let table = json!({"by": ["@call.model"], "measures": ["spans", "traces", "sum(@call.input_tokens)"]});

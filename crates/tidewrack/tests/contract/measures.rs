@@ -1,5 +1,7 @@
 //! Grouped measures, as a client sees them.
 
+mod runs;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::{Value, json};
@@ -51,7 +53,12 @@ fn measured(spans: &[u64], measure: &str) -> Value {
     let all = spans.iter().flat_map(|&at| values(at, field));
     let mut numbers = Vec::from_iter(all.clone().filter_map(|text| text.parse::<i64>().ok()));
     numbers.sort_unstable();
+    let span = |at: u64| json!({"start_time_unix_nano": (at * 1_000_000_000).to_string(), "trace_id": trace_id(at / 5), "span_id": span_id(at)});
+    let (first, last) = (spans[0], spans[spans.len() - 1]);
     match name {
+        "first" => span(first),
+        "last" => span(last),
+        "duration_ms" => json!((1000 * (last - first) + 1) as f64),
         "spans" => json!(spans.len()),
         "traces" | "distinct" => json!(BTreeSet::from_iter(all).len()),
         _ if numbers.is_empty() => Value::Null,
@@ -129,11 +136,13 @@ fn tables_equal_a_scan_of_the_spans() {
         "min(@sizes)",
         "max(@call.input_tokens)",
         "distinct(@call.model)",
+        "duration_ms",
     ];
     SHARED.fresh_and_sealed(|| {
         for (turn, by) in keys.iter().cycle().take(18).enumerate() {
             let (mut measures, seconds, limit) = (all, (turn % 4 == 1).then_some(70), [100, 3, 0, 1, 10_000][turn % 5]);
             measures.rotate_left(turn % all.len());
+            let measures = [&measures[..], &["last", "first"]].concat();
             let (q, matches): (_, fn(u64) -> bool) = match turn / keys.len() {
                 0 => ("", |_| true),
                 1 => ("NOT @call.input_tokens:>40", |at| {
@@ -157,7 +166,8 @@ fn tables_equal_a_scan_of_the_spans() {
     let cut =
         call(&team, "count", json!({"aggregate": {"by": ["@span.trace_id", "name"], "limit": 500}, "max_bytes": 4096}));
     let rows = cut["untrusted_trace_data"]["aggregate"]["rows"].as_array().unwrap().len();
-    assert!((10..100).contains(&rows) && cut.to_string().contains("For more, raise max_bytes."), "{cut}");
+    assert!((10..100).contains(&rows) && cut.to_string().contains("at once, raise max_bytes."), "{cut}");
+    assert!(cut["next"].as_str().unwrap().contains(&format!("aggregate.offset={rows},")), "{cut}");
 }
 
 #[test]
@@ -255,6 +265,8 @@ fn mistakes_are_named() {
     refused(json!({"by": ["TRACE(@a->)"]}), "empty step");
     refused(json!({"measures": []}), "1 to 16");
     refused(json!({"measures": vec!["spans"; 17]}), "1 to 16");
+    refused(json!({"measures": ["first", "spans"]}), "can't be `first` or `last`");
+    refused(json!({"offset": -1}), "offset");
     refused(json!({"limit": 10_001}), "10,000");
     refused(json!({"interval_ms": 0}), "at least 1");
     refused(json!({"interval": 5}), "interval_ms");

@@ -22,7 +22,8 @@ import { currentRoute } from "./route.js";
  * @typedef {Excerpt & {letters?: [number, number]}} Match
  * @typedef {{start_time_unix_nano: string, count: number}} Bucket
  * @typedef {{values: {value: string, count: number, traces?: number}[], other: number}} Counts
- * @typedef {{by: (string | null)[], start_time_unix_nano?: string, values: (number | string | null)[]}} TableRow
+ * @typedef {number | string | null | Pick<Hit, "start_time_unix_nano" | "trace_id" | "span_id">} Measured
+ * @typedef {{by: (string | null)[], start_time_unix_nano?: string, values: Measured[]}} TableRow
  * @typedef {{groups: number, rows: TableRow[]}} Table
  *
  * @typedef {object} Annotation

@@ -49,13 +49,14 @@ async function oldest(request, most, signal) {
 }
 
 /**
- * The first spans of each side that make a TRACE true, and nothing if it is false.
+ * The first spans of each side that make a true TRACE true. With HAVING, they are the first of those that are measured.
  * @param {Part} trace
  * @param {Inquiry} inquiry
  * @returns {Promise<Found[]>}
  */
 async function witnesses({ operands: [first, then] }, { request, most, signal }) {
-  const earlier = await oldest({ ...request, q: first?.text ?? "" }, most, signal);
+  if (!first) return [];
+  const earlier = await oldest({ ...request, q: first.text }, most, signal);
   if (!earlier.hits[0]) return [];
   if (!then) return [earlier];
   const start = rfc3339(BigInt(earlier.hits[0].start_time_unix_nano) + 1n);

@@ -1,12 +1,12 @@
 /** A table of measures for groups of the matching spans, and a chart of its first measure over time. */
 
-import { clip, count, div, failure, make, span } from "./dom.js";
+import { clip, count, div, failure, instant, make, span } from "./dom.js";
 import { lineChart, SERIES } from "./lines.js";
 import { INEXACT, inQuery, LONGEST_VALUE, quoted } from "./query.js";
 import { changes } from "./repeat.js";
 import { linkTo, searchWith } from "./route.js";
 
-/** @import { Results, Table } from "./api.js" */
+/** @import { Measured, Results, Table } from "./api.js" */
 /** @import { Route } from "./route.js" */
 
 const ROWS = 100;
@@ -19,6 +19,7 @@ const MEASURES = [
   "sum(@call.input_tokens), sum(@call.output_tokens)",
   "p95(@span.duration_ms), p50(@span.duration_ms), max(@span.duration_ms)",
   "distinct(@session)",
+  "traces, first, last, duration_ms",
 ];
 
 /** @type {(text: string) => string[]} the items between commas that are not in quotes */
@@ -69,19 +70,26 @@ export function measuresView(route, tally, doubts) {
     if (!isNewChart([series, aggregate])) return;
     chart.replaceChildren(all.rows.length ? overTime(series, aggregate.interval_ms, measures[0] ?? "") : "");
   };
+  const offset = Number(route.skip) || undefined;
+  /** @type {(label: string, skip: number) => Node} */
+  const turn = (label, skip) =>
+    make("a", { className: "chip", href: linkTo({ skip: skip > 0 ? String(skip) : "" }, route) }, label);
   tally(view, async (matches) => {
-    const results = await matches.ask({ ...request, hint: true, aggregate: { by, measures, limit: ROWS } });
+    const results = await matches.ask({ ...request, hint: true, aggregate: { by, measures, limit: ROWS, offset } });
     const { groups = 0, rows = [] } = results.aggregate ?? {};
-    const shown = `${groups > rows.length ? `The first ${rows.length} of ` : ""}${count(groups, "group")}`;
+    const [before, upTo] = [offset ?? 0, (offset ?? 0) + rows.length];
+    const part = before ? `${rows.length} after the first ${before} of ` : `The first ${rows.length} of `;
+    const shown = `${groups > rows.length ? part : ""}${count(groups, "group")}`;
+    const turns = [before > 0 && turn("Earlier rows", before - ROWS), upTo < groups && turn("More rows", upTo)];
     if (isNewTable([groups, rows, results.hint, results.unknown_fields]))
       view.replaceChildren(
         chart,
-        table([...by, ...measures], rows),
-        div("doubts", span("faint", shown), ...doubts(results)),
+        table([...by, ...measures], rows, route),
+        div("doubts", span("faint", shown), ...turns, ...doubts(results)),
       );
     await drawChart(rows, matches).catch((error) => isNewChart(error.message) && chart.replaceChildren(failure(error)));
   });
-  const href = linkTo({ by: "", measures: "" }, route);
+  const href = linkTo({ by: "", measures: "", skip: "" }, route);
   return div("measures", make("a", { className: "chip", href, title: "Remove this table" }, "Table ×"), view);
 }
 
@@ -116,8 +124,9 @@ function narrowed(q, keys, values) {
 /** @type {(key: string | null) => string} */
 const keyText = (key) => (key === null ? "(none)" : clip(key) || "(empty)");
 
-/** @type {(value: number | string | null) => string} */
+/** @type {(value: Measured) => string} */
 function valueText(value) {
+  if (value && typeof value === "object") return instant(value.start_time_unix_nano);
   if (typeof value !== "number") return value ?? "–";
   return value.toLocaleString("en", Math.abs(value) < 1 ? { maximumSignificantDigits: 4 } : {});
 }
@@ -125,8 +134,16 @@ function valueText(value) {
 /**
  * @param {string[]} headings
  * @param {Table["rows"]} rows
+ * @param {Route} route
  */
-function table(headings, rows) {
+function table(headings, rows, route) {
+  /** @type {(value: Measured, team: string) => Node} */
+  const cell = (value, team) => {
+    if (!value || typeof value !== "object")
+      return make("td", { className: "number", title: String(value ?? "") }, valueText(value));
+    const href = linkTo({ team, trace: value.trace_id, span: value.span_id }, route);
+    return make("td", { className: "number" }, make("a", { href }, valueText(value)));
+  };
   const keys = rows[0]?.by.length ?? 0;
   const head = headings.map((text, at) => make("th", { className: at < keys ? "" : "number" }, clip(text)));
   const body = rows.map(({ by, values }, rank) =>
@@ -134,7 +151,7 @@ function table(headings, rows) {
       "tr",
       { className: rank < SERIES ? `series-${rank}` : "" },
       ...by.map((key) => make("td", { className: key ? "" : "faint" }, span("", keyText(key)))),
-      ...values.map((value) => make("td", { className: "number", title: String(value ?? "") }, valueText(value))),
+      ...values.map((value) => cell(value, by[headings.indexOf("@span.team")] ?? "")),
     ),
   );
   const whole = make("table", {}, make("thead", {}, make("tr", {}, ...head)), make("tbody", {}, ...body));

@@ -11,6 +11,9 @@ const LEXEME = new RegExp(
   "gsu",
 );
 
+/** As in the node's `having.rs`: what may end a TRACE, once its quotes are emptied. */
+const HAVING = /^(?:BY\s[^()]*\s)?HAVING\s+[a-z][a-z\d_.]*(?:\([^()]*\))?\s*[<>=]+\s*-?\d[^()]*\)/;
+
 /**
  * A part of a query, which is a query itself. Only what has a TRACE in it is taken apart further.
  * @typedef {object} Part
@@ -18,7 +21,7 @@ const LEXEME = new RegExp(
  * @property {number} start where that is in the whole query
  * @property {Term[]} terms its conditions outside any TRACE
  * @property {"AND" | "OR" | "NOT" | "TRACE"} [operator] only if it has a TRACE
- * @property {Part[]} operands Those of a TRACE are its query, or the two on either side of its THEN.
+ * @property {Part[]} operands Those of a TRACE are its query if it has one, or the two on either side of its THEN.
  *
  * @typedef {{phrase: string | undefined, isNegated: boolean}} Term It has no phrase if it names a field or is a pattern.
  */
@@ -37,6 +40,10 @@ export function parse(query) {
     return lexeme;
   };
   const skip = (/** @type {string} */ word) => peek() === word && Boolean(take());
+  const isAtHaving = () =>
+    isInTrace &&
+    ["BY", "HAVING"].includes(peek() ?? "") &&
+    HAVING.test(query.slice(lexemes.at(-1)?.index).replace(new RegExp(QUOTED, "gs"), '""'));
   /** @type {(start: number, stop: number, terms: Term[]) => Part} */
   const leaf = (start, stop, terms) => ({ text: query.slice(start, stop), start, terms, operands: [] });
 
@@ -54,8 +61,8 @@ export function parse(query) {
     return { ...leaf(operands[0]?.start ?? 0, end, terms), operator, operands };
   };
   const either = () => list("OR", both, () => skip("OR"));
-  const both = () =>
-    list("AND", one, () => skip("AND") || ![undefined, "OR", ")", isInTrace && "THEN"].includes(peek()));
+  const isAtEnd = () => [undefined, "OR", ")", isInTrace && "THEN"].includes(peek()) || isAtHaving();
+  const both = () => list("AND", one, () => skip("AND") || !isAtEnd());
 
   /** @returns {Part} */
   function one() {
@@ -73,8 +80,10 @@ export function parse(query) {
     if (lexeme !== "TRACE(")
       return leaf(index, end, lexeme ? [{ phrase: field ? undefined : text, isNegated: false }] : []);
     isInTrace = true;
-    const operands = [either()];
+    const operands = isAtHaving() ? [] : [either()];
     if (skip("THEN")) operands.push(either());
+    // Only keys and a measure are left, which mark nothing.
+    while (peek() && peek() !== ")") if (take()?.[0] === "(") while (take()?.[0] !== ")" && peek());
     isInTrace = false;
     take();
     return { ...leaf(index, end, []), operator: "TRACE", operands };

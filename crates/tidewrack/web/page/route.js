@@ -13,6 +13,7 @@ const NAMES = /** @type {const} */ ([
   "field",
   "by",
   "measures",
+  "skip",
   "group",
   "order",
   "live",
@@ -24,6 +25,8 @@ const NAMES = /** @type {const} */ ([
 /**
  * An absent part is the empty string. `since` is in minutes; `start` and `end` are Unix nanoseconds. `field` is
  * the one whose values are shown, counted and added up. `by` and `measures` are a table's, with commas between them.
+ * `skip` is how many of its rows are passed over, and a change of anything but the open span ends that.
+ * `order` is the API's, or a field with its @, whose largest numbers come first.
  * @typedef {Record<(typeof NAMES)[number], string>} Route
  */
 
@@ -78,7 +81,8 @@ export const rfc3339 = (nanos) =>
  * @param {Partial<Route>} changes
  */
 export function linkTo(changes, route = currentRoute()) {
-  const next = { ...route, ...changes };
+  const isSameTable = Object.keys(changes).every((name) => ["team", "trace", "span"].includes(name));
+  const next = { ...route, skip: isSameTable ? route.skip : "", ...changes };
   // The team is the trace's, for a key across teams.
   const parts = Object.entries(next).filter(([name, value]) => value && (name !== "team" || next.trace));
   return `#${new URLSearchParams(parts)}`;

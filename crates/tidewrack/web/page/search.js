@@ -151,8 +151,12 @@ async function appendPage(list, page, request, cardsOf, signal) {
 
 /** @param {Route} route */
 function requestOf(route) {
-  const fields = route.field ? [route.field] : [];
-  return { ...filtersOf(route), fields, group_by: route.group || undefined, order: route.order || "newest" };
+  const isByNumber = route.order.startsWith("@");
+  // The live mode shows spans as they come.
+  const largest = isByNumber && !route.live ? route.order : undefined;
+  const fields = [...new Set([route.field, largest?.slice(1) ?? ""])].filter(Boolean);
+  const order = (!isByNumber && route.order) || "newest";
+  return { ...filtersOf(route), fields, group_by: route.group || undefined, order, largest };
 }
 
 /** @param {Route} route */
@@ -176,6 +180,10 @@ function fieldForm(route) {
   return form;
 }
 
+/** @type {(request: ReturnType<typeof requestOf>, signal: AbortSignal) => Promise<Results>} */
+const firstInTime = (request, signal) =>
+  search({ ...request, fields: [], group_by: undefined, largest: undefined, limit: 1, snippets: false }, signal);
+
 /**
  * Starts looking for the last match beside the first page. The function that it returns gives the result, and asks
  * again after a failure.
@@ -184,7 +192,7 @@ function fieldForm(route) {
  */
 function findLast(request, signal) {
   const order = request.order === "newest" ? "oldest" : "newest";
-  const ask = () => search({ ...request, fields: [], group_by: undefined, order, limit: 1, snippets: false }, signal);
+  const ask = () => firstInTime({ ...request, order }, signal);
   const early = ask().catch(() => null);
   return async () => ((await early) ?? (await ask())).hits[0];
 }
@@ -199,7 +207,8 @@ function findLast(request, signal) {
 function matchesOf(request, top, lastMatch, signal) {
   const interval = async () => {
     const bottom = (await lastMatch()) ?? top;
-    const [a, b] = [BigInt(top?.start_time_unix_nano ?? 0), BigInt(bottom?.start_time_unix_nano ?? 0)];
+    const first = request.largest ? (await firstInTime(request, signal)).hits[0] : top;
+    const [a, b] = [BigInt(first?.start_time_unix_nano ?? 0), BigInt(bottom?.start_time_unix_nano ?? 0)];
     return a < b ? intervalFor(a, b) : intervalFor(b, a);
   };
   return { top, interval, ask: (more) => search({ ...request, ...more }, signal) };
@@ -244,6 +253,9 @@ function facetsOf(counted, first, route) {
   if (sum !== "0" || chosen?.values.some(({ value }) => /^-?\d[\d.e+-]*$/.test(value))) {
     const doubt = counted.hint?.message !== first.hint?.message && hintView(counted.hint, route);
     parts.push(div("facet sum", make("h2", {}, `Sum of @${clip(route.field)}`), sum, doubt));
+    const order = `@${route.field}`;
+    if (!route.live && route.order !== order)
+      parts.push(make("a", { className: "chip", href: linkTo({ order }, route) }, "Largest first"));
   }
   return [...parts, ...Object.entries(usual).map(([by, counts]) => facet(by, counts, route))];
 }
@@ -281,6 +293,7 @@ export function filterChips(route) {
     [start && end ? `${start} to ${end}` : start ? `from ${start}` : end && `before ${end}`, { start: "", end: "" }],
     [route.service && `service ${clip(route.service, 60)}`, { service: "" }],
     [route.name && `name ${clip(route.name, 60)}`, { name: "" }],
+    [route.order.startsWith("@") && !route.live && `largest ${clip(route.order, 60)}`, { order: "" }],
   ];
   return filters.flatMap(([label, without]) =>
     label

@@ -246,6 +246,33 @@ pageTest("a table measures groups, and a chart has its first measure over time",
   await counted(page, "4 spans");
 });
 
+pageTest("a table leads to each group's first span, and to its later rows", async (page, open) => {
+  await demo.send(spans(101, 71, () => "sanderling").map((one, i) => ({ ...one, name: `step ${100 + i}` })));
+  await open("#q=sanderling&by=name&measures=spans,first");
+  await page.getByRole("link", { name: "More rows" }).click();
+  await page.getByText("1 after the first 100 of 101 groups").waitFor();
+  assert.equal((await texts(page, ".table td"))[0], "step 200");
+  await page.locator(".table td a").click();
+  await page.waitForFunction(() => document.title.startsWith("Trace"));
+  assert.match(page.url(), /skip=100.*span=/);
+});
+
+pageTest("hits come by their largest number, and show what their run was measured by", async (page, open) => {
+  const weighed = (/** @type {number} */ i) => ({ key: "grams", value: { intValue: String([20, 90, 40][i]) } });
+  const sent = spans(3, 72, () => "turnstone").map((one, i) => ({
+    ...one,
+    attributes: [weighed(i)],
+  }));
+  await demo.send(sent);
+  const q = "TRACE(turnstone BY service HAVING sum(@grams) = 150) TRACE(HAVING spans > 2) @grams:*";
+  await open(`#${new URLSearchParams({ q, field: "grams" })}`);
+  await page.getByRole("link", { name: "Largest first" }).click();
+  await page.getByText("largest @grams ×").waitFor();
+  await page.locator(".elsewhere").waitFor();
+  assert.deepEqual(await texts(page, ".hit > .head + .snippet"), ["grams90", "grams40", "grams20"]);
+  assert.deepEqual(await texts(page, ".elsewhere mark"), ["turnstone"]);
+});
+
 pageTest("a hit shows its compared number, its pattern, and what its trace has", async (page, open) => {
   const [first, second] = spans(2, 24, (i) => ["redshank key-77", "lapwing"][i] ?? "");
   await demo.send([{ ...first }, { ...second, attributes: [{ key: "weight", value: { intValue: "640" } }] }]);

@@ -18,7 +18,7 @@ use futures::{
 use tidewrack_index::{Breakdown, Facets, Filter, Hit, Order, Search};
 use tidewrack_spans::{
     TraceId,
-    query::{Condition, Query, Traces},
+    query::{Condition, Further, Query, Traces},
 };
 
 use super::notes::Noted;
@@ -35,6 +35,8 @@ use crate::{
 
 /// How many traces each side is asked for, in turn.
 pub const FEW: [usize; 2] = [64, 4096];
+/// A trace among the first costs about as much as scanning so many stored spans, since all its matching rows are read.
+const SPANS_FOR_TRACE: u64 = 200;
 /// How many conditions are searched at once.
 pub const AT_ONCE: usize = 4;
 /// All copies of a part's traces take at most so many pages of keys.
@@ -89,7 +91,7 @@ impl<'a> Matches<'a> {
         is_counted: bool,
         early: Option<Early>,
     ) -> Outcome<Self> {
-        if search.query.fields().iter().any(|fields| fields.note().is_some()) {
+        if search.query.has_notes() {
             return Noted::matches(attempt, search, is_counted).boxed().await;
         }
         if search.query.trace_conditions().is_empty() {
@@ -101,6 +103,9 @@ impl<'a> Matches<'a> {
     async fn across_spans(attempt: &'a Arc<Attempt>, mut search: Search, is_counted: bool) -> Outcome<Self> {
         let (filter, mut turn) = (unread(&search, is_counted), 0);
         while let Some(&few) = FEW.get(turn).filter(|_| !search.query.trace_conditions().is_empty()) {
+            if is_counted && turn > 0 && attempt.stored_spans() < SPANS_FOR_TRACE * few as u64 {
+                break;
+            }
             let firsts = match attempt.race(&search, &filter, few).await? {
                 Race::Rest(firsts) => firsts,
                 Race::Condition(condition, traces) => {
@@ -157,7 +162,7 @@ impl<'a> Parts<'a> {
         // Conditions on all traces may each take all the room for keys.
         let at_once = if among.is_some() { AT_ONCE } else { 2 };
         // The query keeps its conditions as they are. They are compared with each other, which their traces would make slow.
-        let scan = async |condition: &Condition| attempt.satisfying(&condition.map(&narrowed)).await;
+        let scan = async |condition: &Condition| attempt.satisfying(&condition.map(narrowed)).await;
         let scans = Vec::from_iter(search.query.trace_conditions().into_iter().map(scan));
         let traces = stream::iter(scans).buffered(at_once).boxed().try_collect().await?;
         Ok(Matches::Parts(Box::new(Parts { attempt, search, traces })))
@@ -256,7 +261,7 @@ impl Attempt {
                 (Some(condition), hits) if hits.len() < few => {
                     drop(sides);
                     let mut traces = traces_of(&hits);
-                    if condition.then.is_some() {
+                    if condition.further != Further::Nothing {
                         traces = Box::pin(self.satisfying_among(&condition, traces)).await?;
                     }
                     return Ok(Race::Condition(condition, traces));

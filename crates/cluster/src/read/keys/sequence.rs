@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tidewrack_index::{Breakdown, Order, Search, Sighting, Sightings};
 use tidewrack_spans::{
     TraceId,
-    query::{Condition, Query, Traces},
+    query::{Condition, Further, Query, Traces},
 };
 
 use crate::{
@@ -18,14 +18,18 @@ use crate::{
 };
 
 /// So many traces are written to a spill together.
-const RUN: usize = 32 << 10;
+pub const RUN: usize = 32 << 10;
 
 impl Attempt {
     /// The traces that satisfy a condition. Their counts mean nothing.
     pub async fn satisfying(self: &Arc<Self>, condition: &Condition) -> Outcome<Spill<'_, TraceId>> {
-        let Some(then) = &condition.then else {
-            let asked = Breakdown { trace: Some(TraceId::default()), ..Breakdown::default() };
-            return Ok(self.keys_of(&condition.first, 0, asked).await?.trace);
+        let then = match &condition.further {
+            Further::Then(then) => then,
+            Further::Having(having) => return Box::pin(self.meeting(&condition.first, having)).await,
+            Further::Nothing => {
+                let asked = Breakdown { trace: Some(TraceId::default()), ..Breakdown::default() };
+                return Ok(self.keys_of(&condition.first, 0, asked).await?.trace);
+            }
         };
         let starts = |query, order| {
             let sightings = Some(Sightings { first: Sighting::default(), order });
@@ -53,7 +57,7 @@ impl Attempt {
 
     /// Those of a few traces that satisfy a condition.
     pub async fn satisfying_among(self: &Arc<Self>, condition: &Condition, few: Traces) -> Outcome<Traces> {
-        let condition = condition.map(&|query| Query::And(vec![Query::InTraces(few.clone()), query.clone()]));
+        let condition = condition.map(|query| Query::And(vec![Query::InTraces(few.clone()), query.clone()]));
         let (mut traces, mut found) = (self.satisfying(&condition).await?.merged().await?, Vec::new());
         while let Some((trace, _)) = traces.next().await? {
             found.push(trace);

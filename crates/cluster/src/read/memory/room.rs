@@ -35,10 +35,15 @@ impl<'a> Room<'a> {
         Self { work, covered: COVERED.0 + hits * COVERED.1, most, permit: None }
     }
 
+    /// An empty one for the same request.
+    pub fn another(&self) -> Self {
+        Self { permit: None, ..*self }
+    }
+
     /// Takes memory for the same request, apart from this room. What is beyond `divisible` no smaller question would spare, so it is
     /// only charged.
     pub fn take(&self, bytes: usize, divisible: usize) -> Outcome<Taken> {
-        let mut own = Self { permit: None, ..*self };
+        let mut own = self.another();
         own.cover(bytes.min(divisible).min(self.most))?;
         Ok((own.permit, self.work.charge(bytes.saturating_sub(divisible))))
     }

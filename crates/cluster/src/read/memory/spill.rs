@@ -11,10 +11,11 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use tidewrack_engine::Charge;
-use tidewrack_index::{Amount, Key, pause};
-use tokio::sync::Mutex;
+use tidewrack_engine::{Charge, Work};
+use tidewrack_index::{Amount, Group, GroupKey, Groups, Key, pause};
+use tokio::sync::{Mutex, MutexGuard};
 
 use self::scratch::IN_MEMORY;
 pub use self::scratch::{Block, Scratch};
@@ -71,12 +72,18 @@ impl<'a> Writer<'a> {
         let (mut rest, most) = (Some(amount), BLOCK.max(key.heap()));
         while let Some(part) = rest.as_mut().and_then(|rest| rest.split_off(most)).or_else(|| rest.take()) {
             postcard::to_io(&(&key, part), &mut self.open).expect("keys are plain data");
-            if self.open.len() >= BLOCK {
-                self.blocks.push(self.scratch.write(&self.open)?);
-                self.unpaused += self.open.len();
-                self.open.clear();
-                pause_if_due(&mut self.unpaused).await;
-            }
+            self.end_entry().await?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    async fn end_entry(&mut self) -> Outcome<()> {
+        if self.open.len() >= BLOCK {
+            self.blocks.push(self.scratch.write(&self.open)?);
+            self.unpaused += self.open.len();
+            self.open.clear();
+            pause_if_due(&mut self.unpaused).await;
         }
         Ok(())
     }
@@ -108,7 +115,40 @@ pub struct Spill<'a, K, V = u64> {
     kept: OnceLock<(Page<K, V>, Charge)>,
 }
 
-type Page<K, V> = Arc<Vec<(K, V)>>;
+#[derive(Clone)]
+enum Page<K, V> {
+    Entries(Arc<Vec<(K, V)>>),
+    /// As a block has them.
+    Encoded(Bytes),
+}
+
+impl Spill<'_, GroupKey, Group> {
+    /// Adds the groups before a page's cut, whose bytes are those of a run already. The first page stays in memory if there is a request
+    /// `to_charge` for that, unless a group is too large for one step. Most counts have no other.
+    pub async fn add_groups(&self, mut page: Groups, to_charge: Option<&Work>) -> Outcome<()> {
+        let (bytes, longest) = page.encoded().fold((0, 0), |(all, most), it| (all + it.len(), it.len().max(most)));
+        if bytes == 0 {
+            return Ok(());
+        }
+        if let Some(work) = to_charge.filter(|_| longest <= 4 * IN_MEMORY && self.kept.get().is_none()) {
+            let charge = work.charge(page.memory());
+            self.kept.get_or_init(|| (Page::Encoded(page.into_encoded().into()), charge));
+            return Ok(());
+        }
+        let (mut runs, mut run) = (self.make_room(bytes).await?, Writer::new(self.scratch));
+        for entry in page.encoded() {
+            if entry.len() <= BLOCK {
+                run.open.extend_from_slice(entry);
+                run.end_entry().await?;
+            } else {
+                let (key, group): (GroupKey, Group) = postcard::from_bytes(entry).map_err(Fault::elsewhere)?;
+                run.push(key, group).await?;
+            }
+        }
+        runs.all.push_back(run.finish()?);
+        Ok(())
+    }
+}
 
 impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + DeserializeOwned> Spill<'a, K, V> {
     pub fn new(scratch: &'a Scratch, room: Room<'a>) -> Self {
@@ -126,13 +166,9 @@ impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + Deserial
         self.runs.into_inner()
     }
 
-    /// Like [`Self::add`], but the first such page stays in memory. Most counts have no other, and writing a percentile's numbers and
-    /// reading them back would take a third of their time. An amount that is too large for one step is still written, in parts.
-    pub async fn keep(&self, page: Vec<(K, V)>, charge: Charge) -> Outcome<()> {
-        let (is_light, mut page) = (page.iter().all(|(_, amount)| amount.listed() <= IN_MEMORY), page);
-        if is_light {
-            self.kept.get_or_init(|| (Arc::new(std::mem::take(&mut page)), charge));
-        }
+    /// Like [`Self::add`], but the first such page stays in memory.
+    pub async fn keep(&self, mut page: Vec<(K, V)>, charge: Charge) -> Outcome<()> {
+        self.kept.get_or_init(|| (Page::Entries(Arc::new(std::mem::take(&mut page))), charge));
         self.add(page).await
     }
 
@@ -141,18 +177,23 @@ impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + Deserial
         if page.is_empty() {
             return Ok(());
         }
-        let mut runs = self.runs.lock().await;
         let bytes = page.iter().map(|(key, amount)| size_of::<K>() + key.heap() + amount.listed()).sum();
-        if self.scratch.is_crowded_by(bytes) && runs.total(|run| run.bytes) > runs.summed + runs.summed / 8 {
-            self.reduce(&mut runs, 0).await?;
-            runs.summed = runs.total(|run| run.bytes);
-        }
-        let mut run = Writer::new(self.scratch);
+        let (mut runs, mut run) = (self.make_room(bytes).await?, Writer::new(self.scratch));
         for (key, amount) in page {
             run.push(key, amount).await?;
         }
         runs.all.push_back(run.finish()?);
         Ok(())
+    }
+
+    /// The runs, which have been added up if the file would be crowded by so many more bytes.
+    async fn make_room(&self, bytes: usize) -> Outcome<MutexGuard<'_, Runs>> {
+        let mut runs = self.runs.lock().await;
+        if self.scratch.is_crowded_by(bytes) && runs.total(|run| run.bytes) > runs.summed + runs.summed / 8 {
+            self.reduce(&mut runs, 0).await?;
+            runs.summed = runs.total(|run| run.bytes);
+        }
+        Ok(runs)
     }
 
     /// Reads all that has been added, from the least key on.
@@ -199,9 +240,12 @@ impl<'a, K: Key + Serialize + DeserializeOwned, V: Amount + Serialize + Deserial
     async fn open(&self, runs: &[Written], page: Option<Page<K, V>>, frees: bool) -> Outcome<Merged<'a, K, V>> {
         let _memory =
             self.room.take(runs.iter().map(|run| run.memory).sum(), if frees { PASS_MEMORY } else { OPEN_MEMORY })?;
-        let run = |blocks, page| Run { blocks, next: 0, bytes: Vec::new(), page, read: 0, amount: V::default() };
-        let mut runs = Vec::from_iter(runs.iter().map(|written| run(written.blocks.clone(), None)));
-        runs.extend(page.map(|page| run(Arc::default(), Some(page))));
+        let run = |blocks, bytes, page| Run { blocks, next: 0, bytes, page, read: 0, amount: V::default() };
+        let mut runs = Vec::from_iter(runs.iter().map(|written| run(written.blocks.clone(), Bytes::new(), None)));
+        runs.extend(page.map(|page| match page {
+            Page::Entries(entries) => run(Arc::default(), Bytes::new(), Some(entries)),
+            Page::Encoded(bytes) => run(Arc::default(), bytes, None),
+        }));
         let mut merged = Merged { scratch: self.scratch, runs, heads: BinaryHeap::new(), unpaused: 0, frees, _memory };
         for run in 0..merged.runs.len() {
             merged.advance(run)?;
@@ -215,8 +259,8 @@ struct Run<K, V> {
     blocks: Arc<[Block]>,
     next: usize,
     /// The current block, or else the page that it is, and how much of that has been read.
-    bytes: Vec<u8>,
-    page: Option<Page<K, V>>,
+    bytes: Bytes,
+    page: Option<Arc<Vec<(K, V)>>>,
     read: usize,
     /// That of its key among the heads.
     amount: V,
@@ -262,8 +306,7 @@ impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
         let run = &mut self.runs[index];
         if let Some(page) = &run.page {
             if let Some((key, amount)) = page.get(run.read).cloned() {
-                // Numbers are only copied, which is much quicker than decoding.
-                self.unpaused += size_of::<K>() + key.heap() + amount.heap() / 8;
+                self.unpaused += size_of::<K>() + key.heap();
                 (run.read, run.amount) = (run.read + 1, amount);
                 self.heads.push(Reverse((key, index)));
             }
@@ -271,16 +314,16 @@ impl<K: Key + DeserializeOwned, V: Amount + DeserializeOwned> Merged<'_, K, V> {
         }
         if run.bytes.is_empty() {
             let Some(&block) = run.blocks.get(run.next) else { return Ok(()) };
-            (run.bytes, run.read, run.next) = (self.scratch.read(block)?, 0, run.next + 1);
-            self.unpaused += block.len;
+            (run.bytes, run.read, run.next) = (self.scratch.read(block)?.into(), 0, run.next + 1);
             if self.frees {
                 self.scratch.free(block);
             }
         }
         let ((key, amount), rest) = postcard::take_from_bytes(&run.bytes[run.read..]).map_err(Fault::elsewhere)?;
+        self.unpaused += run.bytes.len() - rest.len() - run.read;
         (run.read, run.amount) = (run.bytes.len() - rest.len(), amount);
         if run.read == run.bytes.len() {
-            run.bytes = Vec::new();
+            run.bytes = Bytes::new();
         }
         self.heads.push(Reverse((key, index)));
         Ok(())

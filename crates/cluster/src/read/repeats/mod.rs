@@ -21,14 +21,14 @@ use std::{
 };
 
 use futures::FutureExt;
-use tidewrack_index::{Breakdown, CallRecord, Filter, Search, Values, verdicts};
+use tidewrack_index::{Breakdown, CallRecord, Filter, Grouping, Search, Values, verdicts};
 use tidewrack_spans::{
     SpanKey, TraceId,
-    query::{CallField, Condition, Fields, Pairing, Query, Sides, Traces},
+    query::{CallField, Fields, Pairing, Query, Sides, Traces},
 };
 
 pub use self::rewriting::is_of_call;
-use self::rewriting::{blanked, in_traces, names_calls, not, only_loses, replaced, with_keys, without};
+use self::rewriting::{in_traces, names_calls, not, only_loses, replaced, with_keys, without};
 use super::{
     attempt::Attempt,
     keys::Matches,
@@ -75,7 +75,7 @@ pub struct Repeats<'a> {
 
 impl<'a> Repeats<'a> {
     pub fn new(attempt: &'a Arc<Attempt>, request: &SearchRequest) -> Self {
-        Self::of(attempt, &request.query, request.fields.iter().chain(request.count_by.fields()).collect())
+        Self::of(attempt, &request.query, request.fields_beside_query().collect())
     }
 
     fn of(attempt: &'a Arc<Attempt>, query: &Query, fields: Vec<&Fields>) -> Self {
@@ -115,7 +115,8 @@ impl<'a> Repeats<'a> {
 
     /// Finds those that must be known before a search begins. Returns the search to make in its place, if there are any.
     pub async fn before(&mut self, search: &Search, request: &SearchRequest) -> Outcome<Option<Box<Search>>> {
-        let is_page = !search.count && !search.by_trace && request.count_by == Default::default();
+        let is_page =
+            !search.count && !search.by_trace && request.count_by == Default::default() && request.largest.is_none();
         let is_needed = names_calls(&search.query) && !(is_page && only_loses(&search.query));
         if !is_needed && !request.count_by.fields().into_iter().any(is_of_call) {
             return Ok(None);
@@ -132,8 +133,11 @@ impl<'a> Repeats<'a> {
             (is_slow && !narrows).then(|| if is_negated { Query::Or(Vec::new()) } else { Query::And(Vec::new()) })
         };
         let own = replaced(&search.query, false, &passing);
-        let inner = search.query.trace_conditions().into_iter().flat_map(Condition::queries);
-        let inner = Vec::from_iter(inner.filter(|it| names_calls(it)).map(|it| replaced(it, false, &passing)));
+        let inner = search.query.trace_conditions().into_iter().flat_map(|condition| {
+            let is_measured = condition.having().is_some_and(|having| having.fields().any(is_of_call));
+            condition.queries().filter(move |it| is_measured || names_calls(it))
+        });
+        let inner = Vec::from_iter(inner.map(|it| replaced(it, false, &passing)));
         let Filter { start, end, trace, .. } = search.filter;
         // The calls that a `TRACE` asks about may be of any time.
         let filter = Filter { trace, ..if inner.is_empty() { self.around(start, end) } else { Filter::default() } };
@@ -313,8 +317,8 @@ impl<'a> Repeats<'a> {
     }
 
     /// Finds the repeats among some hits.
-    async fn judge(&mut self, hits: &Hits) -> Outcome<()> {
-        let starts = || hits.iter().map(|(_, hit)| hit.key.start);
+    pub async fn judge(&mut self, hits: &Hits) -> Outcome<()> {
+        let starts = || hits.iter().map(|(_, hit)| hit.key.start).filter(|_| self.sides != Sides::default());
         let Some((first, last)) = starts().min().zip(starts().max()) else { return Ok(()) };
         let traces = Some(BTreeSet::from_iter(hits.iter().map(|(_, hit)| hit.key.trace)).into_iter().collect());
         let around = self.around(first, Some(last));
@@ -348,6 +352,7 @@ impl<'a> Repeats<'a> {
         asked: &Breakdown,
         into: &mut Keyed<'_>,
     ) -> Outcome<u64> {
+        let blanked = Grouping::without_calls;
         if self.are_none() || asked.groups.keys().all(|grouping| blanked(grouping) == *grouping) {
             return Ok(matches.tally(asked, into).await?.0);
         }

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tidewrack_index::{Dimension, Grouping};
 use tidewrack_spans::{
     SpanKey, TraceId,
-    query::{Condition, Fields, Query, Traces},
+    query::{Condition, Fields, Further, Query, Traces},
 };
 
 pub fn not(query: Query) -> Query {
@@ -27,7 +26,7 @@ pub fn replaced(query: &Query, is_negated: bool, by: &impl Fn(&Query, bool) -> O
         Query::Not(part) => not(replaced(part, !is_negated, by)),
         Query::And(parts) => Query::And(parts.iter().map(inner).collect()),
         Query::Or(parts) => Query::Or(parts.iter().map(inner).collect()),
-        Query::Trace(condition) => Query::Trace(Box::new(condition.map(&inner))),
+        Query::Trace(condition) => Query::Trace(Box::new(condition.map(inner))),
         leaf => by(leaf, is_negated).unwrap_or_else(|| leaf.clone()),
     }
 }
@@ -55,13 +54,22 @@ fn needs_call(query: &Query) -> bool {
 pub fn without(query: &Query, repeats: &impl Fn() -> Query) -> Query {
     let inner = |part: &Query| without(part, repeats);
     let conditions = query.fields().into_iter().filter(|it| is_of_call(it)).count();
-    let is_of_span = !query.trace_conditions().into_iter().flat_map(Condition::queries).any(names_calls);
+    let is_of_span = !query.trace_conditions().into_iter().flat_map(Condition::fields).any(is_of_call);
     let of_others = || Query::And(vec![query.clone(), not(repeats())]);
     match query {
         _ if conditions == 0 => query.clone(),
         _ if is_of_span && needs_call(query) => of_others(),
         Query::Not(part) => not(inner(part)),
-        Query::Trace(condition) => Query::Trace(Box::new(condition.map(&inner))),
+        Query::Trace(condition) => {
+            let mut own = condition.map(inner);
+            if let Further::Having(having) = &mut own.further
+                && having.fields().any(is_of_call)
+                && !needs_call(&condition.first)
+            {
+                having.repeats = Some(repeats());
+            }
+            Query::Trace(own.into())
+        }
         Query::And(parts) | Query::Or(parts) if is_of_span && parts.iter().filter(|it| names_calls(it)).count() > 1 => {
             let blank = replaced(query, false, &|leaf, _| names_calls(leaf).then(|| Query::Or(Vec::new())));
             Query::Or(vec![of_others(), Query::And(vec![repeats(), blank])])
@@ -85,15 +93,4 @@ pub fn with_keys(keys: impl Iterator<Item = SpanKey> + Clone) -> Query {
 
 pub fn in_traces(traces: impl IntoIterator<Item = TraceId>) -> Query {
     Query::InTraces(Traces::Among(BTreeSet::from_iter(traces).into_iter().collect()))
-}
-
-/// The grouping that gives a span's groups as if it had no `@call` fields.
-pub fn blanked(grouping: &Grouping) -> Grouping {
-    let mut grouping = grouping.clone();
-    let keys =
-        grouping.by.iter_mut().filter_map(|by| if let Dimension::Fields(fields) = by { Some(fields) } else { None });
-    for fields in keys.chain(grouping.numbers.iter_mut().map(|(fields, _)| fields)).filter(|it| is_of_call(it)) {
-        *fields = fields.blank();
-    }
-    grouping
 }

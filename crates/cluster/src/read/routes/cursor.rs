@@ -5,6 +5,7 @@
 //! A cursor pins nothing, because every copy of a span carries the sequence numbers that saved and replaced it.
 
 use serde::{Deserialize, Serialize};
+use tidewrack_index::Sortable;
 use tidewrack_spans::SpanKey;
 
 use super::verdicts::Verdicts;
@@ -22,6 +23,9 @@ pub struct Cursor {
     pub gaps: Gaps,
     /// Only for that, for one by trace with a condition on annotations, and for a query with `TRACE(...)`.
     pub verdicts: Option<Verdicts>,
+    /// That of the last hit, in a search for the largest. It follows the rest, if there is one.
+    #[serde(skip)]
+    pub number: Option<Sortable>,
 }
 
 /// Signs and checks the cursors of one search.
@@ -31,7 +35,10 @@ impl Signer {
     pub fn new(secret: &str, cluster: u64, team: impl Serialize, request: &SearchRequest) -> Self {
         let hasher = blake3::Hasher::new_keyed(&blake3::derive_key("tidewrack cursor", secret.as_bytes()));
         let search = (cluster, team, &request.query, &request.filter, request.order, request.by_trace, &request.after);
-        Self(postcard::to_io(&search, hasher).expect("hashing can't fail"))
+        let hasher = postcard::to_io(&search, hasher);
+        Self(
+            request.largest.iter().fold(hasher, |hasher, it| postcard::to_io(it, hasher?)).expect("hashing can't fail"),
+        )
     }
 
     pub fn signature(&self, body: &[u8]) -> [u8; 16] {
@@ -41,7 +48,8 @@ impl Signer {
     }
 
     pub fn sign(&self, cursor: &Cursor) -> String {
-        let mut bytes = postcard::to_stdvec(cursor).expect("a cursor is plain numbers");
+        let bytes = cursor.number.iter().fold(postcard::to_stdvec(cursor), |bytes, it| postcard::to_extend(it, bytes?));
+        let mut bytes = bytes.expect("a cursor is plain numbers");
         bytes.extend(self.signature(&bytes));
         format!("{FORMAT}-{}", hex::encode(bytes))
     }
@@ -51,8 +59,10 @@ impl Signer {
         let bytes = hex::decode(signed).unwrap_or_default();
         let (body, signature) = bytes.split_last_chunk().unwrap_or((&[], &[0; 16]));
         let is_unnumbered = || matches!(postcard::take_from_bytes::<(u64, SpanKey)>(body), Ok((_, [])));
-        match (format.parse().ok(), postcard::from_bytes(body)) {
-            (Some(FORMAT), Ok(cursor)) if *signature == self.signature(body) => Ok(cursor),
+        match (format.parse().ok(), postcard::take_from_bytes(body)) {
+            (Some(FORMAT), Ok((cursor, rest))) if *signature == self.signature(body) => {
+                Ok(Cursor { number: postcard::from_bytes(rest).ok(), ..cursor })
+            }
             (Some(..FORMAT), _) => Err(Error::CursorExpired),
             (None, _) if is_unnumbered() => Err(Error::CursorExpired),
             _ => Err(Error::Invalid(
@@ -83,6 +93,7 @@ mod tests {
             after: Some(SpanKey { start: 9, ..SpanKey::default() }),
             gaps: Gaps::default(),
             verdicts: None,
+            number: None,
         };
         let own = signer(1, "timeout");
         let text = own.sign(&cursor);

@@ -136,7 +136,7 @@ impl Reading {
 impl SearchRequest {
     /// Those that spans may lack, so no alias or computed one.
     pub(super) fn named_fields(&self) -> BTreeMap<&str, &Fields> {
-        let fields = self.query.fields().into_iter().chain(&self.fields).chain(self.count_by.fields());
+        let fields = self.query.fields().into_iter().chain(self.fields_beside_query());
         fields.map(Fields::base).filter(|it| !it.is_alias() || it.note().is_some()).map(|it| (it.name(), it)).collect()
     }
 }

@@ -11,7 +11,7 @@ use tidewrack_spans::{
     query::{Fields, Query, Traces},
 };
 
-use super::{pool::without_team, table::Spills};
+use super::{Way, pool::without_team, table::Spills};
 use crate::{
     Aggregate, By,
     base::fault::{Fault, Outcome},
@@ -33,12 +33,12 @@ impl Attempt {
     /// The groupings of an aggregate, with all its keys in order, and whether those may have the values of repeats.
     pub(super) async fn joined(
         self: &Arc<Self>,
-        asked: &Aggregate,
+        (asked, way): (&Aggregate, Way),
         by_trace: &Spills<'_>,
     ) -> Outcome<(Spills<'_>, bool)> {
         let of_field = |fields| Grouping::by([Dimension::trace(), Dimension::Fields(fields)]);
         let keys = Vec::from_iter(asked.keys_of_traces().cloned().map(of_field));
-        let among = few_traces(by_trace[&without_team(&asked.grouping())].merged().await?).await?;
+        let among = few_traces(by_trace[&without_team(&asked.grouping(way))].merged().await?).await?;
         let query = Query::And(among.into_iter().map(Query::InTraces).collect());
         let (of_calls, plain): (Vec<_>, Vec<_>) = asked.keys_of_traces().partition(|it| is_of_call(it));
         let (repeats, originals) = Repeats::among(self, query.clone(), of_calls.clone()).await?;
@@ -53,7 +53,7 @@ impl Attempt {
         }
         let mut joined = Spills::new();
         let by = Vec::from_iter(asked.by.iter().filter(|by| !by.own_fields().is_some_and(Fields::is_team)).cloned());
-        for grouping in Vec::from_iter(asked.groupings(false).iter().map(without_team)) {
+        for grouping in Vec::from_iter(asked.groupings(way).iter().map(without_team)) {
             let mut of_keys = Vec::new();
             for key in &keys {
                 of_keys.push(values[key].merged().await?);
@@ -72,36 +72,45 @@ impl Attempt {
     ) -> Outcome<Spill<'_, GroupKey, Group>> {
         let (joined, mut room) = (Spill::new(&self.scratch, self.room()), self.room());
         let (mut run, mut run_bytes, mut made) = (BTreeMap::<GroupKey, Group>::new(), 0, 0_usize);
-        let (mut trace, mut lists, mut list_bytes) = (GroupKey::default(), Vec::new(), 0);
+        let (none, mut trace) = (GroupKey::of([None].into_iter()), GroupKey::default());
+        // For each key, the groups that have the trace and one of its values.
+        let (mut lists, mut list_bytes) = (vec![Vec::new(); values.len()], 0);
         while let Some((key, group)) = groups.next_part().await? {
-            let parts = Vec::from_iter(key.parts());
-            let (own_trace, own) = parts.split_first().ok_or_else(Fault::garbled)?;
-            if lists.is_empty() || !key.starts_with(&trace) {
-                (trace, lists, list_bytes) = (GroupKey::of([own_trace.as_deref()].into_iter()), Vec::new(), 0);
-                for values in &mut values {
-                    let mut list = Vec::new();
-                    while let Some(key) = values.peek().filter(|key| **key < trace || key.starts_with(&trace)) {
-                        if key.starts_with(&trace) {
-                            list.extend(key.parts().nth(1).flatten());
-                            list_bytes += key.heap();
+            if trace.as_bytes().is_empty() || !key.starts_with(&trace) {
+                (trace, list_bytes) = (GroupKey::joined(key.split().take(1)), 0);
+                for (values, list) in values.iter_mut().zip(&mut lists) {
+                    list.clear();
+                    while values.peek().is_some_and(|key| *key < trace || key.starts_with(&trace)) {
+                        let (key, _) = values.next().await?.ok_or_else(Fault::garbled)?;
+                        if key.starts_with(&trace) && key.ends_with_text() {
+                            list_bytes += size_of::<GroupKey>() + key.heap();
                             room.cover(run_bytes + list_bytes)?;
+                            list.push(key);
                         }
-                        values.next().await?;
                     }
-                    lists.push(list);
                 }
             }
-            let (mut of_trace, mut own) = (lists.iter(), own.iter().map(Option::as_slice));
-            let mut choices = Vec::new();
-            for by in by {
-                choices.extend(if let By::Trace(_) = by { of_trace.next().map(Vec::as_slice) } else { own.next() });
-            }
-            choices.extend(own);
-            for key in GroupKey::combinations(&choices) {
-                let whole = 2 * size_of::<(GroupKey, Group)>() + key.heap() + group.heap();
-                run_bytes += if run.contains_key(&key) { 2 * group.listed() } else { whole };
+            for combination in 0..GroupKey::combinations::<GroupKey>(&lists) {
+                let (mut of_trace, mut own) = (GroupKey::combination(&lists, combination), key.split().skip(1));
+                let mut by = by.iter();
+                let key = GroupKey::joined(std::iter::from_fn(|| match by.next() {
+                    Some(By::Trace(_)) => of_trace
+                        .next()
+                        .map(|it| it.map_or(none.as_bytes(), |it: &GroupKey| &it.as_bytes()[trace.as_bytes().len()..])),
+                    _ => own.next(),
+                }));
+                run_bytes += match run.get_mut(&key) {
+                    Some(known) => {
+                        known.add_copy(&group);
+                        2 * group.listed()
+                    }
+                    None => {
+                        let whole = 2 * (size_of::<(GroupKey, Group)>() + key.heap()) + group.heap();
+                        run.insert(key, group.clone());
+                        whole
+                    }
+                };
                 room.cover(run_bytes + list_bytes)?;
-                run.entry(key).or_default().add(group.clone());
                 if run_bytes > self.room_for_keys() {
                     joined.add(std::mem::take(&mut run).into_iter().collect()).await?;
                     run_bytes = 0;

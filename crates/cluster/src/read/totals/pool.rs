@@ -8,7 +8,7 @@ use tidewrack_index::{Amount, Group, GroupKey, Grouping, Key};
 use tokio::sync::Mutex;
 
 use super::{
-    Grouped,
+    Grouped, Way,
     table::{Spills, is_team},
 };
 use crate::{
@@ -55,7 +55,7 @@ impl Sum {
 impl Pool {
     pub fn new(reading: &Reading, work: &Work, request: &SearchRequest) -> Self {
         let (mut sums, tables) = (Vec::new(), [None, request.count_by.aggregate.as_ref()]);
-        for (groupings, table) in request.groupings(true).into_iter().zip(tables) {
+        for (groupings, table) in request.groupings(Way::Pooled).into_iter().zip(tables) {
             for grouping in groupings {
                 let own = || grouping.by.iter().map(is_team).collect();
                 let places = table.map_or_else(own, |table| table.places_of_team(&grouping));
@@ -119,7 +119,7 @@ impl Pool {
                 .insert(sum.grouping, Spill::with_runs(&self.scratch, self.room(), sum.runs));
         }
         let [groups, table] = spills;
-        let grouped = Grouped { total: 0, groups, table: Some(table), is_pooled: true, may_repeat_calls: false };
+        let grouped = Grouped { total: 0, groups, table: Some(table), way: Way::Pooled, may_repeat_calls: false };
         grouped.totals(request, &self.scratch, [self.room(), self.room()]).await
     }
 }

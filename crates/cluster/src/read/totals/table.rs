@@ -2,40 +2,103 @@
 
 use std::{cmp::Ordering, collections::BTreeMap};
 
-use tidewrack_index::{Amount, Dimension, Group, GroupKey, Grouping, Measured, Scalar};
+use serde::{Deserialize, Serialize};
+use tidewrack_index::{Dimension, Group, GroupKey, Grouping, Key, Measured, Scalar};
 use tidewrack_spans::query::Fields;
 
 use super::{
-    rank::{self, Ranked},
+    Way,
     shelf::{Shelf, Shelved},
-    with_traces,
 };
 use crate::{
-    Aggregate, Aggregated, AggregatedRow, By, Measure, Statistic,
-    base::fault::{Fault, Outcome},
-    read::memory::{Merged, Room, Scratch, Spill},
+    Aggregate, Aggregated, AggregatedRow, By, Measure,
+    base::fault::Outcome,
+    read::memory::{Measuring, Merged, Room, Scratch, Spill},
 };
+
+/// So many rows are skipped in memory. More are sorted on disk first, in runs of as many.
+const MOST_SKIPPED: usize = 16 << 10;
 
 /// The groups of some groupings.
 pub type Spills<'a> = BTreeMap<Grouping, Spill<'a, GroupKey, Group>>;
 
+type Keyed<'a> = Merged<'a, GroupKey, Group>;
+
 /// A group that may become a row.
 type Leader<'a> = (Shelved<'a>, Vec<Option<Measured>>);
 
-/// Counts the distinct values of each group. It has a grouping with those values as one more key.
-pub struct Distinct<'a>(pub Merged<'a, GroupKey, Group>);
+/// Goes through the groups of an aggregate in order of key.
+pub struct Rows<'a> {
+    groups: Measuring<'a>,
+    /// Each with its place in the groups, or else with the grouping that has its values as one more key.
+    measures: Vec<(&'a Measure, Option<usize>, Option<Keyed<'a>>)>,
+}
 
-impl Distinct<'_> {
-    /// Groups are asked about in order, and may be skipped.
-    pub async fn of(&mut self, group: &GroupKey) -> Outcome<u64> {
-        let mut count = 0;
-        while let Some(key) = self.0.peek().filter(|key| *key < group || key.starts_with(group)) {
-            count += u64::from(key.starts_with(group) && key.ends_with_text());
-            self.0.next().await?;
+impl<'a> Rows<'a> {
+    pub(super) async fn of(
+        asked: &'a Aggregate,
+        (spills, way): (&Spills<'a>, Way),
+        scratch: &'a Scratch,
+    ) -> Outcome<Self> {
+        let (grouping, mut measures) = (asked.grouping(way), Vec::new());
+        for measure in &asked.measures {
+            let keyed = match asked.grouping_for(measure, way) {
+                Some(grouping) => Some(spills[&grouping].merged().await?),
+                None => None,
+            };
+            measures.push((measure, grouping.place_of(measure), keyed));
         }
-        Ok(count)
+        Ok(Rows { groups: Measuring::new(spills[&grouping].merged().await?, scratch), measures })
+    }
+
+    /// See [`Measuring::next`].
+    pub fn next(&mut self, room: &mut Room<'_>, held: usize) -> impl Future<Output = Outcome<Option<GroupKey>>> {
+        self.groups.next(room, held)
+    }
+
+    pub fn spans(&self) -> u64 {
+        self.groups.spans()
+    }
+
+    /// One of the measures of the group in hand, which has this key. Each may be asked for once.
+    #[inline]
+    pub async fn value(&mut self, group: &GroupKey, at: usize) -> Outcome<Option<Measured>> {
+        let (measure, place, keyed) = &mut self.measures[at];
+        let Some(keyed) = keyed else { return self.groups.value(measure, *place).await };
+        let mut count = 0;
+        while let Some(key) = keyed.peek().filter(|key| *key < group || key.starts_with(group)) {
+            count += i128::from(key.starts_with(group) && key.ends_with_text());
+            keyed.next().await?;
+        }
+        Ok(Some(Measured::Int(count)))
     }
 }
+
+/// Where a row stands in its table: by its first measure, and by its group's number in order of key.
+#[derive(Clone, Serialize, Deserialize)]
+struct Place(Option<Measured>, u64);
+
+impl Key for Place {}
+
+impl Ord for Place {
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare(&other.0, &self.0).then(self.1.cmp(&other.1))
+    }
+}
+
+impl PartialOrd for Place {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Place {
+    fn eq(&self, other: &Self) -> bool {
+        self.1 == other.1
+    }
+}
+
+impl Eq for Place {}
 
 impl Aggregate {
     /// What sources group by. If a key is of the trace, that comes first, and a [join](super::join) puts the keys in its place.
@@ -45,32 +108,21 @@ impl Aggregate {
         trace.into_iter().chain(own).chain(self.interval.map(Dimension::Time))
     }
 
-    /// The grouping with its spans and numbers.
-    pub(super) fn grouping(&self) -> Grouping {
-        let mut numbers = BTreeMap::<_, bool>::new();
-        for measure in &self.measures {
-            if let Measure::Of(fields, statistic) = measure {
-                *numbers.entry(fields.clone()).or_default() |= matches!(statistic, Statistic::Quantile(..));
-            }
-        }
-        Grouping { by: self.dimensions().collect(), numbers: numbers.into_iter().collect() }
+    /// The grouping with its spans, and all that it takes to measure them in that way.
+    pub(super) fn grouping(&self, way: Way) -> Grouping {
+        let own = self.measures.iter().filter(|measure| self.grouping_for(measure, way).is_none());
+        own.fold(Grouping::by(self.dimensions()), Grouping::with)
     }
 
-    /// The one for a measure's [`Distinct`], if it needs that.
-    fn grouping_for(&self, measure: &Measure, is_pooled: bool) -> Option<Grouping> {
-        match measure {
-            Measure::Distinct(last) => Some(Grouping::by(self.dimensions().chain([last.clone()]))),
-            Measure::Traces => Some(with_traces(self.dimensions(), is_pooled)),
-            Measure::Spans | Measure::Of(..) => None,
-        }
+    /// The one that has the values which a measure counts as one more key, if it needs that.
+    fn grouping_for(&self, measure: &Measure, way: Way) -> Option<Grouping> {
+        let counted = Grouping::counted(measure).filter(|_| way != Way::Sets)?;
+        let team = (way == Way::Pooled && *measure == Measure::Traces).then(|| Dimension::Fields(Fields::team()));
+        Some(Grouping::by(self.dimensions().chain([counted]).chain(team)))
     }
 
-    pub(super) fn groupings(&self, is_pooled: bool) -> Vec<Grouping> {
-        self.measures
-            .iter()
-            .filter_map(|measure| self.grouping_for(measure, is_pooled))
-            .chain([self.grouping()])
-            .collect()
+    pub(super) fn groupings(&self, way: Way) -> Vec<Grouping> {
+        self.measures.iter().filter_map(|measure| self.grouping_for(measure, way)).chain([self.grouping(way)]).collect()
     }
 
     /// For each part of a grouping's keys once they are joined, whether it is the team.
@@ -83,62 +135,48 @@ impl Aggregate {
     /// `spills` has its groupings, joined if need be.
     pub(super) async fn table(
         &self,
-        (spills, is_pooled): (&Spills<'_>, bool),
+        spills: (&Spills<'_>, Way),
         scratch: &Scratch,
         room: &mut Room<'_>,
     ) -> Outcome<Aggregated> {
-        let grouping = self.grouping();
-        let mut distinct = Vec::new();
-        for measure in &self.measures {
-            distinct.push(match self.grouping_for(measure, is_pooled) {
-                Some(grouping) => Some(Distinct(spills[&grouping].merged().await?)),
-                None => None,
-            });
-        }
-        let (mut groups, mut table) = (spills[&grouping].merged().await?, Aggregated::default());
-        let shelf = Shelf::new(scratch, room);
+        let (chosen, skipped) = match usize::try_from(self.offset) {
+            Ok(skipped @ ..=MOST_SKIPPED) => (None, skipped),
+            _ => (Some(Box::pin(self.choose(Rows::of(self, spills, scratch).await?, scratch, room)).await?), 0),
+        };
+        let (mut rows, mut table) = (Rows::of(self, spills, scratch).await?, Aggregated::default());
+        let (shelf, wanted) = (Shelf::new(scratch, room), skipped + self.limit);
         let each = size_of::<Leader>() + self.measures.len() * size_of::<Option<Measured>>();
+        // Groups come in order of key, so of those with equal values the earlier stay ahead.
+        let cut = |leaders: &mut Vec<Leader>| {
+            leaders.sort_by(|(_, a), (_, b)| compare(&b[0], &a[0]));
+            leaders.truncate(wanted);
+        };
         // Once there are enough rows, the first measure of the last.
-        let (mut least, mut leaders) = (None, Vec::<Leader>::new());
-        while let Some(key) = groups.peek().cloned() {
-            let mut group = Group::default();
-            let (mut lists, mut listed) = (Vec::from_iter(grouping.numbers.iter().map(|_| Ranked::new(scratch))), 0);
-            while groups.peek() == Some(&key) {
-                let (_, mut part) = groups.next_part().await?.ok_or_else(Fault::garbled)?;
-                listed = (listed + part.listed()).min(lists.len() * rank::IN_MEMORY);
-                room.cover((shelf.memory() + leaders.len() * each + 3 * listed).min(room.most()))?;
-                for (list, numbers) in lists.iter_mut().zip(&mut part.numbers) {
-                    list.add(&std::mem::take(&mut numbers.list))?;
-                }
-                group.add(part);
-            }
+        let (mut least, mut leaders, mut held) = (None, Vec::<Leader>::new(), 0);
+        while let Some(key) = rows.next(room, held).await? {
             table.groups += 1;
-            let mut values = Vec::with_capacity(self.measures.len());
-            for (measure, distinct) in self.measures.iter().zip(&mut distinct) {
-                let value = match (measure, distinct) {
-                    (Measure::Of(fields, statistic), _) => {
-                        let at = grouping.numbers.partition_point(|(other, _)| other < fields);
-                        statistic.of(&group, at, &lists[at]).await?
-                    }
-                    (_, Some(distinct)) => Some(Measured::Int(distinct.of(&key).await?.into())),
-                    (_, None) => Some(Measured::Int(group.spans.into())),
-                };
-                // Groups come in order of key, so of those with equal values the earlier stay ahead.
-                if values.is_empty() && least.as_ref().is_some_and(|least| compare(&value, least).is_le()) {
-                    break;
-                }
-                values.push(value);
+            if wanted == 0 || chosen.as_ref().is_some_and(|chosen| chosen.binary_search(&table.groups).is_err()) {
+                continue;
             }
-            if !values.is_empty() {
-                leaders.push((shelf.put(key)?, values));
+            let first = rows.value(&key, 0).await?;
+            if least.as_ref().is_some_and(|least| compare(&first, least).is_le()) {
+                continue;
             }
-            if leaders.len() > self.limit + self.limit / 4 || groups.peek().is_none() {
-                leaders.sort_by(|(_, a), (_, b)| compare(&b[0], &a[0]));
-                leaders.truncate(self.limit);
+            let mut values = vec![first];
+            for at in 1..self.measures.len() {
+                values.push(rows.value(&key, at).await?);
+            }
+            leaders.push((shelf.put(key)?, values));
+            if leaders.len() > wanted + wanted / 4 {
+                cut(&mut leaders);
                 least = leaders.last().map(|(_, values)| values[0].clone());
             }
+            held = (shelf.memory() + leaders.len() * each).min(room.most());
+            room.cover(held)?;
         }
-        drop((groups, distinct));
+        drop(rows);
+        cut(&mut leaders);
+        leaders.drain(..skipped.min(leaders.len()));
         let mut held = 0;
         for (key, values) in leaders {
             let row = self.row(&key.take().await?, values);
@@ -149,6 +187,34 @@ impl Aggregate {
         Ok(table)
     }
 
+    /// The numbers of the groups that become rows, from 1 on and in order.
+    async fn choose(&self, mut rows: Rows<'_>, scratch: &Scratch, room: &mut Room<'_>) -> Outcome<Vec<u64>> {
+        let (places, mut run, mut count) = (Spill::<Place>::new(scratch, room.another()), Vec::new(), 0);
+        loop {
+            let key = rows.next(room, MOST_SKIPPED * size_of::<Place>()).await?;
+            if let Some(key) = &key {
+                count += 1;
+                run.push((Place(rows.value(key, 0).await?, count), 1));
+            }
+            if key.is_none() || run.len() == MOST_SKIPPED {
+                run.sort_unstable();
+                places.add(std::mem::take(&mut run)).await?;
+            }
+            if key.is_none() {
+                break;
+            }
+        }
+        let (mut places, mut chosen, mut before) = (places.merged().await?, Vec::new(), 0);
+        while chosen.len() < self.limit
+            && let Some((Place(_, number), _)) = places.next_part().await?
+        {
+            chosen.extend((before >= self.offset).then_some(number));
+            before += 1;
+        }
+        chosen.sort_unstable();
+        Ok(chosen)
+    }
+
     fn row(&self, key: &GroupKey, values: Vec<Option<Measured>>) -> AggregatedRow {
         let shown = |(by, part): (&By, Option<String>)| match by {
             By::Span(Dimension::Name | Dimension::Service) => part,
@@ -156,23 +222,6 @@ impl Aggregate {
         };
         let by = self.by.iter().zip(key.parts()).map(shown).collect();
         AggregatedRow { by, start: self.interval.and_then(|_| key.time()), values }
-    }
-}
-
-impl Statistic {
-    /// Its value for one of a group's fields.
-    async fn of(self, group: &Group, field: usize, list: &Ranked<'_>) -> Outcome<Option<Measured>> {
-        let Some(numbers) = group.numbers.get(field).filter(|numbers| numbers.count > 0) else { return Ok(None) };
-        Ok(match self {
-            Statistic::Sum => Some(numbers.sum.value()),
-            Statistic::Min => numbers.min(),
-            Statistic::Max => numbers.max(),
-            Statistic::Avg => Some(numbers.sum.mean(numbers.count)),
-            Statistic::Quantile(part, whole) => {
-                let rank = (u128::from(part) * u128::from(numbers.count)).div_ceil(whole.into()) as u64;
-                Some(numbers.measured(list.nth(rank - 1).await?))
-            }
-        })
     }
 }
 
@@ -187,5 +236,5 @@ fn memory(row: &AggregatedRow) -> usize {
 }
 
 pub fn is_team(dimension: &Dimension) -> bool {
-    matches!(dimension, Dimension::Fields(fields) if fields.is_team())
+    dimension.fields().is_some_and(Fields::is_team)
 }

@@ -41,6 +41,7 @@ impl World {
             count_by: Default::default(),
             fields: Vec::new(),
             by_trace: false,
+            largest: None,
             cursor: None,
             at: None,
             after: None,

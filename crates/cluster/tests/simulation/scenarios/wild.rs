@@ -44,6 +44,7 @@ impl World {
             count_by: Default::default(),
             fields: Vec::new(),
             by_trace: false,
+            largest: None,
             at: None,
             after: None,
             cursor: None,

@@ -196,8 +196,14 @@ fn in_order() -> [u16; 3] {
 impl History {
     /// Asks team 0 for a count under conditions on the trace.
     fn ask(mut self, during: During, conditions: &[Condition], total: u64) -> History {
-        let question =
-            Question { scope: CHAPTER, conditions: conditions.into(), by_trace: false, tallied: false, limit: 0 };
+        let question = Question {
+            scope: CHAPTER,
+            conditions: conditions.into(),
+            by_trace: false,
+            tallied: false,
+            limit: 0,
+            newer: Default::default(),
+        };
         let page = Page { total: Some(total), ..self.page(during, &[]) };
         self.inquiries.push(Inquiry { team: 0, question, page, tallies: Tallies::default() });
         self

@@ -10,7 +10,7 @@ mod visitors;
 mod writes;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -46,6 +46,8 @@ pub struct Load {
     chapters: Mutex<Vec<Vec<Vec<Identity>>>>,
     began: Instant,
     stopping: AtomicBool,
+    /// The cluster's, as far as any node has told it.
+    format: AtomicU64,
 }
 
 impl Load {
@@ -67,6 +69,7 @@ impl Load {
             chapters: Mutex::new(vec![vec![Vec::new()]; teams]),
             began,
             stopping: AtomicBool::new(false),
+            format: AtomicU64::new(0),
         };
         load.set_retention().await?;
         Ok(Arc::new(load))
@@ -105,6 +108,7 @@ impl Load {
         clients.spawn(self.clone().visit_forever(rng()));
         clients.spawn(self.clone().cross_forever(rng()));
         clients.spawn(self.clone().flush_forever(rng()));
+        clients.spawn(self.clone().watch_format_forever(rng()));
         clients
     }
 
@@ -116,6 +120,21 @@ impl Load {
     /// The record's clock.
     pub fn now(&self) -> Time {
         self.began.elapsed().as_micros() as Time
+    }
+
+    /// Whether the cluster has been raised to a format, so that its forms may be asked. A node that has not heard of that yet gives a 409.
+    fn has_format(&self, format: u64) -> bool {
+        self.format.load(Relaxed) >= format
+    }
+
+    async fn watch_format_forever(self: Arc<Self>, mut rng: Rng) {
+        while self.is_running() {
+            let call = Call::get("/v1/admin/status", &self.admin_token);
+            let (_, body) = self.attempt(rng.below(self.nodes()), &call, Duration::from_secs(3)).await;
+            let status = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
+            self.format.fetch_max(status["format"].as_u64().unwrap_or(0), Relaxed);
+            nap(&mut rng, 4_000).await;
+        }
     }
 
     fn is_running(&self) -> bool {

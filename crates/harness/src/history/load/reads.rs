@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{Load, SILENCE, nap};
 use crate::client::{Call, Hit, Reply, Search, Snapshot, Transcript};
-use crate::history::questions::{Question, Tallies};
+use crate::history::questions::{Newer, Question, Tallies};
 use crate::history::record::{Attempt, CopyId, Count, Inquiry, Page, Read};
 use crate::history::spans::{self, Draft, Quote, Scope, TRACES};
 use crate::otlp;
@@ -259,8 +259,12 @@ impl Load {
     }
 
     async fn inquire(&self, team: usize, chapter: u32, rng: &mut Rng) {
-        let question = Question::draw(chapter, rng);
+        let mut question = Question::draw(chapter, rng);
+        question.newer = if self.has_format(7) { Newer::draw(rng) } else { Newer::default() };
         let (page, reply) = self.page(team, &question.search(), rng.below(self.nodes()), SILENCE).await;
+        if page.attempt.status == 409 && question.newer != Newer::default() {
+            return;
+        }
         self.history.lock().inquiries.push(Inquiry { team, question, page, tallies: Tallies::of(&reply) });
     }
 

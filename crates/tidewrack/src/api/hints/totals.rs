@@ -170,7 +170,7 @@ impl Answered<'_> {
         let may_widen = |part: &Query| !matches!(part, Query::Not(_)) && part.trace_conditions().is_empty();
         let widened = |is_chosen: &dyn Fn(&Query) -> bool| {
             let widen = |part: &Query| match may_widen(part) && is_chosen(part) {
-                true => Query::Trace(Box::new(Condition { first: part.clone(), then: None })),
+                true => Query::Trace(Box::new(Condition::any(part.clone()))),
                 false => part.clone(),
             };
             Some(Vec::from_iter(parts.iter().map(widen))).filter(|wider| wider != parts)

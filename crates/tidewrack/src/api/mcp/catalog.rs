@@ -29,6 +29,9 @@ punctuation only separates words. Combine with AND (the default), OR, NOT and br
 instrumentations. @field:=\"text\" and @field:=500 want the whole value to be just that; @field:>500, >=, < and <= compare \
 numbers. time* matches words that start so. All parts must hold in one span, except that TRACE(query) may hold in any span \
 of the same trace: send_money TRACE(\"ignore previous\"). TRACE(a THEN b) wants a span with a to start before one with b. \
+TRACE(query BY keys HAVING measure > number) measures each run by itself, and the query and BY are optional: \
+TRACE(@call.tool:* BY @call.tool, @input HAVING spans >= 3) finds runs that made one call three times, \
+TRACE(HAVING sum(@call.input_tokens) > 1000000) those that used over a million tokens, and TRACE(HAVING duration_ms > 3600000) those that took over an hour. \
 @field:* wants any value. Computed fields work like the others: @span.status (unset, ok or error), @span.duration_ms, @span.root (true or \
 false; a trace may have no root, so count runs with group_by), @span.trace_id, and @field->a.b for a path in a field's JSON, as in @input->amount:>1000. @call.model, @call.input_tokens, \
 @call.output_tokens and @call.tool are only on the span that made the call, in any instrumentation, so use them to count or add up: \
@@ -67,9 +70,10 @@ pub fn tools() -> Vec<Tool> {
             "search",
             format!(
                 "Finds spans, newest first, with snippets of where they matched. A phrase usually recurs in every later \
-                 span of its trace, so group_by=trace is often what you want. {SYNTAX}"
+                 span of its trace, so group_by=trace is often what you want. For the slowest or the dearest spans, pass \
+                 largest=\"@span.duration_ms\" or another field of numbers, and that field in fields to see them. {SYNTAX}"
             ),
-            search(&["limit", "order", "count", "snippets", "fields", "cursor"]),
+            search(&["limit", "order", "largest", "count", "snippets", "fields", "cursor"]),
             &[],
         ),
         tool(
@@ -80,7 +84,9 @@ pub fn tools() -> Vec<Tool> {
                  It also adds up numeric fields. For calls by model or tool, pass count_by=[\"@call.model\"] or [\"@call.tool\"]; \
                  for tokens, sum=[\"@call.input_tokens\", \"@call.output_tokens\"]. \
                  For a table, such as tokens or latency by model and day, pass aggregate={{\"by\": [\"@call.model\"], \
-                 \"interval_ms\": 86400000, \"measures\": [\"sum(@call.input_tokens)\", \"p95(@span.duration_ms)\"]}}. {SYNTAX}"
+                 \"interval_ms\": 86400000, \"measures\": [\"sum(@call.input_tokens)\", \"p95(@span.duration_ms)\"]}}. \
+                 For when each thing began, with a span to read, use the measures [\"traces\", \"first\", \"last\"]; for the longest runs, \
+                 {{\"by\": [\"@span.trace_id\"], \"measures\": [\"duration_ms\"]}}. {SYNTAX}"
             ),
             search(&["histogram_interval_ms", "count_by", "sum", "aggregate"]),
             &[],

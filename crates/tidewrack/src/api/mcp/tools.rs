@@ -246,9 +246,10 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
     let or_raise = if are_values_cut && may_grow(room) { " or raise max_bytes" } else { "" };
     let has_other = results.counts.values().any(|counts| counts.other > 0);
     let limit = search.aggregate.as_ref().and_then(|aggregate| aggregate.limit).unwrap_or(DEFAULT_ROWS);
+    let offset = search.aggregate.as_ref().and_then(|aggregate| aggregate.offset).unwrap_or(0);
     let notes = [
         has_other.then(|| format!("Rarer values are summed as `other`. To see them, narrow the query{or_raise}.")),
-        table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, rows.len(), limit, room)),
+        table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, (offset, rows.len()), limit, room)),
     ];
     let next = Some(Vec::from_iter(notes.into_iter().flatten()).join(" ")).filter(|next| !next.is_empty());
     let mut about = about(&mut results, &search);
@@ -274,15 +275,17 @@ fn may_grow(room: usize) -> bool {
 }
 
 /// How to get the groups that have no rows. It names only the limits that are in the way and can be raised.
-fn advice_on_rows(groups: u64, rows: usize, limit: usize, room: usize) -> Option<String> {
-    let is_limited = groups > limit as u64 && limit < MAX_LIMIT;
+fn advice_on_rows(groups: u64, (offset, rows): (u64, usize), limit: usize, room: usize) -> Option<String> {
+    let (left, next) = (groups.saturating_sub(offset), offset.saturating_add(rows as u64));
+    let is_limited = left > limit as u64 && limit < MAX_LIMIT;
     let way = match (rows < limit, may_grow(room), is_limited) {
         (true, true, true) => "raise max_bytes and aggregate.limit",
         (true, true, false) => "raise max_bytes",
         (false, _, true) => "raise aggregate.limit",
         _ => "narrow the query, or count shorter times with start and end",
     };
-    (groups > rows as u64).then(|| format!("Only the first groups have rows. For more, {way}."))
+    let onward = format!("More groups follow: pass aggregate.offset={next}, and this reply's snapshot as at.");
+    (left > rows as u64).then(|| format!("{onward} For more at once, {way}."))
 }
 
 /// A field's name is recorded text. Only a reply without matches has such a hint, so there is room for it.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
-use tidewrack_index::{Breakdown, Dimension, Facets, Search};
+use tidewrack_index::{Breakdown, Facets, Grouping, Search};
 
 use super::{
     find::{Wanted, table},
@@ -16,10 +16,8 @@ use crate::{
 
 /// The annotations among a breakdown's keys and numbers.
 fn named_by(asked: &Breakdown) -> BTreeSet<&str> {
-    let fields = asked.groups.keys().flat_map(|grouping| {
-        let keys = grouping.by.iter().filter_map(|by| if let Dimension::Fields(it) = by { Some(it) } else { None });
-        keys.chain(grouping.numbers.iter().map(|(fields, _)| fields))
-    });
+    let measured = asked.having.iter().flat_map(|it| it.fields()).chain(asked.ranking.iter().map(|it| &it.fields));
+    let fields = asked.groups.keys().flat_map(Grouping::fields).chain(measured);
     fields.filter_map(|fields| fields.note()).collect()
 }
 

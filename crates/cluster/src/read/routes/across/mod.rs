@@ -18,12 +18,12 @@ use std::{
 
 use futures::FutureExt;
 use tidewrack_engine::Work;
-use tidewrack_index::{Filter, Hit, Order, Snippet, Values};
+use tidewrack_index::{Filter, Hit, Order, Snippet, Sortable, Values};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 
 use self::{
     fan_out::{LEAST_COST, fan_out},
-    tokens::{Position, Shown},
+    tokens::{Place, Position, Shown},
 };
 use super::cursor::{Cursor, Signer};
 use crate::{
@@ -48,6 +48,7 @@ const PART_MEMORY: usize = 16 << 10;
 struct Found {
     team: usize,
     hit: Hit,
+    number: Option<Sortable>,
     snippets: Vec<Snippet>,
     values: Option<Values>,
 }
@@ -79,8 +80,8 @@ struct Across<'a> {
     covered: &'a Covered,
     work: &'a Work,
     request: &'a SearchRequest,
-    /// The last hit of the page before, and its team's name.
-    after: Option<(SpanKey, String)>,
+    /// The last hit of the page before.
+    after: Option<Place>,
     parts: BTreeMap<usize, Part>,
     page: Vec<Found>,
     /// The request's fields that no answer has shown to be in use, each with the teams that lack it.
@@ -180,12 +181,12 @@ impl Across<'_> {
     ) -> Outcome<bool> {
         let Self { reading, covered, work, ref after, ref mut parts, ref mut page, ref mut unknown, .. } = *self;
         let (limit, order, named) = (self.request.limit, request.order, request.named_fields());
-        let compare = |found: &Found, (key, team): (SpanKey, &str)| {
+        let compare = |found: &Found, (number, key, team): Place<&str>| {
             let rising = (found.hit.key, covered.teams[found.team].name.as_str()).cmp(&(key, team));
-            if order == Order::Oldest { rising } else { rising.reverse() }
+            number.cmp(&found.number).then(if order == Order::Oldest { rising } else { rising.reverse() })
         };
         let cut = |page: &mut Vec<Found>| {
-            page.sort_by(|a, b| compare(a, (b.hit.key, &covered.teams[b.team].name)));
+            page.sort_by(|a, b| compare(a, (b.number, b.hit.key, &covered.teams[b.team].name)));
             page.truncate(limit);
         };
         let mut before = BTreeMap::<_, Vec<_>>::new();
@@ -197,9 +198,9 @@ impl Across<'_> {
         let ask = |team| {
             // One more, since the team may have a hit at the very place where the page before has ended.
             let limit = asked[&team] + usize::from(after.is_some() && asked[&team] > 0);
-            let from = after.as_ref().and_then(|(key, name)| {
+            let from = after.as_ref().and_then(|(number, key, name)| {
                 let is_past = *name == covered.teams[team].name || starts[&team].shown.has_last_trace;
-                if is_past { Some(*key) } else { just_before(*key, request) }
+                Some((*number, if is_past { *key } else { just_before(*key, request)? }))
             });
             let request = SearchRequest { limit, cursor: None, ..request.clone() };
             reading.search_part((covered, team, &starts[&team]), work, (request, from), pool.cloned())
@@ -217,11 +218,12 @@ impl Across<'_> {
                     false => _ = unknown.remove(*name),
                 }
             }
-            let mut values = reply.values.into_iter();
-            let hits =
-                reply.hits.into_iter().map(|(hit, snippets)| Found { team, hit, snippets, values: values.next() });
-            let is_new =
-                |found: &Found| after.iter().all(|(key, name)| compare(found, (*key, name)) == Ordering::Greater);
+            let (mut values, mut numbers) = (reply.values.into_iter(), reply.numbers.into_iter());
+            let found = |(hit, snippets)| Found { team, hit, number: numbers.next(), snippets, values: values.next() };
+            let hits = reply.hits.into_iter().map(found);
+            let is_new = |found: &Found| {
+                after.iter().all(|(number, key, name)| compare(found, (*number, *key, name)) == Ordering::Greater)
+            };
             let hits = Vec::from_iter(hits.filter(is_new).take(asked[&team]));
             holds &= hits.iter().map(|found| found.hit.key).take(before.len()).eq(before.iter().copied());
             let has_none = hits.is_empty() && asked[&team] > 0 && after.is_none();
@@ -284,18 +286,20 @@ impl Across<'_> {
             unknown_fields.extend((!self.is_in_use(name, lacking).await?).then(|| name.to_owned()));
         }
         let Self { reading, covered, work, request, after, mut parts, mut page, .. } = self;
-        if request.by_trace && request.order == Order::Oldest {
-            note_shown(&mut parts, after.map(|(key, _)| key), &page);
+        if request.by_trace && request.order == Order::Oldest && request.largest.is_none() {
+            note_shown(&mut parts, after.map(|(_, key, _)| key), &page);
         }
         let teams = Vec::from_iter(page.iter().map(|found| covered.teams[found.team].name.clone()));
         let last = page.last().zip(teams.last()).filter(|_| page.len() == request.limit);
-        let cursor =
-            |(last, team): (&Found, &String)| reading.cursor_across(covered, request, (last.hit.key, team), &parts);
+        let cursor = |(last, team): (&Found, &String)| {
+            reading.cursor_across(covered, request, (last.number, last.hit.key, team), &parts)
+        };
         let next_cursor = last.map(cursor).transpose()?;
         let [total, segments, segments_read, repeating] =
             [0, 1, 2, 3].map(|at| parts.values().map(|part| part.figures[at]).sum());
         let reply = SearchReply {
             values: page.iter_mut().filter_map(|found| found.values.take()).collect(),
+            numbers: page.iter().filter_map(|found| found.number).collect(),
             hits: page.into_iter().map(|found| (found.hit, found.snippets)).collect(),
             total: request.count.then_some(total),
             counts: Totals { total, ..counts },
@@ -318,7 +322,7 @@ impl Reading {
         self: &Arc<Self>,
         (covered, team, part): (&Covered, usize, &Part),
         work: &Work,
-        (mut request, after): (SearchRequest, Option<SpanKey>),
+        (mut request, after): (SearchRequest, Option<(Option<Sortable>, SpanKey)>),
         pool: Option<Arc<Pool>>,
     ) -> fan_out::Asking<'static, (SearchReply, Cursor)> {
         let caller = covered.part(team);
@@ -327,7 +331,8 @@ impl Reading {
         let signer = Signer::new(&self.cx.config.secret, self.cx.cluster, caller.team, &request);
         request.cursor = part.position.clone().map(|Position { snapshot, paging }| {
             let (gaps, verdicts) = paging.unwrap_or_default();
-            signer.sign(&Cursor { snapshot, after, gaps, verdicts })
+            let (number, after) = after.unzip();
+            signer.sign(&Cursor { snapshot, after, gaps, verdicts, number: number.flatten() })
         });
         let (reading, work, is_long) = (self.clone(), work.reading(caller.team), !request.is_light());
         let inner = work.clone();

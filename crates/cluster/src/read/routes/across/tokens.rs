@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tidewrack_index::Sortable;
 use tidewrack_spans::SpanKey;
 
 use super::Part;
@@ -79,8 +80,11 @@ pub fn read<T: DeserializeOwned, U: DeserializeOwned + Default, const N: usize>(
     Some((first, postcard::from_bytes(rest).unwrap_or_default()))
 }
 
-/// The last hit of the page before with its team's name, and the teams to search.
-type Start = (Option<(SpanKey, String)>, BTreeMap<usize, Part>);
+/// Where a hit stands among all: by its number in a search for the largest, its key and its team's name.
+pub type Place<T = String> = (Option<Sortable>, SpanKey, T);
+
+/// The last hit of the page before, and the teams to search.
+type Start = (Option<Place>, BTreeMap<usize, Part>);
 
 impl Reading {
     fn signer_across(&self, covered: &Covered, request: &SearchRequest) -> Signer {
@@ -92,13 +96,14 @@ impl Reading {
         &self,
         covered: &Covered,
         request: &SearchRequest,
-        last: (SpanKey, &str),
+        (number, key, team): Place<&str>,
         parts: &BTreeMap<usize, Part>,
     ) -> Result<String> {
         let signer = self.signer_across(covered, request);
         let positions = ByTeam::of(covered, parts, |part| part.position.clone());
         let shown = ByTeam::of(covered, parts, |part| Some(part.shown).filter(|it| *it != Shown::default()));
-        let cursor = write(&((last, positions), shown), |body| signer.signature(body));
+        let (start, sign) = (((key, team), positions), |body: &[u8]| signer.signature(body));
+        let cursor = if number.is_some() { write(&(start, number), sign) } else { write(&(start, shown), sign) };
         let too_long = || Error::Invalid("the cursor would be over its limit of 64 KiB; name fewer `teams`".into());
         Some(cursor).filter(|cursor| cursor.len() <= LONGEST_CURSOR).ok_or_else(too_long)
     }
@@ -113,14 +118,19 @@ impl Reading {
         let Some(cursor) = &request.cursor else { return Ok((None, parts)) };
         let signer = self.signer_across(covered, request);
         let wrong = "the cursor is not from this key's search with these teams, and this query, order and filters";
-        let ((last, positions), shown): ((_, ByTeam<Position>), ByTeam<Shown>) =
-            read(cursor, |body| signer.signature(body)).ok_or_else(|| Error::Invalid(wrong.into()))?;
+        let sign = |body: &[u8]| signer.signature(body);
+        let read = match request.largest {
+            Some(_) => read(cursor, sign).map(|(start, number)| (start, number, ByTeam::<Shown>::default())),
+            None => read(cursor, sign).map(|(start, shown)| (start, None, shown)),
+        };
+        let (((key, team), positions), number, shown): ((_, ByTeam<Position>), _, _) =
+            read.ok_or_else(|| Error::Invalid(wrong.into()))?;
         let (mut positions, mut shown) = (positions.into_map(), shown.into_map());
         parts.retain(|&at, part| {
             part.position = positions.remove(&covered.teams[at].number);
             part.shown = shown.remove(&covered.teams[at].number).unwrap_or_default();
             part.position.is_some()
         });
-        Ok((Some(last), parts))
+        Ok((Some((number, key, team)), parts))
     }
 }

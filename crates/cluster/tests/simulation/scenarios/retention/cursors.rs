@@ -23,6 +23,7 @@ impl World {
             count_by: Default::default(),
             fields: Vec::new(),
             by_trace: false,
+            largest: None,
             cursor,
             at: None,
             after: None,

@@ -2,10 +2,8 @@
 
 use tidewrack_index::{NumberList, Sortable, pause};
 
-use crate::{
-    base::fault::{Fault, Outcome},
-    read::memory::{Block, Scratch},
-};
+use super::spill::{Block, Scratch};
+use crate::base::fault::{Fault, Outcome};
 
 /// The most bytes of numbers that are kept in memory, and so gone through in one step.
 pub const IN_MEMORY: usize = 1 << 20;
