@@ -37,10 +37,26 @@ KB include second copies, which a starved node leaves out.
 
 **Pages are kinder on this rig, by 12% of their requests and a quarter of their bytes and CPU.** That is not from volumes or from repeats. The last two rows differ only in the aliases' times, and by the same 12% and about the same CPU.
 The rig spaces segments evenly. A load that has stopped probably leaves several that end together, so that a page of a common phrase took 2.3 rounds where the even ones took 1.4.
-In the main job the newest segments are the real ones of its ingest. Whether older ones bunch like that in a live team was not measured, so the spacing stays.
+In the main job the newest segments are the real ones of its ingest. Whether older ones bunch like that in a live team was not measured, so the spacing stayed [at first](#the-real-loads-gaps).
 
 The store's process took 15 CPU-s for the 900 searches with three originals, and 7 for the real load, with the client in both. That is 0.2 ms more for each read, directories included.
 A volume of 64 was not compared, since it takes 30 GB of load.
+
+## The real load's gaps
+
+Aliases now repeat the gaps between the real segments' last starts. Those are nearly even, but for the newest two, which end together: as shares of their mean they are 0.01 and then 0.76-1.43 for 22 segments, and 0, 1.6, 1.1 and 1.3 for four full ones.
+A load of 10 GB in 22 segments was compared again, with nodes of `a6216239` and 900 searches. The rows of each group ran at the same time, since a page's waves follow the machine's load. KB leave second copies out.
+
+| means of a top 20 | requests | KB | CPU ms | a count: requests | KB | CPU ms |
+|---|---|---|---|---|---|---|
+| The real load | 19.9 | 361 | 8.8 | 35.2 | 728 | 14.9 |
+| Even aliases, in one directory | 17.8 | 340 | 6.9 | 38.9 | 828 | 14.5 |
+| With the real gaps | 20.2 | 403 | 7.4 | 38.1 | 782 | 13.4 |
+| The real load, twice more | 20.4, 18.4 | 366, 332 | 6.6, 7.1 | 35.8, 38.3 | 727, 835 | 10.9, 14.2 |
+| **With the real gaps, and the rig's usual directories** | 23.4, 22.9 | 413, 418 | 6.1, 7.6 | 37.3, 40.4 | 751, 896 | 11.0, 15.9 |
+
+**So the rig is no longer kinder:** its pages take 15-24% more requests than the real load's, and the same CPU within 8%. The gaps alone add 13% to the requests and 7% to the CPU.
+One earlier run with the gaps, at another time than its even one, took 6% fewer requests, so runs at different times can't be compared. This load had no volumes. Figures of the rig from before this change are of the kinder one.
 
 ## Real traces
 

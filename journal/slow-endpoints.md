@@ -62,6 +62,53 @@ Connections without TLS are now opened ahead too, if a handshake takes over 0.5 
 
 In [the next run at full size](fewer-nodes.md#the-next-run-at-full-size) the store's door refused nothing, though one store's median round trip was 35-96 ms in the bursts. No endpoint was made slow on purpose.
 
+## On real processes
+
+Four nodes and twelve stores ran on one busy machine, with bursts of 90. One store got a round trip of 2 s, which the store itself played, so packets were not delayed. Each column is one run, and all 720 answers were right.
+A page counts as waiting if it was sent twice or spent over 1 s in the store.
+
+| | Before the changes below | With them |
+|---|---|---|
+| Without the fault: median and slowest page, ms | 275, 553 | 336, 756 |
+| Slow from 8 s before the burst: pages that did not wait, of 81 | 52 | 56 |
+| Their median and slowest, ms | 271, 798 | 301, 724 |
+| The slowest of the others, s | 10.5 | 8.7 |
+| Tries that were refused or ran out of time | 50 | 9 |
+| Slow from the burst's start: pages that did not wait; their slowest | 37; 485 | 38; 500 |
+| Ingest, of its rate; its worst p99, ms | 100%; 300 | 100%; 300 |
+| Nodes that were sick or lost weight; failed jobs | 0; 0 | 0; 0 |
+
+So only what needs the endpoint waits, but **that is a third to a half of all pages,** since a page reads several objects. After 4 s it was sent no new object for the other 18, while the others took about 3.5 MB/s, and it got its share again within 4 s of its return.
+
+## Why 141 ms cost 1.7 s
+
+At full size one store's median round trip was 141 ms in one burst, and 430 at its worst. The slowest pages spent 336 ms in each round, and some over a second in one. The first two causes are inferred, since no counter names the endpoint.
+
+| Cause | Evidence | Cure |
+|---|---|---|
+| A round's reads are of one object, so of one endpoint. Each had 21 connections ready, and a wide round takes 60 or more. The rest paid a handshake first | 336 ms is two round trips and the store's delay. Nodes did not count connections then | Each has three times its share, and keeps them for 45 s unless it is Amazon's |
+| A probe or a window held a round's reads back, for several round trips | 18 were opened in that burst, and none in most | While most endpoints are not limited, a slow one may have 64 reads in flight, unless it refuses them |
+| After 1 s the client asks again, and that answer counts its own time only | 32 pages were sent twice | |
+
+On [one engine](like-s3.md#method) with twelve endpoints at 141 ms, over TLS, three rounds take about 650 ms. The median page took 1,189-1,201 ms before, 1,166 with the bound on handshakes alone, and **714-780 with the ready connections.**
+In simulation, the slowest page of three rounds of 1.2 s took 5.1 s without the 64 reads, and under 3.7 with them. Neither cure has run at full size.
+
+## A slow spell
+
+A spell that ended during a probe passed for a queue. But a queue that builds up goes on giving answers, while a store that turns slower by a step gives none for that long.
+So after 40 ms of silence a probe waits until reads take 150 ms longer than the first that came, or 1 s.
+
+| In simulation | Before | Now |
+|---|---|---|
+| Searches refused of 1,000, after 150 ms more for 0.3 s | 74 | 0 |
+| After four other spells, up to 700 ms more and 2 s long | not run | 0 |
+| A queue inside the store, over what its reads need, at a half, a quarter and a ninth: 3x4 | 1.12-1.19; 1.23-1.42; 1.29-1.35 | 1.16; 1.45; 1.42 |
+| 30x56 | 1.11-1.17; 1.16-1.20; 1.31-1.32 | 1.14; **1.40**; 1.45 |
+| 30x16, which no test runs | 1.21-1.27; 1.48-1.55 | 1.39; **1.76** |
+
+The earlier figures for queues are from [the limiter's entry](store-limiter.md#the-last-changes). A real queue is thus found later, where a node's reads come in clumps. A full link is still told by its packets, so that is only for a queue inside the store, which is rarer than a spell.
+Waiting for growth whether or not answers had stopped took 3x4 to 1.72, and was not kept. A spell that builds up slowly still passes for a queue.
+
 ## What it costs
 
 - A link that is really full is found two rounds of reads later. That was not run on real sockets.
