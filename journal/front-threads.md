@@ -56,6 +56,8 @@ Handing every step of a write to another thread took more CPU than the model's l
 **A flood is not in front.** Pages may have half a second of each core beyond their part, and then take their turns as before. That part was first a quarter of the cores' time. On a loaded machine a test's flood never got so much,
 and starved a scan for good. It is now half of what other work gets, and time counts only while there is none. This rule is all that is left of `precedence.rs`.
 
+The spare thread at first still took a quiet team's page when the front was full, and so gave it the slowest thread. A test showed that beside compilers. The front has a spare of its own now.
+
 The price is that writes and scans can wait for about two thirds of a second at the start of a flood.
 
 ## Hedges
@@ -93,3 +95,18 @@ The ledger still follows what is committed, so a whole cluster that catches up g
 | Tables that are being fetched | A scan waited for those in the link's window, in each of its rounds ([bug 705](bugs/bug-705-slow-count-after-a-restart.md)) | They have room of their own |
 
 The window's start of 1 MiB for each core stays. On a hundred nodes that is about what twelve stores deliver in a round trip, so a count that reads 587 MB must read less.
+
+## The script of reloads
+
+The script that showed the [reloads](one-plan.md) was run on eight cores beside compilers, where it asks for fourteen.
+
+| Part | Result | Allowed |
+|---|---|---|
+| An idle minute of nodes whose tables don't fit | 0.00 GB | 0.2 |
+| 15 s of ingest, which wrote only 0.3 GB | 0.07 GB | 1 |
+| What a burst reads, for what its answers report; two runs | 1.44 and **1.61** times | 1.5 |
+
+The last had 19.9 TB for the script's 20. Nodes of 1 GiB take no segment for full, so they want volumes of 16, and the rig refuses a layout with that many single columns.
+
+Those nodes are overloaded, and six searches in seven are sent again. At half that size, a third of all bytes were of calls that had been dropped, and three tenths of tries that were refused, though later tries find some of those in the caches.
+There were 436 hedges, while the store had a queue for most reads. So no late call is hedged then any more.

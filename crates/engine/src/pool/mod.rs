@@ -90,7 +90,7 @@ impl Pool {
         let (idle, after_slice) = Default::default();
         let shared = Arc::new(Shared { state, idle, runtime: runtime.clone(), after_slice, pacer });
         let pool = Self { shared, cores, spawned: AtomicU64::new(0), searches };
-        for worker in [Worker::Thread, Worker::Front].repeat(cores).into_iter().chain([Worker::Spare]) {
+        for worker in [Worker::Thread, Worker::Front].repeat(cores).into_iter().chain([Worker::Spare, Worker::Front]) {
             let (shared, name) = (pool.shared.clone(), if worker == Worker::Front { "front" } else { "pool" });
             std::thread::Builder::new().name(name.into()).stack_size(8 << 20).spawn(move || shared.serve(worker))?;
         }

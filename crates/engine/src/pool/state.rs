@@ -35,7 +35,7 @@ pub(super) enum Worker {
     /// flood. On a busy machine a thread of low priority waits three times as long as it runs. See `journal/front-threads.md`.
     Front,
     /// A slice can't be interrupted, and some take long. So while other teams or scans have all the threads, one more takes the long
-    /// steps of a team that is behind or of a page, and the kernel shares the cores.
+    /// steps of a team that is behind or of a page, and the kernel shares the cores. The front has such a thread of its own.
     Spare,
 }
 
@@ -188,7 +188,7 @@ impl State {
         let (mut next, in_front) = (Next::default(), self.are_pages_in_front());
         let mut pressing = self.pressing.first(&self.queue);
         if in_front {
-            let are_all_taken = self.running[Worker::Front as usize] == self.cores;
+            let are_all_taken = self.running[Worker::Front as usize] >= self.cores;
             for (ticket, job) in pressing.into_iter().chain(self.queue.heads_in(Tier::Pages).take(self.cores + 1)) {
                 next.front.get_or_insert(ticket);
                 // The loop is one thread, which every message of every page passes. So it is spared, unless the node has nothing else to do
@@ -227,23 +227,24 @@ impl State {
         let next = self.next();
         Worker::ALL.map(|worker| match worker {
             Worker::Thread => next.only_thread.is_some() && self.has_place_for(worker, &next),
-            Worker::Front => next.only_front.is_some() && self.has_place_for(worker, &next),
+            Worker::Front if self.has_place_for(worker, &next) => next.only_front.is_some(),
             Worker::Loop => next.on_loop.is_some(),
-            Worker::Spare => self.next_for_spare().is_some(),
+            Worker::Front | Worker::Spare => self.next_for_extra(worker).is_some(),
         })
     }
 
-    fn next_for_spare(&self) -> Option<Ticket> {
-        if self.on_threads.len() < self.cores || self.running[Worker::Spare as usize] > 0 {
+    /// The job for one thread more than there are cores. That is one of the front if it is the front's, and otherwise the spare.
+    fn next_for_extra(&self, worker: Worker) -> Option<Ticket> {
+        let usual = if worker == Worker::Front { self.cores } else { 0 };
+        if self.on_threads.len() < self.cores || self.running[worker as usize] != usual {
             return None;
         }
-        let is_for_front = self.running[Worker::Front as usize] < self.cores && self.are_pages_in_front();
         let is_held_up = |&(Ticket { tier, team, .. }, job): &(Ticket, &Job)| {
             let is_page = tier == Tier::Pages;
             let is_own = |&(other, whose): &(Tier, u32)| whose == team && !(is_page && other == Tier::Scans);
             job.length == Length::Long
                 && tier != Tier::Upkeep
-                && !(is_page && is_for_front)
+                && (is_page && !self.is_flooded) == (worker == Worker::Front)
                 && (self.queue.is_behind(tier, team) || (is_page && job.is_prompt && self.are_threads_below(tier)))
                 && !self.on_threads.iter().any(is_own)
         };
@@ -259,9 +260,10 @@ impl State {
     pub fn pop(&mut self, worker: Worker) -> Option<(Ticket, Job)> {
         let next = self.next();
         let ticket = match worker {
-            Worker::Spare => self.next_for_spare(),
+            Worker::Spare => self.next_for_extra(worker),
+            Worker::Front if !self.has_place_for(worker, &next) => self.next_for_extra(worker),
             Worker::Loop => next.on_loop,
-            _ if !self.has_place_for(worker, &next) => None,
+            Worker::Thread if !self.has_place_for(worker, &next) => None,
             // A thread that is awake can start a short step sooner than a loop can be told to.
             Worker::Front => next.front,
             Worker::Thread if self.stalled_until.is_none() => next.thread,

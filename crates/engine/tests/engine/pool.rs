@@ -75,6 +75,33 @@ async fn a_step_runs_on_the_event_loop_unless_it_is_upkeep() {
 }
 
 #[tokio::test]
+async fn a_quiet_teams_page_stays_in_front_while_another_teams_has_all_of_it() {
+    let (engine, (go_on, stall)) = (threaded(), std::sync::mpsc::channel::<()>());
+    let ((stalled, has_stalled), loud) = (oneshot::channel(), engine.work(1, Class::Search));
+    let thread = || std::thread::current().name().unwrap().to_owned();
+    // A quiet team starts behind those that have computed lately.
+    for _ in 0..3 {
+        let work = loud.clone();
+        let slice = async move {
+            let enough = work.thread_cpu() + Duration::from_millis(20);
+            while work.thread_cpu() < enough {}
+        };
+        loud.run(slice).await;
+    }
+    let blocked = loud.run(async move {
+        stalled.send(()).unwrap();
+        _ = stall.recv();
+        thread()
+    });
+    let quiet = async {
+        has_stalled.await.unwrap();
+        let _go_on = go_on;
+        engine.work(2, Class::Search).run(async move { thread() }).await
+    };
+    assert_eq!(<[_; 2]>::from(tokio::join!(blocked, quiet)), ["front"; 2]);
+}
+
+#[tokio::test]
 async fn work_that_is_repeated_keeps_off_the_event_loop_on_every_node() {
     let here = std::thread::current().id();
     let first = threaded().work(1, Class::Search);
