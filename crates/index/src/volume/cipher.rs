@@ -4,7 +4,7 @@
 //! cell's counter starts from its record's key. Nothing depends on the volume, so transposing copies cells as they are.
 //!
 //! ```text
-//! seal = nonce:8  8 more bytes of the hash that the key comes from  how far the secret is from its segment's end:4
+//! seal = nonce:8  8 more bytes of the hash that the key comes from  how far the secret is from its segment's end:31 bits  1 if the column has all ids:1
 //! ```
 //!
 //! So a count that needs no map reads nothing else of a segment.
@@ -21,25 +21,31 @@ use crate::{Io, Result, Reuse, Segment};
 const PURPOSE: &[u8; 32] = b"tidewrack: a column of a volume.";
 
 const SECRET: u64 = 16;
+const ALL_IDS: u32 = 1 << 31;
+
+/// Whether a column has even its rare ids.
+pub(super) fn has_all_ids(seal: &Seal) -> bool {
+    seal.last_chunk().is_some_and(|&last| u32::from_le_bytes(last) & ALL_IDS != 0)
+}
 
 pub(super) struct Cipher(Aes128Enc);
 
 impl Cipher {
     /// That of a new column, whose segment has the secret so many bytes before its end.
-    pub fn new(secret: &[u8], distance: u32, nonce: [u8; 8]) -> (Cipher, Seal) {
+    pub fn new(secret: &[u8], (distance, has_all_ids): (u32, bool), nonce: [u8; 8]) -> (Cipher, Seal) {
         let (hash, mut seal) =
             (blake3::Hasher::new_keyed(PURPOSE).update(&nonce).update(secret).finalize(), Seal::default());
         let [key, check] = [0, 1].map(|half| hash.as_bytes().as_chunks::<16>().0[half]);
         seal[..8].copy_from_slice(&nonce);
         seal[8..16].copy_from_slice(&check[8..]);
-        seal[16..].copy_from_slice(&distance.to_le_bytes());
+        seal[16..].copy_from_slice(&(distance | if has_all_ids { ALL_IDS } else { 0 }).to_le_bytes());
         (Cipher(Aes128Enc::new(&key.into())), seal)
     }
 
     /// That of the column with this seal, if it is that segment's.
     pub async fn open(io: &impl Io, segment: &Segment, seal: &Seal) -> Result<Option<Cipher>> {
         let (Some(&nonce), Some(&distance)) = (seal.first_chunk(), seal.last_chunk()) else { return Ok(None) };
-        let (distance, opening) = (u32::from_le_bytes(distance), segment.opening());
+        let (distance, opening) = (u32::from_le_bytes(distance) & !ALL_IDS, segment.opening());
         if !(SECRET..=opening.end - opening.start).contains(&distance.into()) {
             return Ok(None);
         }
@@ -50,7 +56,7 @@ impl Cipher {
                 io.read(segment.object, std::slice::from_ref(&(start..start + SECRET)), Reuse::Maybe).await?.remove(0)
             }
         };
-        let (cipher, expected) = Cipher::new(&secret, distance, nonce);
+        let (cipher, expected) = Cipher::new(&secret, (distance, has_all_ids(seal)), nonce);
         Ok((expected == *seal).then_some(cipher))
     }
 

@@ -374,10 +374,10 @@ fn a_tally_does_not_count_spans_whose_labels_only_their_rows_tell() {
 #[test]
 fn a_field_that_has_both_halves_of_another_fields_passage_does_not_have_it() {
     let value = |field, numbers: [usize; 2]| text(field, json_array(&numbers.map(message)));
-    let values = || vec![value("remark", [1, 2]), value("note", [1, 4]), value("note", [4, 2])];
+    let values = || vec![value("first", [1, 2]), value("second", [1, 4]), value("second", [4, 2])];
     let case = Case::new(0, 1, u32::MAX, |_| spans((1..9).map(|start| draft(start, start, values())).collect()));
     let text = [message(1), message(2)].join(" ").replace('-', "");
-    for (field, expected) in [("remark", 1), ("note", 0)] {
+    for (field, expected) in [("first", 1), ("second", 0)] {
         let query = Query::parse(&format!("@{field}:\"{text}\"")).unwrap();
         assert_eq!(case.check(&query, &Filter::default(), &everything()), [1, expected], "{field}");
     }
@@ -560,6 +560,16 @@ fn only_a_rare_id_is_left_to_the_segments() {
     let count = |query| case.count(&Query::parse(query).unwrap(), &Filter::default(), &everything()).0[0];
     let queries = ["w1 NOT internationalizations", "w1 NOT counterrevolutionaries", "w1 NOT a1b2c3", "absent a1b2c3"];
     assert_eq!(queries.map(count), [Some(4), Some(8), None, Some(0)]);
+}
+
+#[test]
+fn a_segment_with_few_ids_has_them_all_in_its_column() {
+    let passage = |id| format!("the call {id} has failed for the third time");
+    let case = Case::new(0, 1, u32::MAX, |rng| {
+        spans(vec![draft(1, 1, vec![text("note", words(rng, 5000) + &passage("a1b2c3"))])])
+    });
+    let count = |id| case.count(&phrase(passage(id).split(' ')), &Filter::default(), &everything()).0[0];
+    assert_eq!(["a1b2c3", "d4e5f6"].map(count), [Some(2), Some(0)]);
 }
 
 /// Of so many ids, some have the class of the shared one.

@@ -34,12 +34,12 @@ use self::owners::Owners;
 use self::records::{Kept, Recorder, Tallied};
 use self::shared::{MOST_SHARED, Shared};
 use self::sides::Sides;
-use self::words::Words;
+use self::words::{Words, is_rare_id};
 use super::cipher::Cipher;
 use super::guide::{Guide, IndexWriter, Seal};
 use super::key::Key;
 use super::table::{PartWriter, WRITE};
-use super::vocabulary::{FREQUENT, Vocabulary, may_be_left_out};
+use super::vocabulary::{FREQUENT, Vocabulary};
 use super::{Volume, corrupt};
 use crate::budget::Pace;
 use crate::search::Opened;
@@ -48,9 +48,9 @@ use crate::term::Term;
 use crate::threshold::Threshold;
 use crate::{Dead, Error, Io, Object, Output, Part, Result, Reuse, Segment};
 
-/// A word like an id is left out if it has fewer positions, and none in shared text. Such words are most of all, and the directories
-/// find them.
-const LEAST_ID: Threshold = Threshold::new(16, 0);
+/// Rare ids are left out, unless they are in shared text, or the segment has so many bytes of input for each. The directories find them too,
+/// but a passage with one is then left to its segment.
+const BYTES_PER_ID: Threshold<u64> = Threshold::new(5 << 10, 20);
 /// The least positions of a word that has a set.
 const WORD_SET: Threshold = Threshold::new(64, 1);
 
@@ -90,7 +90,8 @@ impl Volume {
         // Both are slices of the footer.
         let end = reader.resident(&(segment.object.len - 1..segment.object.len)).unwrap_or_default();
         let distance = end.as_ptr_range().end.addr().wrapping_sub(secret.as_ptr().addr()) as u32;
-        let (cipher, seal) = Cipher::new(secret, distance, nonce.to_le_bytes());
+        let has_all_ids = Box::pin(Words::guess_rare_ids(&reader)).await? <= segment.input_bytes / BYTES_PER_ID.get();
+        let (cipher, seal) = Cipher::new(secret, (distance, has_all_ids), nonce.to_le_bytes());
         let stored = match like {
             Some(volume) => Guide::open(io, volume, Reuse::Never).await?.vocabulary.to_vec(),
             None => Box::pin(survey::survey(&reader)).await?,
@@ -115,7 +116,7 @@ impl Volume {
         let (mut classes, mut writer) =
             (Classes::new(io, reader.positions(), vocabulary.classes())?, PartWriter::new());
         let (held, Frequent { words: frequent, keys }) =
-            Box::pin(all_words(&reader, vocabulary, (&mut classes, &mut shared), &mut recorder)).await?;
+            Box::pin(all_words(&reader, (vocabulary, has_all_ids), (&mut classes, &mut shared), &mut recorder)).await?;
         held.write((&mut writer, out)).await?;
         let mut words = Words::only(&reader, frequent.iter().map(|(term, _)| term));
         let mut splitter = Splitter::new(vocabulary, (&classes, &keys), &mut recorder, (&mut writer, out));
@@ -149,7 +150,7 @@ struct Frequent {
 /// Makes the words' records, and notes where each stands.
 async fn all_words<'a, I: Io>(
     reader: &SegmentReader<'a, I>,
-    vocabulary: Vocabulary<'_>,
+    (vocabulary, has_all_ids): (Vocabulary<'_>, bool),
     (classes, shared): (&mut Classes<'_, I>, &mut Shared<'_, I>),
     recorder: &mut Recorder<'_, I>,
 ) -> Result<(Held<'a, I>, Frequent)> {
@@ -173,7 +174,7 @@ async fn all_words<'a, I: Io>(
             frequent.words.push((term, id));
             frequent.keys.resize(frequent.keys.len().max(usize::from(id) + 1), key);
             frequent.keys[usize::from(id)] = key;
-        } else if !shared.note(key, positions) && positions.len() < LEAST_ID.get() && may_be_left_out(&term) {
+        } else if !shared.note(key, positions) && !has_all_ids && is_rare_id(&term, positions) {
             continue;
         }
         classes.note(id.unwrap_or(class), positions).await;

@@ -11,10 +11,19 @@ use crate::search::{Opened, Postings};
 use crate::segment::{Entries, SegmentReader, Table, decode_positions, grams};
 use crate::term::Term;
 use crate::threshold::Threshold;
+use crate::volume::vocabulary::may_be_left_out;
 use crate::{Io, Result};
 
 /// How much is read at a time.
 pub(super) const ROUND: Threshold<u64> = Threshold::new(24 << 20, 100);
+
+/// So many blocks tell how many words there are.
+const SAMPLE: Threshold<u32> = Threshold::new(256, 1);
+const LEAST_ID: Threshold = Threshold::new(16, 0);
+
+pub(super) fn is_rare_id(term: &Term, positions: &[u32]) -> bool {
+    positions.len() < LEAST_ID.get() && may_be_left_out(term)
+}
 
 pub(super) struct Words<'a, I: Io> {
     reader: &'a SegmentReader<'a, I>,
@@ -40,6 +49,17 @@ impl<'a, I: Io> Words<'a, I> {
         // The segment's own grams come first.
         let first = reader.list(Term::stored(b" ")).map_or(0, |list| list.at.0);
         Self::new(reader, (first..reader.footer.index(Table::Terms).blocks()).collect())
+    }
+
+    /// About how many there are.
+    pub async fn guess_rare_ids(reader: &'a SegmentReader<'a, I>) -> Result<u64> {
+        let (mut words, mut count) = (Self::all(reader), 0);
+        let step = (words.unread.len() as u32 / SAMPLE.get()).max(1);
+        words.unread.retain(|block| block % step == 0);
+        while let Some((term, positions)) = words.next().await? {
+            count += u64::from(is_rare_id(&term, positions));
+        }
+        Ok(count * u64::from(step))
     }
 
     /// Reads just what it takes to [find](Self::find) some terms, which are in order.

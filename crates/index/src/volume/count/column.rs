@@ -11,7 +11,7 @@ use crate::budget::{Claim, Pace};
 use crate::search::{Bits, Gate, Opened, Selection, Selections};
 use crate::segment::slots::read_set;
 use crate::segment::{SegmentReader, Slotted};
-use crate::volume::cipher::Cipher;
+use crate::volume::cipher::{Cipher, has_all_ids};
 use crate::volume::corrupt;
 use crate::volume::key::{Key, Tier};
 use crate::volume::list::{keep_listed, read_list};
@@ -159,7 +159,11 @@ impl<'a, I: Io> Column<'a, I> {
 
     /// Whether one of them may have been left out.
     pub fn lacks(&self, probes: &[Probe]) -> bool {
-        probes.iter().any(|probe| probe.may_lack && !self.has(self.list(probe.key)))
+        probes.iter().any(|probe| self.may_lack(probe) && !self.has(self.list(probe.key)))
+    }
+
+    fn may_lack(&self, probe: &Probe) -> bool {
+        probe.may_lack && !has_all_ids(&self.fetched.guide.seals()[self.number])
     }
 
     /// A key's positions, with `shift` added. With a passage's words it is a window of those, in `shared` text.
@@ -290,7 +294,7 @@ impl<'a, I: Io> Column<'a, I> {
         let tier = match self.has(probe.key.at(Tier::Size)) {
             true if self.fields.is_none() => return Ok(Truth::exact(self.set(probe.key.at(Tier::Set)).await?)),
             true => Tier::Spare,
-            false if probe.may_lack && !self.has(probe.key.at(Tier::List)) => return Ok(self.unknown()),
+            false if self.may_lack(probe) && !self.has(probe.key.at(Tier::List)) => return Ok(self.unknown()),
             false => Tier::List,
         };
         let positions = read_list(&self.open(probe.key.at(tier))?, 0, &mut self.claim)?;
