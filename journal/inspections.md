@@ -25,9 +25,7 @@ A source without mixed fields plans no such leaf, and a query without an alias o
 Only words that a pattern sets apart can guard it, since `flag\{` matches in `ctfflag{`. `\b` looked as if it did that, but to it `²` is no
 part of a word, and to the index it is. The last letter before an unknown stretch can't be trusted either: a mark may follow and change it.
 
-A list of suffixes would guard `flag\{`, but needs a new stored table for a rare question. Instead each distinct piece of text is checked for the
-pattern's longest run of letters, and only the values with such a piece are put together. In the table, `\d{16}` has no such run, and costs
-three times what `flag\{` does, though a fifth of all spans match that.
+Any other pattern is tried on each distinct piece of text, or on those that a list of words points to: see [sweeps](sweeps.md). The figures for patterns below are from before that.
 
 ## Format 1
 

@@ -129,6 +129,9 @@ pub struct Past {
     pub is_repeated: bool,
     /// Whose turns it takes, if not those of the team that it reads. See [`Work::reading`](crate::Work::reading).
     pub payer: Option<u32>,
+    /// Whether it is a try of a job. That has no limit on its length or its waits, and goes after its team's other scans. It travels apart.
+    #[serde(skip)]
+    pub is_job: bool,
 }
 
 impl Past {
@@ -186,7 +189,7 @@ impl Tally {
     }
 
     fn waited(&self) -> Duration {
-        self.queued().saturating_sub(self.forgiven)
+        if self.deadline.is_job { Duration::ZERO } else { self.queued().saturating_sub(self.forgiven) }
     }
 }
 
@@ -424,7 +427,8 @@ impl Account {
 
     pub fn past(&self) -> Past {
         let tally = self.tally.lock();
-        Past { waited: tally.waited(), earned: tally.deadline.earned, ..Past::aged(tally.deadline.arrived.elapsed()) }
+        let Deadline { arrived, earned, is_job, .. } = tally.deadline;
+        Past { waited: tally.waited(), earned, is_job, ..Past::aged(arrived.elapsed()) }
     }
 
     pub fn inherit(&self, past: Past) {
@@ -434,6 +438,10 @@ impl Account {
         tally.deadline.earned += past.earned;
         tally.local.queued += past.waited;
         tally.outside += past.waited;
+        if past.is_job {
+            tally.deadline.is_job = true;
+            self.attain(LEVELS[LEVELS.len() - 1]);
+        }
         // The time that a request has earned is all that its parts learn of its work so far.
         self.is_long.fetch_or(tally.deadline.is_long(), Relaxed);
     }

@@ -18,6 +18,8 @@ pub(crate) const STALL: Duration = Duration::from_secs(3);
 /// No read lasts longer than this, whatever its progress. Each part of a streamed reply is a read of its own.
 pub const LONGEST_READ: Duration = Duration::from_secs(60);
 const LONGEST_WRITE: Duration = Duration::from_secs(180);
+/// A job has no limit, and may fall this far behind what its work has earned.
+const JOB_SLACK: Duration = Duration::from_secs(30);
 /// The longest that a request waits for its turns, in all. The promise is 2 s.
 pub(crate) const WAIT_LIMIT: Duration = Duration::from_millis(1_900);
 /// A write must have had its turn with this much left, or it would be written and then refused before its commit.
@@ -39,6 +41,8 @@ const SLOWEST_BYTES: f64 = (8 << 20) as f64;
 /// than this has mostly waited, for a store that is slow or failing, and earns nothing.
 pub(crate) const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
+const AS_A_JOB: &str = "; a search of any length can run as a job, with POST /v1/jobs";
+
 /// Why a request was ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Late {
@@ -49,7 +53,7 @@ pub enum Late {
     #[error("the data or the nodes that this needs did not answer in time")]
     Stalled,
     /// It was still at work when it reached its limit, or it would be.
-    #[error("this takes longer than the limit of {} s; narrow it with start and end or a rarer word, or ask for less", .0.as_secs())]
+    #[error("this takes longer than the limit of {} s; narrow it with start and end or a rarer word, or ask for less{}", .0.as_secs(), if *.0 == LONGEST_READ { AS_A_JOB } else { "" })]
     TooLong(Duration),
     /// It held nearly all of a node's memory, and wanted more.
     #[error("this takes more memory than --memory-limit allows; narrow it, or ask for less")]
@@ -72,6 +76,7 @@ pub(crate) struct Deadline {
     /// Whether its client has sent all of it.
     is_received: bool,
     limit: Duration,
+    pub is_job: bool,
     /// When a round trip last ended. Those that overlap earn their time once.
     answered: Instant,
     /// When data from the store last arrived, however late.
@@ -82,7 +87,7 @@ impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
         let (earned, at_door) = Default::default();
-        Self { arrived, earned, at_door, is_received: false, limit, answered: arrived, heard: arrived }
+        Self { arrived, earned, at_door, is_received: false, limit, is_job: false, answered: arrived, heard: arrived }
     }
 
     /// Forgives the time that the client took to send the request: its age beyond the door, `allowed` and what it has `queued`.
@@ -97,6 +102,9 @@ impl Deadline {
 
     /// A request that has earned more than the usual time can no longer be refused in time. So it goes on while its data arrives.
     pub fn at(&self) -> Instant {
+        if self.is_job {
+            return self.arrived + self.earned + JOB_SLACK;
+        }
         let stalled = (self.heard + STALL).saturating_duration_since(self.arrived);
         self.arrived + if self.is_long() { self.earned.max(stalled).min(self.limit) } else { USUAL }
     }
@@ -113,7 +121,7 @@ impl Deadline {
 
     /// Why the request ends once its deadline has come.
     pub fn cause(&self) -> Late {
-        if self.earned >= self.limit { Late::TooLong(self.limit) } else { Late::Stalled }
+        if self.earned >= self.limit && !self.is_job { Late::TooLong(self.limit) } else { Late::Stalled }
     }
 
     pub fn earn(&mut self, time: Duration, now: Instant) {
@@ -150,7 +158,7 @@ impl Deadline {
     /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.
     pub fn extend_to(&mut self, time: Instant, now: Instant) {
         if time > self.at() {
-            self.raise(time, now);
+            self.raise(if self.is_job { time - JOB_SLACK } else { time }, now);
         }
     }
 
@@ -223,6 +231,19 @@ mod tests {
         assert_eq!(end(0, &[30]), seconds(28) + USUAL);
         assert_eq!(end(4, &[4]), USUAL, "a slow look-up of the key was forgiven");
         assert_eq!(end(0, &[0, 4]), USUAL, "a slow first try was forgiven");
+    }
+
+    #[test]
+    fn a_job_goes_on_for_hours_while_it_works_and_ends_if_it_stalls() {
+        let mut deadline = Deadline { is_job: true, ..Deadline::new(Class::Search, Instant::now()) };
+        let (arrived, second) = (deadline.arrived, Duration::from_secs(1));
+        for age in 1..=10_000 {
+            assert!(arrived + second * age < deadline.at());
+            deadline.earn(earned_by(second, 0, 0), arrived + second * age);
+        }
+        let end = deadline.at();
+        deadline.extend_to(end, end - second);
+        assert_eq!((deadline.at(), deadline.cause()), (arrived + second * 10_000 + STALL + JOB_SLACK, Late::Stalled));
     }
 
     #[test]

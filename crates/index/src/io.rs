@@ -73,6 +73,9 @@ pub trait Io: Send + Sync {
         None
     }
 
+    /// Notes how much of a long pass is done, from 0 to 1, so that the caller can foresee what it will take.
+    fn advanced(&self, _share: f32) {}
+
     /// Claims memory ahead of allocating or reading it. It never waits: past the reservation it is [`Error::Outgrown`].
     fn claim(&self, bytes: usize) -> Result<()>;
 

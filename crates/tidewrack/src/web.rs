@@ -14,7 +14,7 @@ macro_rules! script {
 }
 
 /// Each file's path, type and content.
-const FILES: [(&str, &str, &str); 36] = [
+const FILES: [(&str, &str, &str); 37] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/page/index.html")),
     ("/page/style.css", "text/css; charset=utf-8", include_str!("../web/page/style.css")),
     ("/page/icon.svg", "image/svg+xml", include_str!("../web/page/icon.svg")),
@@ -29,6 +29,7 @@ const FILES: [(&str, &str, &str); 36] = [
     script!("highlight.js"),
     script!("histogram.js"),
     script!("history.js"),
+    script!("job.js"),
     script!("json.js"),
     script!("key.js"),
     script!("lines.js"),

@@ -5,6 +5,7 @@ mod aggregate;
 mod arrival;
 mod config;
 mod found;
+mod job;
 mod limits;
 mod nodes;
 mod notes;
@@ -21,6 +22,7 @@ pub use aggregate::{Aggregate, Aggregated, AggregatedRow, By, Measure, Statistic
 pub use arrival::Arrival;
 pub use config::{Config, Host, Roles, Shelving};
 pub use found::{Handled, Listed, ListedSpan, Reason, Selection};
+pub use job::{JobState, JobStatus, MOST_JOBS};
 pub use limits::{Limit, TeamLimits};
 pub use nodes::Nodes;
 pub use notes::NoteRequest;

@@ -31,6 +31,9 @@ pub struct Delegation {
     /// Its upper half is the request's name.
     id: u64,
     pub past: Past,
+    /// That of its past, which release 0.4.0 lacks.
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub is_job: bool,
 }
 
 impl Delegation {
@@ -89,7 +92,7 @@ impl Context {
         };
         let outcome = tokio::select! {
             biased;
-            outcome = call(Delegation { id, past }) => outcome,
+            outcome = call(Delegation { id, past, is_job: past.is_job }) => outcome,
             never = compare => never,
         };
         // A write's gateway tells its door only what is usual among the writers, since it can try another.

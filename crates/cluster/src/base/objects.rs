@@ -1,6 +1,12 @@
 //! Joins index operations to the engine: their reads, their memory and their uploads.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +42,8 @@ pub struct Reader {
     most: usize,
     /// What is claimed beyond the reservation, if that is the largest that can be had.
     excess: Option<Charge>,
+    /// The bits of the share of its work that the operation has last said to be done.
+    pub progress: Arc<AtomicU32>,
 }
 
 impl Reader {
@@ -57,6 +65,10 @@ fn for_engine(reuse: Reuse) -> engine::Reuse {
 impl Io for Reader {
     async fn read(&self, object: Object, ranges: &[Range<u64>], reuse: Reuse) -> index::Result<Vec<Bytes>> {
         self.work.read(object.id, object.len, ranges, for_engine(reuse)).await.map_err(index_error)
+    }
+
+    fn advanced(&self, share: f32) {
+        self.progress.store(share.to_bits(), Relaxed);
     }
 
     fn lacks(&self, object: Object, range: &Range<u64>) -> bool {
@@ -121,7 +133,8 @@ where
         let heavy = heavy || is_search && memory > LIGHT_MEMORY;
         let most = if is_search && !heavy { LIGHT_MEMORY } else { usize::MAX };
         let excess = (!got_all).then(|| work.charge(0));
-        let reader = Reader { work: work.clone(), memory: Mutex::new((permit, 0)), most, excess };
+        let reader =
+            Reader { work: work.clone(), memory: Mutex::new((permit, 0)), most, excess, progress: Arc::default() };
         match step_unless(heavy, work, operation(Arc::new(reader))).await {
             Err(index::Error::Outgrown(needed)) if got_all => memory = needed.max(memory).saturating_mul(2),
             Err(index::Error::Outgrown(needed)) => {

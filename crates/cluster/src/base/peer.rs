@@ -73,6 +73,8 @@ pub enum Service {
     HoldsSound,
     Lists,
     Relay,
+    KeepPart,
+    TendJob,
 }
 
 impl Service {

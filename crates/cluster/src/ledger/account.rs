@@ -110,6 +110,8 @@ pub struct Account {
     pub turns: Turns,
     #[serde(with = "tidewrack_index::stored::since_4")]
     pub leaving: Option<super::archive::Leaving>,
+    #[serde(with = "tidewrack_index::stored::since_7")]
+    pub(super) searches: super::searches::Searches,
     /// It only shortens answers, so snapshots leave it out.
     #[serde(skip)]
     pub(super) history: History,
@@ -334,6 +336,7 @@ impl Account {
         self.let_go_of_originals();
         self.age_found();
         self.forget_archived();
+        self.age_searches(now);
         self.raise_horizon(now);
         self.age_holds(now);
         self.age_probation(tick);

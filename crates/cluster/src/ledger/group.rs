@@ -373,6 +373,7 @@ impl Ledger {
             TeamCommand::CatchUp { time } => Ok(account.catch_up(time)),
             TeamCommand::TakeBack { error, has_stopped } => Ok(account.correct_date(error, has_stopped)),
             TeamCommand::Reinstate => Ok(account.reinstate()),
+            TeamCommand::Search(command) => account.change_searches(command, context.clock),
             TeamCommand::OnProbation { .. } => unreachable!("it was unwrapped above"),
         });
         if let Some(key) = revoked.filter(|_| self.durable > durable) {
@@ -531,6 +532,7 @@ impl Machine for Ledger {
             Query::RoomForKey { team, key } => Answer::RoomForKey(self.has_room_for_key(*team, key)?),
             Query::EndsElsewhere { team, part } => Answer::EndsElsewhere(self.living(*team)?.ends_elsewhere(part)?),
             Query::Date => Answer::Date(self.calendar.dates_at(self.clock)),
+            Query::Searches { team, only } => Answer::Searches(self.living(*team)?.list_searches(*only)),
             Query::Load => Answer::Load(self.load()),
             Query::Durable => Answer::Durable(self.durable),
         })

@@ -38,6 +38,7 @@ pub mod revision;
 pub mod room;
 pub mod root;
 pub mod rule;
+pub mod searches;
 mod settle;
 mod spread;
 mod successions;

@@ -269,6 +269,8 @@ pub enum TeamCommand {
     },
     /// The clocks have returned to the date that was taken back.
     Reinstate,
+    /// Format 7.
+    Search(super::searches::SearchCommand),
 }
 
 /// The group's sense of time. Its clock never runs ahead of real time, whatever the machines' clocks do.
@@ -501,6 +503,11 @@ pub enum Query {
         team: TeamId,
         since: Option<u64>,
     },
+    /// One of a team's jobs, or else all without their requests. Format 7.
+    Searches {
+        team: TeamId,
+        only: Option<u64>,
+    },
 }
 
 impl Query {
@@ -553,6 +560,7 @@ pub enum Answer {
     Load(super::allowance::Load),
     EndsElsewhere(Vec<Option<u64>>),
     Date(super::calendar::Dates),
+    Searches(Vec<Arc<super::searches::SearchJob>>),
 }
 
 /// An extent, in brief.

@@ -3,6 +3,7 @@
 //! Each limit has one token bucket, on one of the team's coordinators. A limited team's request makes a call there, and a read another
 //! when it ends. A node that is refused then refuses by itself for that long. See `journal/limits-and-log.md`.
 
+mod jobs;
 mod tokens;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -7,6 +7,7 @@ mod controls;
 mod flush;
 mod folder;
 mod found;
+mod jobs;
 mod join;
 mod limits;
 mod log;
@@ -64,6 +65,7 @@ struct Parts {
     upkeep: Arc<Upkeep>,
     rescuing: rescue::Rescuing,
     limiter: limits::Limiter,
+    runs: jobs::Runs,
 }
 
 impl Node {
@@ -111,6 +113,7 @@ impl Node {
             upkeep,
             rescuing: Default::default(),
             limiter: Default::default(),
+            runs: Default::default(),
         });
 
         parts.cx.serve::<rescue::AcceptLoss>(&parts);
@@ -120,6 +123,7 @@ impl Node {
         parts.cx.serve::<census::Census>(&parts);
         parts.cx.serve::<controls::Limited>(&parts);
         parts.cx.serve::<limits::Spend>(&parts);
+        parts.cx.serve::<jobs::Tend>(&parts);
         parts.cx.serve::<members::Detour>(&parts.members);
         parts.cx.serve::<Records>(&parts.replica);
         parts.cx.serve::<Notes>(&parts.replica);
@@ -139,6 +143,7 @@ impl Node {
         parts.cx.tasks.keep_running(upgrade::follow(parts.clone()));
         parts.cx.tasks.keep_running(parts.views.clone().renew_controls());
         parts.cx.tasks.keep_running(parts.views.clone().check_doubted_keys());
+        parts.cx.tasks.keep_running(jobs::oversee(parts.clone()));
         Arc::new(Tables::new(&parts.cx, &parts.members, &parts.views)).start();
         parts.writing.start();
         parts.reading.start();

@@ -168,7 +168,7 @@ impl Attempt {
     ) -> Outcome<T> {
         let (mut snapshot, began) = (Arc::new(self), Instant::now());
         for replans in 0.. {
-            let outcome = match replans > 0 && began.elapsed() >= SETBACK {
+            let outcome = match replans > 0 && began.elapsed() >= SETBACK && !snapshot.work.past().is_job {
                 true => Box::pin(after_setback(&snapshot.work, read(snapshot.clone()))).await,
                 false => read(snapshot.clone()).await,
             };

@@ -34,8 +34,8 @@ mod wire;
 use std::sync::Arc;
 
 pub use self::{
-    routes::{FieldCursor, NoteReader, TraceReader},
-    serve::Kept,
+    routes::{FieldCursor, Hidden, NoteReader, TraceReader},
+    serve::{Course, JobName, Kept, Leave},
 };
 use crate::{base::Context, members::Members, tails::Replica, views::Views};
 
@@ -85,6 +85,7 @@ impl Reading {
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<routes::Coordinate>(self);
         self.cx.serve::<serve::Asked>(self);
+        self.cx.serve::<serve::KeepPart>(&self.kept);
         self.cx.serve::<routes::Changed>(self);
         self.cx.tasks.keep_running(routes::watch(self.clone()));
     }

@@ -41,7 +41,11 @@ impl<I: Io> SegmentReader<'_, I> {
         let mut reads = stream::iter(reads).map(read).buffered(AHEAD);
         let (mut block, mut claim, mut pace) = (TextBlock::default(), Claim::empty(self.io), Pace::default());
         while let Some((read, frames, _claim)) = reads.try_next().await? {
-            for (&number, frame) in blocks[read].iter().zip(frames) {
+            for (at, frame) in read.zip(frames) {
+                let number = blocks[at];
+                if reuse == Reuse::Never {
+                    self.io.advanced(at as f32 / blocks.len() as f32);
+                }
                 let raw_len = index.raw_len(number)?;
                 claim.cover(2 * raw_len)?;
                 block.load(&frame, raw_len, index.key(number))?;

@@ -23,6 +23,7 @@ mod grpc;
 mod health;
 mod hints;
 mod ingest;
+pub mod jobs;
 pub mod keep;
 mod log;
 mod matches;
@@ -130,6 +131,7 @@ fn router(api: Api) -> Router {
     let (router, description) = OpenApiRouter::new()
         .merge(ingest::routes())
         .merge(search::routes())
+        .merge(jobs::routes())
         .merge(traces::routes())
         .merge(annotations::routes())
         .merge(export::routes())

@@ -54,10 +54,7 @@ async fn search(Teams(mut team): Teams, IsExport(is_export): IsExport, body: Bod
         audit::export(&team.caller);
     }
     let (work, results) = run(&team, search).await?;
-    let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 64);
-    let buckets = results.histogram.as_ref().map_or(0, Vec::len);
-    let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + 4 * results.query.len();
-    let size = size + results.aggregate.as_ref().map_or(0, Table::size);
+    let size = size(&results);
     if size <= reply::SMALL {
         return reply::encode(&work, size, results).await.map(reply::json);
     }
@@ -332,7 +329,8 @@ fn time(member: &str, text: &str) -> Result<i128> {
     })
 }
 
-fn results(reply: SearchReply, search: &Search, query: String, (work, arrived): (&Work, Instant)) -> SearchResults {
+/// A reply in the form that its search asks for.
+pub fn results(reply: SearchReply, search: &Search, query: String, (work, arrived): (&Work, Instant)) -> SearchResults {
     let mut totals = reply.counts;
     let aggregate = search.aggregate.as_ref().map(|_| Table::of(std::mem::take(&mut totals.aggregated)));
     let bucket = |(start, count): &(u64, u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
@@ -420,6 +418,14 @@ pub fn hit(hit: index::Hit) -> Hit {
         non_finite: BTreeMap::new(),
         size_bytes: None,
     }
+}
+
+/// About how much memory an answer takes.
+pub fn size(results: &SearchResults) -> usize {
+    let counted = results.counts.values().flat_map(|counts| &counts.values).map(|count| count.value.len() + 64);
+    let buckets = results.histogram.as_ref().map_or(0, Vec::len);
+    let size = hits_size(&results.hits) + counted.sum::<usize>() + 64 * buckets + 4 * results.query.len();
+    size + results.aggregate.as_ref().map_or(0, Table::size)
 }
 
 /// About how much memory hits take.

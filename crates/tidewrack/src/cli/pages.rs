@@ -4,7 +4,10 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use reqwest::{Method, RequestBuilder};
 
-use super::client::{Client, Reply};
+use super::{
+    client::{Client, Reply},
+    job,
+};
 use crate::api::types::{Search, SearchResults};
 
 /// The most hits in one reply.
@@ -49,9 +52,13 @@ impl<'a> Pages<'a> {
         };
         let page: SearchResults = loop {
             let page = self.client.ask(Method::POST, &["search"], &request, Reply::json).await;
-            match (page, *asked.lock()) {
+            let limit = *asked.lock();
+            match (page, limit) {
                 (Err(error), Some(limit @ 2..)) if error.to_string().contains(FEWER_HITS) => {
                     self.most = limit.div_ceil(8)
+                }
+                (Err(error), limit) if job::is_called_for(&error, &self.search) => {
+                    break job::see_through(self.client, Search { limit, ..self.search.clone() }).await?;
                 }
                 (page, _) => break page?,
             }

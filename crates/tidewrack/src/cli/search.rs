@@ -156,7 +156,8 @@ impl Filters {
     }
 }
 
-pub async fn run(mut args: Args) -> Result<()> {
+/// The search that some options ask for, and the client for it.
+async fn prepared(mut args: Args) -> Result<(Client, Search)> {
     let aggregate = args.table.map(|TableArgs { by, measure, interval, rows, offset }| Aggregate {
         by,
         interval_ms: interval.map(milliseconds),
@@ -171,6 +172,7 @@ pub async fn run(mut args: Args) -> Result<()> {
     let search = Search {
         teams: args.teams,
         largest: args.largest.map(String::from),
+        limit: Some(limit),
         order: Some(args.order),
         count: Some(args.count || limit == 0),
         snippets: Some(!args.no_snippets),
@@ -185,11 +187,34 @@ pub async fn run(mut args: Args) -> Result<()> {
         cursor: args.cursor,
         ..args.filters.search()
     };
-    let client = args.team.connect(false).await?;
-    match args.follow {
-        true => follow(&client, search, args.limit.unwrap_or(usize::MAX), args.json).await,
-        false => show(&client, search, limit, args.json).await,
+    Ok((args.team.connect(false).await?, search))
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let Args { follow: is_following, limit, json, .. } = args;
+    let (client, mut search) = prepared(args).await?;
+    match (is_following, search.limit.take()) {
+        (true, _) => follow(&client, search, limit.unwrap_or(usize::MAX), json).await,
+        (false, limit) => show(&client, search, limit.unwrap_or(0), json).await,
     }
+}
+
+impl Args {
+    /// The client, the search, and whether JSON is wanted.
+    pub async fn for_job(self) -> Result<(Client, Search, bool)> {
+        anyhow::ensure!(!self.follow, "a job searches one snapshot, so it can't follow");
+        let json = self.json;
+        prepared(self).await.map(|(client, search)| (client, search, json))
+    }
+}
+
+/// Prints an answer that has come in one page.
+pub fn print_results(search: &Search, page: &SearchResults) -> Result<()> {
+    let (query, mut warnings) = (Query::parse(search.q.as_deref().unwrap_or_default())?, Warnings::default());
+    warnings.take(page);
+    page.hits.iter().try_for_each(|hit| print_hit(hit, &query))?;
+    search.aggregate.iter().zip(&page.aggregate).try_for_each(print_table)?;
+    summarise(page, warnings, page.hits.len(), search.group_by.map_or("span", |_| "trace"))
 }
 
 /// Prints new hits as they come, until there have been `left`.

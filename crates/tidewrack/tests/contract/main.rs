@@ -23,6 +23,7 @@ mod grpc;
 mod hints;
 mod ingest;
 mod instants;
+mod jobs;
 mod late_tries;
 mod logs;
 mod matches;

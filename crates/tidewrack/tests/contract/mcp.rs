@@ -63,6 +63,8 @@ fn the_tools_are_listed_for_a_teams_key_only() {
         [
             "search",
             "count",
+            "start_job",
+            "get_job",
             "transcript",
             "outline",
             "list_values",

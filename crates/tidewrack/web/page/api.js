@@ -1,5 +1,6 @@
 /** Calls to the node that served the page. */
 
+import { asJob } from "./job.js";
 import { keyInUse, keySignal } from "./key.js";
 import { currentRoute } from "./route.js";
 
@@ -283,9 +284,23 @@ export const pause = (millis, signal) =>
     setTimeout(end, millis);
   });
 
-/** @type {(request: object, signal: AbortSignal) => Promise<Results>} */
-export const search = async (request, signal) =>
-  /** @type {Results} */ (await call("v1/search", signal, { body: request }));
+/**
+ * One that is refused for its length goes on as a job, unless it is a later page, or is repeated for a live view.
+ * @type {(request: Record<string, unknown>, signal: AbortSignal) => Promise<Results>}
+ */
+export async function search(request, signal) {
+  try {
+    return /** @type {Results} */ (await call("v1/search", signal, { body: request }));
+  } catch (error) {
+    const mayBeJob = !request.cursor && !request.after && !currentRoute().live;
+    if (mayBeJob && error instanceof Error && error.message.includes("/v1/jobs")) return asJob(request, signal, error);
+    throw error;
+  }
+}
+
+/** @type {(path: string) => Promise<unknown>} deletes something, in one try that outlasts the page */
+export const forget = (path) =>
+  fetch(path, { method: "DELETE", headers: authorization(), keepalive: true }).catch(() => null);
 
 /** Has the node judge the key, by a read that finds nothing. It is tried once, and troubles nobody if it fails. */
 export async function checkKey() {

@@ -9,6 +9,7 @@ mod cursor;
 mod fields;
 #[path = "../../earlier/read/former.rs"]
 mod former;
+mod job;
 mod lacking;
 mod origins;
 mod route;
@@ -22,6 +23,7 @@ pub use self::{
     annotations::NoteReader,
     changes::{Awaited, Changed, watch},
     fields::{FieldCursor, Witnesses},
+    job::Hidden,
     route::Coordinate,
     trace::TraceReader,
 };

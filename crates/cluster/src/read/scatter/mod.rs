@@ -3,6 +3,7 @@
 mod call;
 mod hedge;
 mod owners;
+mod parts;
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -101,7 +102,10 @@ impl Attempt {
             return Ok(Response::default());
         }
         let (rounds, step, stage) = (self.stats().read_rounds, self.work.trail().step(), stage(question, &targets));
-        let response = self.send(question.clone(), targets, Vec::new()).await;
+        let response = match self.job_for(question) {
+            Some(job) => self.send_in_parts(job, question, targets).boxed().await,
+            None => self.send(question.clone(), targets, Vec::new()).await,
+        };
         step.was(stage);
         let response = response?;
         // Other nodes' rounds of reads come after those made so far.

@@ -9,9 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{InLine, Path, Permit, Reused, Share, Work};
+use tidewrack_engine::{InLine, Past, Path, Permit, Reused, Share, Work};
 
-pub use self::{once::Kept, pace::Pace};
+pub use self::{
+    once::{Course, JobName, KeepPart, Kept, Leave, Once},
+    pace::Pace,
+};
 use super::{
     Reading,
     wire::{Ask, Kind, Operation, Response, encode_in_any_order},
@@ -67,8 +70,9 @@ impl Call for Asked {
 impl Reading {
     /// The account for this node's part of another's search of a team.
     pub fn part_for(&self, team: TeamId, delegation: Delegation) -> Work {
-        let payer = delegation.past.payer.unwrap_or(team);
-        self.requests.part(&self.cx.engine, payer, delegation.request()).reading(team).inherit(delegation.past)
+        let (payer, past) =
+            (delegation.past.payer.unwrap_or(team), Past { is_job: delegation.is_job, ..delegation.past });
+        self.requests.part(&self.cx.engine, payer, delegation.request()).reading(team).inherit(past)
     }
 
     /// If it `is_own`, this node is the coordinator, and `work` is the request's.

@@ -3,14 +3,16 @@
 //! What a source costs depends on the query and the text, so it is measured and not modelled. The refusal is final, so it must
 //! not rest on a few dear sources that came first. They are taken in random order, which makes the first ones a sample. If the
 //! scan fits its limit, only so many sources can cost a given amount. It is refused once the sample has far more of those than
-//! chance allows. A scan of a few large sources gives no such sample, and runs to its limit.
+//! chance allows.
+//!
+//! Large sources give no such sample in time, since none has finished. But a sweep or a batch of rows says how far it has come, so what each will cost is foreseen.
 
 use std::{
     future::poll_fn,
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -32,6 +34,9 @@ const UNMEASURED: Duration = Duration::from_millis(100);
 const MARGINS: (f64, f64) = (1.25, 1.5);
 /// The greatest chance that a scan which fits gives a sample that is refused, for each amount that is tried.
 const CHANCE: f64 = 1e-4;
+/// The same for what is foreseen, of which there are only a few samples. A source says so much about itself before that counts.
+const FORESEEN_CHANCE: f64 = 1e-2;
+const TELLING_SHARE: f32 = 0.01;
 /// Fewer sources than this give no sample that could be refused, so they keep their order.
 const FEWEST: usize = 6;
 
@@ -52,6 +57,8 @@ pub struct Pace {
 #[derive(Default)]
 struct Cost {
     cpu: AtomicU64,
+    /// What it will have taken at its end, if it has said how far it is.
+    foreseen: AtomicU64,
     is_started: AtomicBool,
     /// From the start of the scan to its own, if it had to wait for another source to finish.
     delay: AtomicU64,
@@ -89,14 +96,25 @@ impl Pace {
         self.sources[at].is_started.load(Relaxed)
     }
 
-    /// Does a source's work, and notes its CPU time.
-    pub fn measure<F: Future>(self: Arc<Self>, work: Work, at: usize, operation: F) -> impl Future<Output = F::Output> {
-        let mut operation = Box::pin(operation);
+    /// Does a source's work, and notes its CPU time. `progress` has the bits of the share that is done.
+    pub fn measure<F: Future>(
+        self: Arc<Self>,
+        work: Work,
+        (at, progress): (usize, Arc<AtomicU32>),
+        operation: F,
+    ) -> impl Future<Output = F::Output> {
+        let (mut operation, mut first) = (Box::pin(operation), None);
         poll_fn(move |context| {
             let before = (self.began.elapsed() > UNMEASURED).then(|| work.thread_cpu());
             let polled = operation.as_mut().poll(context);
             let spent = before.map_or(Duration::ZERO, |before| work.thread_cpu().saturating_sub(before));
-            self.sources[at].cpu.fetch_add(spent.as_nanos() as u64, Relaxed);
+            let (cost, share) = (&self.sources[at], f32::from_bits(progress.load(Relaxed)));
+            let cpu = cost.cpu.fetch_add(spent.as_nanos() as u64, Relaxed) + spent.as_nanos() as u64;
+            // What it took to begin is not taken again, and a share that falls is that of another pass.
+            first = first.filter(|&(_, before)| before <= share).or((share > 0.0).then_some((cpu, share)));
+            let telling = first.filter(|&(_, before)| share - before >= TELLING_SHARE && polled.is_pending());
+            let rest = telling.map(|(then, before)| (cpu - then) as f32 * (1.0 - share) / (share - before));
+            cost.foreseen.store(rest.map_or(0, |rest| cpu + rest as u64), Relaxed);
             polled
         })
     }
@@ -112,7 +130,11 @@ impl Pace {
     /// Ends once the scan can't finish. If other requests have had most of the node meanwhile, or the store is limiting reads,
     /// its pace says nothing. It then works on to its limit, and is told to try again, which goes on from there.
     pub async fn too_slow(&self, engine: &Engine, work: &Work) -> Fault {
+        if work.past().is_job {
+            return std::future::pending().await;
+        }
         sleep(WARM_UP).await;
+        let warm = Instant::now();
         let spent = || (work.cpu_of_request(), engine.cpu_spent(Class::Search) + engine.cpu_spent(Class::Ingest));
         let (before, limit) = (spent(), work.arrived() + LONGEST_READ);
         sleep(FIRST_LOOK - WARM_UP).await;
@@ -127,10 +149,11 @@ impl Pace {
                 || all.saturating_sub(own) > own.max(self.began.elapsed() / 4)
                 || engine.store().is_pushing_back()
                 || work.shares_the_link();
-            if self.computes_beyond(limit) {
+            if self.computes_beyond(limit) || self.is_foreseen_beyond(limit, self.cores as f64) {
                 return Late::TooLong(LONGEST_READ).into();
             }
-            if !is_crowded && self.starts_beyond(limit) {
+            let cores_in_use = own.div_duration_f64(warm.elapsed());
+            if !is_crowded && (self.starts_beyond(limit) || self.is_foreseen_beyond(limit, cores_in_use)) {
                 return work.unless_store_is_slow(Late::TooLong(LONGEST_READ)).into();
             }
             if is_crowded && Instant::now() + 2 * LOOK_EVERY > limit {
@@ -145,7 +168,22 @@ impl Pace {
         let budget = (limit - self.began).mul_f64(MARGINS.0 * self.cores as f64);
         self.groups.iter().any(|group| {
             let costs = Vec::from_iter(self.sources[group.clone()].iter().map(|cost| cost.cpu.load(Relaxed)));
-            exceeds(&costs, group.len(), budget)
+            exceeds(&costs, group.len(), budget, CHANCE)
+        })
+    }
+
+    /// Whether so many cores won't do the work by then, going by what the sources foresee.
+    fn is_foreseen_beyond(&self, limit: Instant, cores: f64) -> bool {
+        let budget = (limit - self.began).mul_f64(cores.min(self.cores as f64));
+        let far_over = budget.as_nanos() as f64 * MARGINS.1;
+        self.groups.iter().any(|group| {
+            let sources = &self.sources[group.clone()];
+            let costs = sources.iter().map(|cost| cost.cpu.load(Relaxed).max(cost.foreseen.load(Relaxed)));
+            let costs = Vec::from_iter(costs);
+            let (sum, begun) = (costs.iter().sum::<u64>() as f64, costs.iter().filter(|&&cost| cost > 0).count());
+            let is_likely = || sum * costs.len() as f64 > far_over * begun as f64;
+            sources.iter().any(|cost| cost.foreseen.load(Relaxed) > 0)
+                && (sum > far_over || is_likely() && exceeds(&costs, costs.len(), budget, FORESEEN_CHANCE))
         })
     }
 
@@ -160,13 +198,13 @@ impl Pace {
                 last += gap;
                 gap
             });
-            exceeds(&Vec::from_iter(gaps), delays.len(), (limit - self.began).mul_f64(MARGINS.1))
+            exceeds(&Vec::from_iter(gaps), delays.len(), (limit - self.began).mul_f64(MARGINS.1), CHANCE)
         })
     }
 }
 
 /// Whether a random sample of `all` costs, in nanoseconds, shows that their sum is over the budget.
-fn exceeds(sample: &[u64], all: usize, budget: Duration) -> bool {
+fn exceeds(sample: &[u64], all: usize, budget: Duration, chance: f64) -> bool {
     let sample = &sample[..sample.iter().rposition(|&cost| cost > 0).map_or(0, |last| last + 1)];
     (1..=48).map(|step| 0.5_f64.powf(f64::from(step) / 4.0)).any(|share| {
         // Within the budget, no more than this share can be so dear.
@@ -176,7 +214,7 @@ fn exceeds(sample: &[u64], all: usize, budget: Duration) -> bool {
             // Chernoff's bound, which also holds for drawing without replacement.
             let (expected, among) = (share * f64::from(among), f64::from(among));
             let term = |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
-            seen > expected && term(seen, expected) + term(among - seen, among - expected) > -CHANCE.ln()
+            seen > expected && term(seen, expected) + term(among - seen, among - expected) > -chance.ln()
         })
     })
 }
@@ -190,7 +228,7 @@ mod tests {
         let mut sources = Vec::from_iter((seed << 32..).zip(costs.iter().map(|cost| cost * 1_000_000)));
         Pace::order(&mut sources, 1, |&(number, _)| (false, number));
         let costs = Vec::from_iter(sources.into_iter().map(|(_, cost)| cost));
-        let is_refused = |done: usize| exceeds(&costs[..done], costs.len(), LONGEST_READ);
+        let is_refused = |done: usize| exceeds(&costs[..done], costs.len(), LONGEST_READ, CHANCE);
         let done = Vec::from_iter(0..=costs.len()).partition_point(|&done| !is_refused(done));
         Some(costs.get(..done)?.iter().sum::<u64>() / 1_000_000_000)
     }
@@ -207,6 +245,25 @@ mod tests {
             }
         }
         assert_eq!(refused_after(&[200; 3_000], 0), Some(1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn large_sources_are_judged_by_what_they_foresee() {
+        // Ten of them have begun on two cores, and have had 0.8 s each.
+        let is_refused = |sources: usize, seconds: u64| {
+            let pace = Pace::order(&mut Vec::from_iter(0..sources as u64), 2, |&number| (false, number));
+            for cost in pace.sources.iter().take(10) {
+                cost.cpu.store(800_000_000, Relaxed);
+                cost.foreseen.store(seconds * 1_000_000_000, Relaxed);
+            }
+            let limit = pace.began + LONGEST_READ;
+            assert!(!pace.computes_beyond(limit));
+            pace.is_foreseen_beyond(limit, 2.0)
+        };
+        assert_eq!(
+            [(80, 3), (40, 3), (4, 60), (4, 30)].map(|(all, each)| is_refused(all, each)),
+            [true, false, true, false]
+        );
     }
 
     #[tokio::test(start_paused = true)]

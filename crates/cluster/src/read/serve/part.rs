@@ -82,12 +82,13 @@ impl Reading {
             memory: if is_by_index { FIRST_GUESS.0 } else { FIRST_GUESS.1 }.into(),
         });
         let (past, has_segments) = (work.past(), ask.segments().next().is_some());
-        let is_kept = has_segments && (is_scan || past.age.saturating_sub(past.waited) >= LONG);
+        // A job's runner keeps its results.
+        let is_kept = has_segments && !past.is_job && (is_scan || past.age.saturating_sub(past.waited) >= LONG);
         let once =
             &search.filter(|_| is_kept).map(|search| Once::new(&self.kept, work, (question, search), is_by_index));
         // Under overload, a scan that is likely to pass the limit on its waits is better refused now. One that goes on from
         // an earlier try has been let in before.
-        let is_new_scan = is_scan && !once.as_ref().is_some_and(Once::was_asked_before);
+        let is_new_scan = is_scan && !past.is_job && !once.as_ref().is_some_and(Once::was_asked_before);
         let in_line = is_new_scan.then(|| work.join_line(true)).transpose()?;
         once.iter().filter(|_| is_own).for_each(Once::reported);
         let targets = &targets;
@@ -155,6 +156,7 @@ impl Part {
         let operation = |io: Arc<Reader>| {
             let (part, question, target, tail) = (self.clone(), question.clone(), target.clone(), tail.clone());
             self.pace.started(at);
+            let progress = io.progress.clone();
             let operation = async move {
                 let (snapshot, deleted, lender) = (question.snapshot, &question.deleted, &Lender::default());
                 let on = |source| question.operation.on(Visit { source, io: &io, target: &target, snapshot, deleted });
@@ -175,7 +177,7 @@ impl Part {
                 part.memory.store((part.memory.load(Relaxed) * 7 + io.reserved()) / 8, Relaxed);
                 Ok(response)
             };
-            self.pace.clone().measure(self.work.clone(), at, operation)
+            self.pace.clone().measure(self.work.clone(), (at, progress), operation)
         };
         match metered_where(!self.is_light, &self.work, USUAL_MEMORY, operation).await {
             // The segments of a volume that is gone, damaged or too large for this node can answer for themselves.

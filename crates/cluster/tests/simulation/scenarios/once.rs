@@ -1,5 +1,7 @@
 //! A count reads each segment once, however often it is asked, and what is kept for that never makes an answer wrong.
 
+mod jobs;
+
 use std::{
     cell::Cell,
     sync::{Arc, OnceLock},

@@ -37,8 +37,8 @@ false; a trace may have no root, so count runs with group_by), @span.trace_id, a
 @call.output_tokens and @call.tool are only on the span that made the call, in any instrumentation, so use them to count or add up: \
 @call.tool:=name is one run of that tool, while @tool and @model can match a call twice. @note.NAME has the values of annotations, as in @note.verdict:=bad or NOT @note.verdict:*. \
 Prompts repeat their history, so use @said.KIND for each message once and by its speaker, and @seen.KIND for all of a prompt. KIND is system, user, assistant, thinking, tool_call or tool_result: \
-TRACE(@said.tool_result:DE89 THEN @call.tool:=pay DE89) NOT TRACE(@seen.user:DE89) finds runs that paid an account which only a tool had named. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quick only beside a \
-word, or with whole words in it. Put pasted text in quotes, with \\\" for a quote inside.";
+TRACE(@said.tool_result:DE89 THEN @call.tool:=pay DE89) NOT TRACE(@seen.user:DE89) finds runs that paid an account which only a tool had named. REGEX(\"sk-\\w{20}\") sees punctuation and case, and matches inside words; it is quickest beside a \
+word, or with a rare run of letters or digits in it. Put pasted text in quotes, with \\\" for a quote inside.";
 
 const FILTERS: [&str; 13] = [
     "q",
@@ -90,6 +90,27 @@ pub fn tools() -> Vec<Tool> {
             ),
             search(&["histogram_interval_ms", "count_by", "sum", "aggregate"]),
             &[],
+        ),
+        tool(
+            "start_job",
+            "Starts a search or a count that may take hours, such as one that was refused for taking too long, and returns an id for \
+             get_job. It takes the arguments of both tools. A team may have four running."
+                .into(),
+            search(&["limit", "order", "count", "snippets", "fields", "largest", "histogram_interval_ms", "count_by", "sum", "aggregate"])
+                .into_iter()
+                .filter(|(name, _)| !["after", "wait_ms", "teams"].contains(&&**name)),
+            &[],
+        ),
+        tool(
+            "get_job",
+            "Waits a little for a job. Its `state` is running, with a `progress` from 0 to 1; or done, with its result; or failed. \
+             A job is forgotten an hour after its end."
+                .into(),
+            [
+                ("id".to_owned(), text("The id that start_job returned.")),
+                ("wait_ms".to_owned(), json!({"type": "integer", "description": "The longest wait for its end, up to 30,000. The default is 20,000."})),
+            ],
+            &["id"],
         ),
         tool(
             "transcript",

@@ -5,6 +5,7 @@
 
 mod catalog;
 mod clip;
+mod jobs;
 mod notes;
 mod tools;
 

@@ -9,7 +9,7 @@ use tidewrack_engine::{Share, Work};
 
 use super::{
     clip::{Answer, CUT, are_too_long, clip, clip_snippets, fitting, fitting_text, shown_conditions},
-    notes,
+    jobs, notes,
 };
 use crate::api::{
     aggregate::DEFAULT_ROWS,
@@ -52,6 +52,8 @@ pub struct Call {
 enum Task {
     Search(Search),
     Count(Search),
+    StartJob(Search),
+    GetJob(jobs::GetArguments),
     Outline(OutlineArguments),
     ListValues(Ids, ValueListOptions),
     ReadValue(Ids, ValueOptions),
@@ -84,6 +86,8 @@ pub fn read(tool: &Tool, mut given: JsonObject) -> Result<Call> {
     let task = match &*tool.name {
         "search" => Task::Search(search::compact(arguments(given)?)),
         "count" => Task::Count(search::compact(arguments(given)?)),
+        "start_job" => Task::StartJob(search::compact(arguments(given)?)),
+        "get_job" => Task::GetJob(arguments(given)?),
         "outline" => Task::Outline(arguments(given)?),
         "list_values" => Task::ListValues(take_ids(&mut given)?, arguments(given)?),
         "read_value" => Task::ReadValue(take_ids(&mut given)?, arguments(given)?),
@@ -107,11 +111,14 @@ pub async fn run(
     if let Some(name) = name {
         team.enter(&name).await?;
     }
-    let covers_several = matches!(task, Task::Search(_) | Task::Count(_) | Task::ListFields(_));
+    let covers_several =
+        matches!(task, Task::Search(_) | Task::Count(_) | Task::StartJob(_) | Task::GetJob(_) | Task::ListFields(_));
     let team = &if covers_several { team } else { team.only_one().await? };
     let answer = match task {
         Task::Search(given) => search(team, given, room).await,
         Task::Count(given) => count(team, given, room).await,
+        Task::StartJob(given) => jobs::start(team, given).await,
+        Task::GetJob(given) => jobs::get(team, given, room).await,
         Task::Outline(given) => outline(team, given, room).await,
         Task::ListValues(ids, options) => list_values(team, ids, options, room).await,
         Task::ReadValue(ids, options) => read_value(team, ids, options, room).await,
@@ -132,6 +139,8 @@ pub fn refusal(error: &Error) -> String {
     let mut body = error.body();
     clip(&mut body.error.message, 1000);
     let next = body.error.retry_after_ms.map(|wait| format!("Wait {wait} ms, then repeat this call."));
+    let is_too_long = body.error.message.contains(crate::api::jobs::PATH);
+    let next = next.or(is_too_long.then(|| "Narrow it, or pass the same arguments to start_job.".into()));
     json!({"error": body.error, "next": next}).to_string()
 }
 
@@ -177,7 +186,7 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
     }
 }
 
-async fn with_short_snippets(
+pub async fn with_short_snippets(
     team: &Team,
     work: &Work,
     search: &Search,
@@ -204,8 +213,13 @@ async fn with_short_snippets(
 }
 
 async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
-    let (_, mut results) =
+    let (_, results) =
         search::run(team, Search { limit: Some(0), count: Some(true), hint: Some(true), ..search.clone() }).await?;
+    totals(results, &search, room)
+}
+
+/// All of an answer but its hits.
+pub fn totals(mut results: SearchResults, search: &Search, room: usize) -> Result<Answer> {
     // A number that most clients would round is given as a string.
     let sum = |sum: &RawValue| {
         sum.get()
@@ -252,7 +266,7 @@ async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
         table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, (offset, rows.len()), limit, room)),
     ];
     let next = Some(Vec::from_iter(notes.into_iter().flatten()).join(" ")).filter(|next| !next.is_empty());
-    let mut about = about(&mut results, &search);
+    let mut about = about(&mut results, search);
     if !results.counts.is_empty() || results.histogram.is_some() {
         about["count_unit"] = json!("spans");
     }
@@ -464,7 +478,7 @@ fn share(hit: &Hit, room: usize) -> usize {
 }
 
 /// Shortens the names and values of hits so that any one of them fits, and returns how many do if that is not all.
-fn too_many(hits: &mut [Hit], room: usize) -> Option<usize> {
+pub fn too_many(hits: &mut [Hit], room: usize) -> Option<usize> {
     for hit in hits.iter_mut() {
         let each = share(hit, room) / hit.fields.len().max(1);
         for (name, values) in &mut hit.fields {

@@ -61,6 +61,10 @@ impl Asked {
         Self { name, sets, notes: search.filter.notes, bytes, request, is_reported: false.into() }
     }
 
+    pub fn has_sets_of(&self, other: &Self) -> bool {
+        self.sets == other.sets
+    }
+
     /// How results for an earlier search of the same name stand to this one.
     pub fn compare(&self, earlier: &Self, question: &Question) -> Likeness {
         let (mut seen, mut traces) = (BTreeSet::new(), Vec::new());

@@ -10,7 +10,10 @@ use parking_lot::Mutex;
 use tidewrack_engine::{Charge, Engine, LONGEST_READ, Reused, Share, Work};
 use tokio::{sync::watch, time::Instant};
 
-use super::basis::{Asked, Basis};
+use super::{
+    basis::{Asked, Basis},
+    course::{Course, JobName},
+};
 use crate::ledger::TeamId;
 
 /// What a result takes beside its bytes, and a question beside its results.
@@ -23,6 +26,7 @@ pub struct Kept {
     /// The most that finished results may take.
     pub room: usize,
     state: Mutex<State>,
+    pub(super) courses: Mutex<BTreeMap<JobName, Arc<Course>>>,
 }
 
 struct State {
@@ -134,7 +138,7 @@ impl Kept {
     pub fn new(engine: &Engine) -> Arc<Self> {
         let state =
             State { finished: BTreeMap::new(), under_way: BTreeMap::new(), charge: engine.charge(Share::Kept, 0) };
-        Arc::new(Self { room: engine.shares().search / 2, state: Mutex::new(state) })
+        Arc::new(Self { room: engine.shares().search / 2, state: Mutex::new(state), courses: Mutex::default() })
     }
 
     pub fn find(&self, basis: &Basis) -> Option<Earlier> {
@@ -159,6 +163,11 @@ impl Kept {
         // That may be the end of an account, which then presents its bill.
         drop((state, replaced));
         Ok(Begun { kept: self.clone(), basis: basis.clone(), news })
+    }
+
+    /// Keeps a result that was worked out elsewhere.
+    pub(super) fn adopt(&self, basis: Basis, response: Vec<u8>, cost: Reused) {
+        self.keep(Arc::new(Finished { basis, response, cost }));
     }
 
     fn keep(&self, finished: Arc<Finished>) {
@@ -189,14 +198,14 @@ impl Kept {
         objects
     }
 
-    /// Drops the results of segments that are gone, and of questions that no request can still be waiting for.
+    /// Drops the results of segments that are gone, and of questions that no request or job can still be waiting for.
     pub fn sweep(&self, gone: &BTreeSet<u128>) {
-        let state = &mut *self.state.lock();
-        state.finished.retain(|_, results| {
+        let (of_jobs, state) = (self.of_jobs(), &mut *self.state.lock());
+        state.finished.retain(|name, results| {
             let dropped = results.by_object.extract_if(.., |object, _| gone.contains(object));
             results.bytes -= dropped.map(|(_, finished)| finished.bytes()).sum::<usize>();
             results.tidy();
-            results.used.elapsed() < LONGEST_READ && !results.by_object.is_empty()
+            (results.used.elapsed() < LONGEST_READ || of_jobs.contains(name)) && !results.by_object.is_empty()
         });
         state.charge.set(state.finished.values().map(Results::bytes).sum());
     }

@@ -4,6 +4,7 @@
 //! way. See `journal/work-done-once.md`.
 
 mod basis;
+mod course;
 mod kept;
 
 use std::{
@@ -11,16 +12,19 @@ use std::{
     time::Duration,
 };
 
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tidewrack_engine::{Reused, Stats, Wait, Work};
 use tidewrack_index::Search;
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::kept::Kept;
 use self::{
     basis::{Asked, Basis, Likeness, encoded},
     kept::{Begun, Earlier, Finished, News},
+};
+pub use self::{
+    course::{Course, JobName, KeepPart, Leave},
+    kept::Kept,
 };
 use super::pace::Pace;
 use crate::{
@@ -107,6 +111,24 @@ impl<'a> Once<'a> {
         }
     }
 
+    /// A target's result, if this node has it. `ask` puts a question to the target.
+    pub async fn finished_before<F: Future<Output = Outcome<Response>>>(
+        &self,
+        target: &Target,
+        ask: impl Fn(Arc<Question>) -> F,
+    ) -> Outcome<Option<Response>> {
+        let basis = Basis::new(&self.asked, (self.question.snapshot, self.search), target);
+        let Some(Earlier::Finished(finished)) = basis.and_then(|basis| self.kept.find(&basis)) else { return Ok(None) };
+        let prepare = |question| ask(question).map(|outcome| std::future::ready(outcome).boxed());
+        let holds = self.holds(&finished.basis.asked, target, prepare).await?;
+        holds.then(|| self.take_over(&finished, target)).transpose()
+    }
+
+    /// A result, and the same as it is kept unless it is too large.
+    pub async fn encoded(&self, response: Response) -> (Response, Option<Vec<u8>>) {
+        to_keep(response, self.kept.room, self.work).await
+    }
+
     /// Whether a segment's result for an earlier search is that of this one.
     async fn holds<F: Future<Output = Ready>>(
         &self,
@@ -175,26 +197,33 @@ impl<'a> Once<'a> {
                 cause = work.stopped() => return Err(cause.into()),
                 () = abandoned(&begun.news, grace, &work, &spent) => return Err(Fault::unavailable("nobody waits for it")),
             };
-            let bytes = memory(&response);
-            if bytes > room / 4 {
-                return Ok(response);
-            }
+            let (response, encoded) = to_keep(response, room, &work).await;
+            let Some(encoded) = encoded else { return Ok(response) };
             // Segments share one account, so each is given what has been spent since the last one ended.
             let cost = {
                 let (mut spent, now) = (spent.lock(), work.stats());
                 Reused::between(&std::mem::replace(&mut *spent, now), &now)
             };
-            let keep = async move {
-                begun.finish(encoded(&response), cost);
-                response
-            };
-            Ok(cpu_if(bytes > SMALL, &work, keep).await)
+            begun.finish(encoded, cost);
+            Ok(response)
         });
         task.await.unwrap_or_else(|error| match error.try_into_panic() {
             Ok(panic) => std::panic::resume_unwind(panic),
             Err(_) => Err(Fault::elsewhere("the node has stopped")),
         })
     }
+}
+
+async fn to_keep(response: Response, room: usize, work: &Work) -> (Response, Option<Vec<u8>>) {
+    let bytes = memory(&response);
+    if bytes > room / 4 {
+        return (response, None);
+    }
+    let encode = async move {
+        let encoded = encoded(&response);
+        (response, Some(encoded))
+    };
+    cpu_if(bytes > SMALL, work, encode).await
 }
 
 /// Ends once nobody waits for a segment, and it has had its `grace`. The request's segments share their CPU time.

@@ -1,0 +1,257 @@
+//! Runs a job: tries its search until that has an answer, and holds the answer while the team hides nothing more.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidewrack_engine::{Cause, Charge, Past, Reused, Share};
+use tokio::{
+    sync::watch,
+    task::JoinSet,
+    time::{Instant, sleep, timeout_at},
+};
+
+use super::ROUND;
+use crate::{
+    Error, SearchReply, SearchRequest,
+    base::{
+        fault::{Fault, Outcome},
+        peer::{Call, Service},
+    },
+    ledger::{
+        Refusal, TeamCommand, TeamId,
+        searches::{SearchCommand, SearchJob},
+    },
+    node::Parts,
+    read::{Course, Hidden, JobName},
+};
+
+/// With the runner, so many nodes that have its parts outlast any minority of five.
+const FOLLOWERS: usize = 2;
+/// The pause after a try that has failed: at first, and at most.
+const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
+/// An answer stays so long in any case, for those who were waiting for it.
+const FRESH: Duration = Duration::from_secs(5);
+
+/// The jobs that this node runs, or has the answers of.
+#[derive(Default)]
+pub struct Runs(Mutex<BTreeMap<JobName, Run>>);
+
+struct Run {
+    /// It is closed once the task has ended.
+    answer: watch::Receiver<Option<Arc<Answer>>>,
+    _task: JoinSet<()>,
+}
+
+struct Answer {
+    encoded: Vec<u8>,
+    snapshot: u64,
+    /// When its try began, what was hidden then, and when it ended.
+    began: Instant,
+    hidden: Hidden,
+    ended: Instant,
+    _charge: Charge,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(in crate::node) struct Tend {
+    pub(super) job: JobName,
+    pub(super) step: Step,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Step {
+    Tell,
+    Run(Arc<SearchJob>),
+    /// Runs it, and waits so long for an answer that is right for a request of this `age`. That is then the payload.
+    Wait {
+        job: Arc<SearchJob>,
+        age: Duration,
+        wait: Duration,
+    },
+    Stop,
+    Forget,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Standing {
+    pub is_runner: bool,
+    /// How many of its finished parts the node has.
+    pub held: u64,
+    pub progress: f32,
+}
+
+impl Call for Tend {
+    const SERVICE: Service = Service::TendJob;
+    type Server = Parts;
+    type Reply = Standing;
+
+    async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let (name, mut payload) = (self.job, Vec::new());
+        match self.step {
+            Step::Tell => {}
+            Step::Run(job) => _ = parts.run_job(name.0, &job),
+            Step::Wait { job, age, wait } => {
+                let answer = parts.answer_of(name.0, &job, age, Instant::now() + wait).await;
+                payload = answer.map(|answer| answer.encoded.clone()).unwrap_or_default();
+            }
+            Step::Stop => drop(parts.runs.0.lock().remove(&name)),
+            Step::Forget => parts.drop_job(name),
+        }
+        let (held, progress) = parts.reading.kept.known_course(name).map_or((0, 0.0), |it| (it.held(), it.progress()));
+        let is_runner = parts.runs.0.lock().get(&name).is_some_and(Run::is_alive);
+        Ok((Standing { is_runner, held, progress }, payload))
+    }
+}
+
+/// The reply in the payload of a [`Step::Wait`], if it has one.
+pub(super) fn decoded(payload: &[u8]) -> Option<Box<SearchReply>> {
+    let (mut reply, reused): (Box<SearchReply>, Reused) = tidewrack_format::decode(payload).ok()?;
+    reply.stats.reused = reused;
+    Some(reply)
+}
+
+impl Run {
+    fn is_alive(&self) -> bool {
+        self.answer.has_changed().is_ok() || self.answer.borrow().is_some()
+    }
+}
+
+impl Parts {
+    /// Starts a job here, unless it is running or has its answer.
+    fn run_job(self: &Arc<Self>, team: TeamId, job: &Arc<SearchJob>) -> watch::Receiver<Option<Arc<Answer>>> {
+        let mut runs = self.runs.0.lock();
+        if let Some(run) = runs.get(&(team, job.id)).filter(|run| run.is_alive()) {
+            return run.answer.clone();
+        }
+        let ((sender, answer), mut task) = (watch::channel(None), JoinSet::new());
+        let (parts, job, id, course) = (self.clone(), job.clone(), job.id, self.reading.kept.course((team, job.id)));
+        task.spawn(async move { _ = sender.send_replace(parts.until_ended(team, &job, &course).await.map(Arc::new)) });
+        runs.insert((team, id), Run { answer: answer.clone(), _task: task });
+        answer
+    }
+
+    async fn answer_of(
+        self: &Arc<Self>,
+        team: TeamId,
+        job: &Arc<SearchJob>,
+        age: Duration,
+        end: Instant,
+    ) -> Option<Arc<Answer>> {
+        let arrived = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
+        loop {
+            let mut news = self.run_job(team, job);
+            let answer = timeout_at(end, async { news.wait_for(Option::is_some).await.ok()?.clone() }).await;
+            let answer = answer.ok()??;
+            if answer.began >= arrived || self.still_stands(team, &answer).await {
+                return Some(answer);
+            }
+            self.drop_answer((team, job.id), &answer);
+        }
+    }
+
+    async fn still_stands(&self, team: TeamId, answer: &Answer) -> bool {
+        self.reading.hidden(team, answer.snapshot, true).await.is_ok_and(|now| answer.hidden.is_as(&now))
+    }
+
+    /// Its parts stay, so it is soon worked out again.
+    fn drop_answer(&self, job: JobName, answer: &Arc<Answer>) {
+        let mut runs = self.runs.0.lock();
+        if runs.get(&job).is_some_and(|run| run.answer.borrow().as_ref().is_some_and(|it| Arc::ptr_eq(it, answer))) {
+            runs.remove(&job);
+        }
+    }
+
+    fn drop_job(&self, job: JobName) {
+        self.runs.0.lock().remove(&job);
+        self.reading.kept.forget_job(job);
+    }
+
+    /// Drops the jobs that the ledger has forgotten, and the answers that no longer stand or that take too much room.
+    pub(super) async fn tidy_jobs(&self) {
+        let mut known = BTreeMap::<TeamId, Vec<u64>>::new();
+        self.reading.kept.jobs().into_iter().for_each(|(team, id)| known.entry(team).or_default().push(id));
+        let forget = async |(team, ids): (TeamId, Vec<u64>)| {
+            let listed = match self.listed_jobs(team, None).await {
+                Ok(jobs) => BTreeSet::from_iter(jobs.iter().filter(|job| job.error.is_none()).map(|job| job.id)),
+                Err(Fault::Ledger(Refusal::NoTeam)) => BTreeSet::new(),
+                Err(_) => return,
+            };
+            ids.into_iter().filter(|id| !listed.contains(id)).for_each(|id| self.drop_job((team, id)));
+        };
+        join_all(Vec::from_iter(known.into_iter().map(forget))).await;
+
+        let mut answers =
+            Vec::from_iter(self.runs.0.lock().iter().flat_map(|(&job, run)| Some((job, run.answer.borrow().clone()?))));
+        answers.sort_by_key(|(_, answer)| std::cmp::Reverse(answer.ended));
+        let mut bytes = 0;
+        let judge = |(job, answer): (JobName, Arc<Answer>)| {
+            bytes += answer.encoded.len();
+            let fits = bytes <= self.reading.kept.room / 4;
+            async move {
+                if answer.ended.elapsed() > FRESH && !(fits && self.still_stands(job.0, &answer).await) {
+                    self.drop_answer(job, &answer);
+                }
+            }
+        };
+        join_all(Vec::from_iter(answers.into_iter().map(judge))).await;
+    }
+
+    /// Returns once the ledger knows of the job's end, with its answer unless it has failed.
+    async fn until_ended(self: &Arc<Self>, team: TeamId, job: &SearchJob, course: &Course) -> Option<Answer> {
+        let mut pause = PAUSE.0;
+        let outcome = loop {
+            let held = course.held();
+            match self.try_job(team, job, course).boxed().await.map_err(Error::from) {
+                Err(error @ (Error::Overloaded(_) | Error::Limited(..) | Error::Unavailable(_))) => {
+                    tracing::debug!(team, job = job.id, %error, "a job tries again");
+                    pause = if course.held() > held { PAUSE.0 } else { (2 * pause).min(PAUSE.1) };
+                    sleep(pause).await;
+                }
+                outcome => break outcome,
+            }
+        };
+        while job.ended.is_none() || outcome.is_err() {
+            let end = SearchCommand::End(job.id, outcome.as_ref().err().cloned());
+            match self.ledger.propose(team, TeamCommand::Search(end)).await {
+                Ok(_) => break,
+                Err(Fault::Ledger(_)) => return None,
+                Err(_) => sleep(ROUND).await,
+            }
+        }
+        outcome.ok()
+    }
+
+    async fn try_job(self: &Arc<Self>, team: TeamId, job: &SearchJob, course: &Course) -> Outcome<Answer> {
+        let unreadable = |_| Error::Invalid("the job is of another release; start it again".into());
+        let request: Arc<SearchRequest> = tidewrack_format::decode(&job.request).map_err(unreadable)?;
+        let (began, work) = (Instant::now(), self.cx.engine.work(team, Cause::Scan));
+        let work = work.inherit(Past { is_job: true, ..Past::default() });
+        let mut fields = request.query.fields().into_iter().chain(request.fields_beside_query());
+        let hidden = self.reading.hidden(team, job.snapshot, fields.any(|it| it.note().is_some())).await?;
+        course.begin_try(&work);
+        let follow = async {
+            loop {
+                let others = self.candidates((team, job.id)).into_iter().filter(|node| *node != self.cx.me);
+                *course.followers.lock() = others.take(FOLLOWERS).collect();
+                sleep(ROUND / 4).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            never = follow => never,
+            never = self.pace_job(&work, course) => never,
+            reply = self.reading.try_job(&work, request.clone()) => reply?,
+        };
+        let encode = async move { tidewrack_format::encode(&(&reply, reply.stats.reused), Vec::new()) };
+        let encoded = work.run(encode).await.map_err(Fault::unavailable)?;
+        let charge = self.cx.engine.charge(Share::Kept, encoded.capacity());
+        Ok(Answer { encoded, snapshot: job.snapshot, began, hidden, ended: Instant::now(), _charge: charge })
+    }
+}

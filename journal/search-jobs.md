@@ -1,0 +1,40 @@
+# Jobs: searches that are not given up
+
+## The problem
+
+A read may take 60 s. A pattern over a long history takes longer on a small cluster, however fast a [sweep](sweeps.md) is. Such a search worked for a minute, got a 400, and its user had no way to get the answer.
+
+## The decision
+
+A job is the ordinary search of one snapshot, without its deadline. So it has every form that a search has, and the same code answers it.
+
+| Part | Where | Why |
+|---|---|---|
+| What was asked, and whether it has ended | The team's ledger | It outlives any minority, and holds its snapshot. It has no text of any span, so deletion need not rewrite it |
+| Each segment's result | In memory, among the [kept results](work-done-once.md), on the *runner* and two *followers* | They are already keyed by all that a segment's answer depends on, and are erased with the segment |
+| The result | On the runner | It is worked out again from the parts when a deletion or an expiry has hidden more |
+
+- **The runner is not recorded.** Five of the team's searchers are a job's candidates. The leader of its group asks them each second, and starts it on the one with the most parts. Two runners can only waste work.
+- **It asks for one segment in each call,** two for each core of each node. A node that dies takes only those with it.
+- **It runs at the scheduler's last level,** and pays its team's limit in instalments of 100 ms, up to 80% of it. Paying for a whole part at its end would have had the team's searches refused for seconds.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Parts and results in the bucket | They hold spans' text. Erasure, backups, restores and the collector would each need to know of them. What memory loses is only time |
+| Results in the ledger | The same, and they can be megabytes |
+| Parts kept only where they were computed | A searcher that dies takes its share of hours of work with it |
+| A job as slices of time, each a search | Counts of traces, percentiles and `TRACE` don't add up over slices |
+| A runner named in the ledger, with a lease | One more write for each failure, to prevent something harmless |
+
+## Refusing early
+
+A scan was judged by the segments that it had finished. A sweep of a large segment on a busy node finishes none in 5 s. So a sweep now tells how far it is, and its node foresees each segment's cost from that.
+Other scans are judged as before.
+
+## Limits
+
+- A part of over 256 KiB is not copied, and all parts share the room for kept results. What is lost or pushed out is done again after a failure.
+- A segment that is merged during a job is searched again only if the job starts a new try.
+- A restart of the runner and both followers starts the job again.
