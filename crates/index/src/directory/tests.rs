@@ -29,6 +29,8 @@ use super::{
 };
 use crate::{Error, Io, Object, Output, Result, Reuse, with_shrunk_thresholds};
 
+mod stragglers;
+
 const DETAILS: [Detail; 4] = [Detail::Triples, Detail::Full, Detail::Words, Detail::LongRuns];
 
 /// Finished objects, numbered from 0.

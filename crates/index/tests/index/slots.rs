@@ -38,7 +38,7 @@ static CHATS: LazyLock<Mutex<Chats>> = LazyLock::new(|| {
         let mut words = Vec::from_iter((0..rng.usize(60..200)).map(|_| format!("w{}", 3000f64.powf(rng.f64()) as u32)));
         words[30] = format!("id{start:06} topic{}", start % 100);
         let each = messages.iter().enumerate().map(|(at, message)| text(&format!("message.{at}"), message));
-        let values = each.chain([text("asked", json_array(messages)), text("said", words.join(" "))]).collect();
+        let values = each.chain([text("asked", json_array(messages)), text("told", words.join(" "))]).collect();
         messages.push(words.join(" "));
         let status = Some(proto::Status { code: 2 * i32::from(rng.u8(..60) == 0), message: String::new() });
         let name = if rng.u16(..1000) == 0 { "rare" } else { ["chat", "chat", "plan"][rng.usize(..3)] }.into();
@@ -89,7 +89,7 @@ fn a_count_in_a_field_reads_no_more_than_the_plain_phrases_lists() {
     let chats = chats();
     for phrase in ["topic7", "id004321", r#""w1 w2 w1 w1""#] {
         let anywhere = chats.cost(&chats.slotted, &count(phrase));
-        for field in ["said", "asked"] {
+        for field in ["told", "asked"] {
             let search = count(&format!("@{field}:{phrase}"));
             let [before, now] = [&chats.plain, &chats.slotted].map(|segment| chats.cost(segment, &search));
             assert_eq!((now.rounds, now.bytes), (1, anywhere.bytes), "{}", search.query);
@@ -126,7 +126,7 @@ fn a_page_with_a_filter_takes_at_most_one_round_more_and_reads_only_for_its_hits
         ("", Filter { min_duration_ns: 500, ..all() }),
         ("@span.status:=error", all()),
     ];
-    for query in ["", "w1", "w20", "w5 NOT w900", "@said:w2", r#""w1 w1""#] {
+    for query in ["", "w1", "w20", "w5 NOT w900", "@told:w2", r#""w1 w1""#] {
         let plain = chats.cost(&chats.slotted, &page(query, all()));
         for (more, filter) in narrowings.clone() {
             let search = page(&format!("{query} {more}"), filter);
@@ -171,10 +171,10 @@ fn narrowed_searches_match_the_oracle_beside_dead_rows_and_after_a_rewrite() {
     for seed in seeds(0, 300) {
         let mut rng = Rng::with_seed(seed);
         let mut leaf = || {
-            let value = rng.choice(&copies[..]).unwrap().values.iter().find(|it| it.field == "said").unwrap();
+            let value = rng.choice(&copies[..]).unwrap().values.iter().find(|it| it.field == "told").unwrap();
             let tokens = Vec::from_iter(value.spaced.split_whitespace());
             let len = [1, 1, 1, 1, 2, 2, 3, 6, 9, 30][rng.usize(..10)];
-            let field = ["", "", "@asked:", "@said:", "@message.2:"][rng.usize(..5)];
+            let field = ["", "", "@asked:", "@told:", "@message.2:"][rng.usize(..5)];
             format!("{field}\"{}\"", tokens[rng.usize(..=tokens.len() - len)..][..len].join(" "))
         };
         let [a, b] = [leaf(), leaf()];
