@@ -490,6 +490,11 @@ impl Waves {
             chosen.push((place, previews && !(needed > 0.5 && odds.is_slight(next, self.missing(next.edge)))));
         }
         chosen.truncate(best.1);
+        // Previews would only add calls if this wave leaves nothing to plan, and little can be read in vain.
+        let left = self.unread.iter().map(|(_, source)| source).chain(&self.asked);
+        if self.unread.iter().nth(chosen.len()).is_none() && left.map(Source::cost).sum::<f64>() <= BLIND.0 {
+            chosen.iter_mut().for_each(|(_, is_previewed)| *is_previewed = false);
+        }
         chosen
     }
 

@@ -245,6 +245,17 @@ fn a_phrase_takes_three_rounds_however_rare_and_two_if_the_first_segments_fill_t
 }
 
 #[test]
+fn a_team_of_a_few_small_segments_is_searched_without_previews() {
+    let first_step = |count| {
+        let sources = team(count, SMALL, 5.0, 0.0, 1).into_iter().map(|it| Source { column: None, ..it.source });
+        let search = Search::new(Query::parse("word").unwrap(), PAGE);
+        Waves::new(&search, sources.collect(), Previewing::Cut).step().unwrap()
+    };
+    assert_eq!((first_step(2).wave, first_step(2).previews), (vec![0, 1], Vec::new()));
+    assert!(!first_step(30).previews.is_empty());
+}
+
+#[test]
 fn one_wave_is_enough_for_a_phrase_that_is_everywhere_and_rare() {
     let (_, most) = sample_previewed("\"of the same\"", |seed| {
         let mut team = team(490, LARGE, 10_000.0, 0.0, seed);
