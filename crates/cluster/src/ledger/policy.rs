@@ -116,7 +116,7 @@ pub fn merges_keeping_apart(view: &View, caps: &Caps, apart: &BTreeSet<u128>) ->
     due
 }
 
-/// Runs of segments of one tier that are neighbours in time. Spans that are dated ahead of the clock stay apart, as do notes.
+/// Runs of segments of one tier that are neighbours in time. Spans with odd times stay apart, as do notes.
 fn runs(free: &[&Sealed], view: &View, caps: &Caps) -> Vec<Vec<u128>> {
     let mut tiers = BTreeMap::<(Tier, bool, bool), Vec<&Segment>>::new();
     for segment in free.iter().map(|sealed| &sealed.segment).filter(|segment| !caps.is_final(segment)) {

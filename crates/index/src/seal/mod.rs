@@ -4,6 +4,7 @@
 //! makes its runs long. The postings are a counting sort of the tail's term numbers, and only pieces with terms that
 //! have no number are tokenized again.
 
+mod apart;
 mod sheet;
 mod spill;
 mod text;
@@ -66,7 +67,7 @@ fn keys_at_most(tail: &Tail, spans: usize) -> u64 {
 }
 
 /// Writes what `keep` keeps of a tail's committed batches: as one segment, or as several, split by start time, if it
-/// is more than `keep.max_spans`. Notes get segments of their own.
+/// is more than `keep.max_spans`. Notes get segments of their own, and so do spans with odd times.
 /// `saved` has each batch's sequence number, as in [`Source::Tail`](crate::Source).
 pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output) -> Result<Written> {
     tail.check_holds(saved)?;
@@ -94,8 +95,22 @@ pub async fn seal(tail: &Tail, saved: &[u64], keep: &Keep, out: &mut impl Output
         terms: Vec::new(),
     };
     let notes = Vec::from_iter(kept.extract_if(.., |span| tail.notes() > 0 && tail.row(*span, saved).is_note()));
-    let timely = kept.partition_point(|&span| tail.row(span, saved).key.start <= keep.ahead_after);
-    for (kept, is_ahead) in [(&kept[..timely], false), (&kept[timely..], true), (&notes[..], true)] {
+    let times = |span| {
+        let row = tail.row(span, saved);
+        (row.key.start, row.end.max(row.key.start))
+    };
+    let (usual, mut odd, mut timely) = (apart::usual_times(&kept, |span| times(span).1), Vec::new(), 0);
+    for at in 0..kept.len() {
+        let (start, end) = times(kept[at]);
+        if start > keep.ahead_after.min(*usual.end()) || end < *usual.start() {
+            odd.push(kept[at]);
+        } else {
+            kept[timely] = kept[at];
+            timely += 1;
+        }
+        pace.spent(50).await;
+    }
+    for (kept, is_ahead) in [(&kept[..timely], false), (&odd[..], true), (&notes[..], true)] {
         let segments = kept.len().div_ceil(keep.max_spans.max(1) as usize);
         for spans in kept.chunks(kept.len().div_ceil(segments.max(1)).max(1)) {
             let (segment, directory) = sealer.segment(spans, keep, out).await?;

@@ -115,7 +115,7 @@ pub struct Segment {
     pub last_saved: u64,
     /// The greatest sequence number that replaced a copy, or 0.
     pub last_replaced: u64,
-    /// Whether its spans were dated well ahead of the clock when they were sealed. See [`Keep`](crate::Keep).
+    /// Whether its spans were sealed apart, since they were dated well [ahead](crate::Keep) of the clock, or far from the others.
     pub is_ahead: bool,
     /// In order. Format 1 has none.
     pub(crate) stretches: Vec<stretch::Stretch>,

@@ -25,9 +25,11 @@ fn a_key_costs_one_block_and_a_wild_time_a_few_bytes() {
     // A third of them start at one instant.
     let starts = || (0..60_000).map(|at| NOW + at.max(20_000) * 1_000_000).chain([0, 0, YEAR_2100]);
     let (shelf, held) = (Shelf::default(), starting(0, starts()));
-    let halves = [0, 1].map(|half| sealed(&shelf, held.iter().skip(half).step_by(2).cloned().collect(), 1));
+    let (timely, wild) = held.split_at(60_000);
+    let half = |half| Vec::from_iter(timely.iter().skip(half).step_by(2).cloned());
+    let inputs = [half(0), half(1), wild.to_vec()].map(|batch| sealed(&shelf, batch, 1));
     let segment =
-        shelf.run(merge(&shelf, &halves, &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
+        shelf.run(merge(&shelf, &inputs, &Keep::default(), &mut shelf.output())).unwrap().segments.remove(0).0;
     shelf.limit_memory(192 << 10);
     let ask = |spans: &[Span]| {
         shelf.cache_only(None);
@@ -54,4 +56,23 @@ fn spans_that_are_ahead_of_the_clock_are_sealed_apart() {
     let merged = shelf.run(merge(&shelf, &segments[1..], &keep, &mut shelf.output())).unwrap().segments.remove(0).0;
     let summary = [&segments[0], &segments[1], &merged].map(|it| (it.first_start, it.last_start, it.is_ahead));
     assert_eq!(summary, [(0, NOW, false), (NOW + 1, YEAR_2100, true), (NOW + 1, YEAR_2100, true)]);
+}
+
+#[test]
+fn spans_that_lie_far_from_the_bulk_are_sealed_apart_unless_they_last_until_it() {
+    const HOUR: u64 = 3_600_000_000_000;
+    let summary = |batch: Vec<Span>| {
+        let shelf = Shelf::default();
+        let (tail, _) = tail_of(&shelf, &[batch]);
+        let written = shelf.run(seal(&tail, &[1], &Keep::default(), &mut shelf.output())).unwrap();
+        Vec::from_iter(written.segments.iter().map(|(it, _)| (it.spans, it.first_start, it.last_start, it.is_ahead)))
+    };
+    let mut long = draft(500, NOW - 2 * HOUR, Vec::new());
+    long.end_time_unix_nano = NOW;
+    let odd = [NOW - 6 * HOUR, NOW - HOUR, NOW + 24 * HOUR];
+    let live = [starting(0, (NOW..NOW + 100).chain(odd)), spans(vec![long])].concat();
+    assert_eq!(summary(live), [(101, NOW - 2 * HOUR, NOW + 99, false), (3, odd[0], odd[2], true)]);
+    // A backfill in no order has no bulk to keep narrow, and a few spans are not worth two segments.
+    assert_eq!(summary(starting(0, (0..100).map(|hours| NOW - hours * HOUR))).len(), 1);
+    assert_eq!(summary(starting(0, (NOW..NOW + 20).chain(odd))).len(), 1);
 }
