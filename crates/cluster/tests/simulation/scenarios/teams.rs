@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::{FutureExt, future::select_all};
-use tidewrack_cluster::{Error, Node, Scope};
+use tidewrack_cluster::{Error, Node, Scope, SearchRequest};
+use tidewrack_index::Order;
 use tokio::time::timeout;
 
 use super::*;
@@ -162,5 +163,43 @@ fn searches_that_wait_across_teams_share_their_queries_and_hear_of_a_new_team() 
         let key = create(world).await;
         world.until("a span is saved", async || send(&world.any(), &key, 1).await?.ok()).await;
         assert_eq!(timeout(seconds(2), follow(0)).await, Ok(Some(Ok(()))));
+    });
+}
+
+#[test]
+fn a_page_across_teams_reads_few_teams_that_cannot_enter_it_and_later_pages_reach_them() {
+    play(3, calm(), async |world| {
+        let mut starts = Vec::new();
+        for team in 0..25 {
+            let make = move |node: Node| async move { node.create_team(&format!("team{team}")).await };
+            let key = world.admin("a team is created", make).await.api_key;
+            // Each has its own times, and the first five are the largest.
+            for id in (1..=20 + u64::from(team < 5)).map(|at| (team * 7 + 2) % 25 * 100 + at) {
+                world.until("a span is saved", async || send(&world.any(), &key, id).await?.ok()).await;
+                starts.push(span(id).key.start);
+            }
+        }
+        world.flush().await;
+        let make = async |node: Node| node.create_across_key("all", None, seconds(3_600), None).await;
+        let key = world.admin("a key is made", make).await.1;
+        starts.sort_unstable();
+        for order in [Order::Oldest, Order::Newest] {
+            let mut cursor = None;
+            for (number, expected) in starts.chunks(20).take(12).enumerate() {
+                let request =
+                    SearchRequest { order, limit: 20, count: false, cursor, ..Question::everything().request() };
+                let key = key.clone();
+                let search = async move |node: Node| {
+                    let caller = node.authenticate(&key, Scope::Read).await?;
+                    let work = node.admit_read(&caller, false).await?;
+                    node.search_across(&node.covered(&caller, &work, None).await?, &work, request).await
+                };
+                let (reply, _) = world.any().ask(search).await.unwrap().unwrap();
+                assert_eq!(Vec::from_iter(reply.hits.iter().map(|(hit, _)| hit.key.start)), expected);
+                assert!(number > 0 || reply.segments_read <= 8, "{} of 25 teams", reply.segments_read);
+                cursor = reply.next_cursor;
+            }
+            starts.reverse();
+        }
     });
 }

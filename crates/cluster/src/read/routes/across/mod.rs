@@ -3,6 +3,8 @@
 //! A whole page from each of hundreds of teams would mostly be thrown away. So they are first *probed* for a few keys, which shows how
 //! many hits each can have on the page. The last round asks for just those, with snippets and counts, at the probe's snapshot. All that
 //! the reply has of a team comes from that one answer. If a deletion gets in between, every team is asked for a whole page after all.
+//!
+//! For a short page a few large teams are probed first. The others then need search only the times that can still enter it.
 //! See `journal/keys-across-teams.md`.
 
 mod fan_out;
@@ -11,14 +13,14 @@ mod snapshots;
 mod tokens;
 
 use std::{
-    cmp::Ordering,
+    cmp::{Ordering, Reverse},
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use futures::FutureExt;
 use tidewrack_engine::Work;
-use tidewrack_index::{Filter, Hit, Order, Snippet, Sortable, Values};
+use tidewrack_index::{Filter, Hit, Order, Snippet, Sortable, Values, directory::Lookup};
 use tidewrack_spans::{SpanId, SpanKey, TraceId, query::Query};
 
 use self::{
@@ -36,6 +38,7 @@ use crate::{
         Reading,
         memory::{HIT_MEMORY, Room, snippets_memory, values_memory},
         totals::Pool,
+        wire::SHORT_PAGE,
     },
 };
 
@@ -125,11 +128,24 @@ impl Across<'_> {
             ..request.clone()
         };
         let mut wanted = BTreeMap::from_iter(self.with_matches().map(|team| (team, (0, limit))));
-        while probes && wanted.values().map(|(_, most)| most).sum::<usize>() > 2 * limit + SPARE_HITS {
+        let is_worth_probing = |hits: usize| probes && hits > 2 * limit + SPARE_HITS;
+        let mut first = Vec::from_iter(wanted.keys().copied());
+        first.sort_by_key(|&team| Reverse(self.covered.teams[team].ingested_bytes));
+        let others = first.split_off(first.len().isqrt());
+        // Ids seldom fill a page, and a count reads every team anyway.
+        let may_spare = self.can_cut() && !request.count && !Lookup::is_telling(&request.query);
+        if may_spare && is_worth_probing(others.len() * limit) {
+            if !self.round(&probe, first.into_iter().map(|team| (team, limit)).collect(), None).await? {
+                return Ok(None);
+            }
+            wanted = self.shares();
+            wanted.extend(others.into_iter().map(|team| (team, (0, limit))));
+        }
+        while is_worth_probing(wanted.values().map(|(_, most)| most).sum()) {
             let share = (4 * limit).div_ceil(wanted.len());
             let unsure = wanted.iter().filter(|(_, (known, most))| known < most);
             let asked = unsure.map(|(&team, &(known, most))| (team, most.min(share.max(8 * known)))).collect();
-            if !self.round(&probe, asked, None).await? {
+            if !self.round(&SearchRequest { filter: self.cut_filter(), ..probe.clone() }, asked, None).await? {
                 return Ok(None);
             }
             wanted = self.shares();
@@ -153,6 +169,24 @@ impl Across<'_> {
             None => Totals::default(),
         };
         self.reply(counts).await.map(Some)
+    }
+
+    /// Whether it is a short page in order of time, of spans that match whatever other times are searched.
+    fn can_cut(&self) -> bool {
+        let SearchRequest { query, limit, by_trace, largest, .. } = self.request;
+        *limit <= SHORT_PAGE && !by_trace && largest.is_none() && query.trace_conditions().is_empty()
+    }
+
+    /// The request's filter, without the times past the end of a full page.
+    fn cut_filter(&self) -> Filter {
+        let mut filter = self.request.filter.clone();
+        if let Some(last) = self.page.last().filter(|_| self.page.len() == self.request.limit && self.can_cut()) {
+            match self.request.order {
+                Order::Newest => filter.start = last.hit.key.start,
+                Order::Oldest => filter.end = last.hit.key.start.checked_add(1).or(filter.end),
+            }
+        }
+        filter
     }
 
     fn with_matches(&self) -> impl Iterator<Item = usize> {
@@ -179,6 +213,7 @@ impl Across<'_> {
         asked: BTreeMap<usize, usize>,
         pool: Option<&Arc<Pool>>,
     ) -> Outcome<bool> {
+        let is_cut = request.filter != self.request.filter;
         let Self { reading, covered, work, ref after, ref mut parts, ref mut page, ref mut unknown, .. } = *self;
         let (limit, order, named) = (self.request.limit, request.order, request.named_fields());
         let compare = |found: &Found, (number, key, team): Place<&str>| {
@@ -226,7 +261,7 @@ impl Across<'_> {
             };
             let hits = Vec::from_iter(hits.filter(is_new).take(asked[&team]));
             holds &= hits.iter().map(|found| found.hit.key).take(before.len()).eq(before.iter().copied());
-            let has_none = hits.is_empty() && asked[&team] > 0 && after.is_none();
+            let has_none = hits.is_empty() && asked[&team] > 0 && after.is_none() && !is_cut;
             let Part { ref position, mut shown, .. } = starts[&team];
             if gaps.count() > position.iter().flat_map(|it| &it.paging).map(|(gaps, _)| gaps.count()).sum() {
                 if shown.is_idle {
