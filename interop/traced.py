@@ -143,7 +143,7 @@ def openllmetry_agents() -> None:
 
 def langfuse(run: Callable[..., str] = converse, tool: Callable[..., str] = get_tide) -> None:
     from langfuse import Langfuse, observe
-    from langfuse.openai import OpenAI
+    from langfuse.openai import OpenAI  # type: ignore[attr-defined]
 
     client = Langfuse(public_key="none", secret_key="none", base_url=COLLECTOR, span_exporter=OTLPSpanExporter())
     observe(as_type="agent", capture_input=False)(run)(observe(as_type="tool")(tool), OpenAI())
