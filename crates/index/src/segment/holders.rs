@@ -140,7 +140,7 @@ impl HolderWriter {
     }
 
     /// All that was added before the last [`HolderWriter::sort`], in order of start.
-    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> + Clone {
         let mut sources = Vec::from_iter(self.sorted.iter().map(|entries| (Cursor(entries), Entry::default())));
         // These bytes never left memory, so reading fails only at their end.
         fn advance<'a>((bytes, entry): &mut (Cursor<'a>, Entry<'a>)) -> bool {
@@ -189,8 +189,10 @@ impl HolderWriter {
         let mut block = OpenBlock { entries: Vec::new(), start: 0, fresh: 0, next_try: 0, origin_rows, level };
         let (mut entries, mut group) = (self.entries().peekable(), Vec::new());
         while let Some(entry) = entries.next() {
-            let joining = if group.len() >= CROWD { block.entries.len() } else { 0 };
-            budget::reserve_tightly(&mut group, 1 + joining);
+            if group.len() == CROWD {
+                let more = entries.clone().take_while(|next| next.start == entry.start).count();
+                group.reserve_exact(1 + more + block.entries.len());
+            }
             group.push(entry);
             if entries.peek().is_none_or(|next| next.start > entry.start) {
                 let size = group.iter().map(Entry::size).sum();

@@ -26,6 +26,8 @@ use tidewrack_spans::otlp::Span;
 use tidewrack_spans::query::{Fields, Phrase, Query};
 
 const SIZES: [usize; 2] = [600_000, 6_000_000];
+/// One shape is also played at a size at which it outweighs all that a merge reserves in any case.
+const LARGER: (&str, usize) = ("keys of many spans", 12_000_000);
 /// What an operation may allocate beyond its reservation, whatever its input.
 const SLACK: usize = 1 << 20;
 /// What a dictionary may take beyond [`Tail::GROWTH`].
@@ -195,7 +197,7 @@ fn odd_spans_stay_within_their_reservations_and_their_slices() {
     let mut faults = Vec::new();
     for (name, shape) in shapes.filter(|(name, _)| name.contains(&setting("TIDEWRACK_SHAPE").unwrap_or_default())) {
         let mut smaller = None;
-        for &len in &sizes {
+        for len in sizes.iter().copied().chain((*name == LARGER.0 && sizes == SIZES).then_some(LARGER.1)) {
             let (name, meter) = (format!("{name}, {len} bytes"), Meter::new(32 * len));
             let mut case = Case { name, meter, faults, steps: 0, dearest: Default::default() };
             let mut rng = fastrand::Rng::with_seed(seed);
