@@ -5,7 +5,9 @@
 [At full size](full-size.md) a burst's 60 counts took 200 CPU-s, 300,000 requests and 12-23 GB, and one count alone read 11 GB. They should take about 15 CPU-s, 25,000 requests and 1.2 GB.
 A count is linear in the segments, and each cost it long lists and a request or more. [Format 7](format-7.md#volumes) planned short lists, laid side by side. This is how that was built, in `index/src/volume/`.
 
-## What it costs now
+## What it cost then
+
+[The dearest counts](dearest-counts.md) has what was changed afterwards, and today's figures.
 
 `index/examples/volumes.rs` repeats a column 64 times, works each one out by itself, and checks every total against the segment's own count and a scan's. None of 600 searches differed, on either segment.
 *Generated* is 11.0 GB in 218,000 spans, and *real* is 3.8 GB of public traces in 407,000. Requests and bytes are counted as the engine reads, with the segments' essentials and the volume's index cached.
@@ -113,11 +115,9 @@ The first run had 105 volumes in its largest team, and no wrong count. Most coun
 
 ## What is left
 
-- A heavy word or gram in a field, a passage in a field, an alias in spans without roles, prefixes and equalities are counted in segments. Volumes only bound them.
+- An alias in spans without roles, prefixes and equalities are counted in segments. Volumes only bound them.
 - Dead rows void a set's size, so a live team's common phrase reads its sets. That was tested, and not measured.
 - A team whose segments differ in turn gets a new vocabulary each time, and its columns stay single.
-- **Rare passages of real traces are still dear.** On a rig of those, with volumes of 16, a count took 9 requests a segment, and 4 of 50 searches got no answer in 30 s on three busy nodes.
-  Their pages had 2-10 matches and read 165-520 segments, which three windows had not ruled out. Asking a volume for the exact count would, at the price of its whole lists.
 - A real passage can hold 128 MB of lists and links, and more in the columns that wait for recipes.
 
 ## Wrong guesses

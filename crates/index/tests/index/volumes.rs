@@ -1,5 +1,7 @@
 //! A volume's counts and bounds agree with the oracle, cost few reads, and need its segments' secrets.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 use opentelemetry_proto::tonic::trace::v1::{self as proto, span::Event};
 use tidewrack_index::volume::{Asked, MOST_COLUMNS, Part, Volume};
@@ -373,14 +375,17 @@ fn a_tally_does_not_count_spans_whose_labels_only_their_rows_tell() {
 
 #[test]
 fn a_field_that_has_both_halves_of_another_fields_passage_does_not_have_it() {
-    let value = |field, numbers: [usize; 2]| text(field, json_array(&numbers.map(message)));
-    let values = || vec![value("first", [1, 2]), value("second", [1, 4]), value("second", [4, 2])];
-    let case = Case::new(0, 1, u32::MAX, |_| spans((1..9).map(|start| draft(start, start, values())).collect()));
-    let text = [message(1), message(2)].join(" ").replace('-', "");
-    for (field, expected) in [("first", 1), ("second", 0)] {
-        let query = Query::parse(&format!("@{field}:\"{text}\"")).unwrap();
-        assert_eq!(case.check(&query, &Filter::default(), &everything()), [1, expected], "{field}");
-    }
+    let all = words(&mut Rng::with_seed(1), 12_000);
+    let part = |tokens: Range<usize>| Vec::from_iter(all.split(' ').take(tokens.end).skip(tokens.start)).join(" ");
+    let values =
+        || vec![text("first", part(0..12_000)), text("second", part(0..10_000)), text("second", part(2000..12_000))];
+    let case = Case::new(0, 1, u32::MAX, |_| spans((1..70).map(|start| draft(start, start, values())).collect()));
+    let count = |field| {
+        let tokens = part(1000..11_000).split(' ').map(String::from).collect();
+        let query = Query::Phrase(Phrase::new(Some(Fields::new(field)), tokens));
+        case.count_as_if_in_all(&case.volume, 0, &query).0
+    };
+    assert!(matches!(["first", "second"].map(count), [Some(138), Some(0) | None]));
 }
 
 #[test]
