@@ -72,6 +72,7 @@ A burst's searches, drawn from other traces, were asked of one such seal's filte
 | ids; absent terms | 0 | 0 | 0 |
 
 So with ten seals waiting a rare phrase visits 0.4 segments more, where it visited twelve at full size. Passages were not measured.
+Text of only twenty words overflowed the budget of the long runs, and let 50 of 300 phrases pass where a full filter let 15. So the long runs now get the memory of the sets that are left out. The table is from before that.
 
 ## What lost
 

@@ -98,6 +98,11 @@ impl KeySet {
         self.share = budget / self.pending.len();
     }
 
+    /// Adds the memory of another set for as many insertions to its budget.
+    pub fn take_room_of(&mut self, other: KeySet) {
+        self.share += other.share.min(size_of::<u32>() * other.likely);
+    }
+
     /// Adds those of some hashes that are marked true. `fresh` is scratch space for them all.
     #[inline(never)]
     pub fn insert(&mut self, hashes: impl IntoIterator<Item = (u64, bool)>, fresh: &mut [u64]) {

@@ -202,8 +202,11 @@ impl Keys {
         if detail != Detail::Full {
             // These sets take less than the tokens would.
             self.if_all_wait = None;
-            let [_, triples, _] = std::mem::take(&mut self.runs);
+            let [pairs, triples, fours] = std::mem::take(&mut self.runs);
             self.long_runs.take_if(|_| detail != Detail::LongRuns);
+            if let Some(long_runs) = &mut self.long_runs {
+                pairs.into_iter().chain(fours).for_each(|unused| long_runs.take_room_of(unused));
+            }
             self.runs[1] = match detail {
                 Detail::Words => None,
                 Detail::Triples => triples.map(|set| set.coarsened(COARSE_RARITY)),

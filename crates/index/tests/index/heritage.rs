@@ -120,9 +120,7 @@ fn a_large_seal_rules_out_phrases_of_common_words_by_their_long_runs_in_a_shorte
     let common = |rng: &mut Rng, count| {
         Vec::from_iter((0..count).map(|_| format!("word{}", ('a'..='t').nth(rng.usize(..20)).unwrap())))
     };
-    let sentence =
-        |rng: &mut Rng| [common(rng, 6), Vec::from_iter((0..6).map(|_| format!("id{}", rng.u32(1000..9999))))].concat();
-    let texts = Vec::from_iter((0..50).map(|_| Vec::from_iter((0..5_000).flat_map(|_| sentence(&mut rng)))));
+    let texts = Vec::from_iter((0..50).map(|_| common(&mut rng, 60_000)));
     for (words, at) in texts.iter().zip((1..).step_by(3)) {
         let thrice = (at..at + 3).map(|at| draft(at, at, vec![text("a", words.join(" "))]));
         shelf.run(tail.append(&spans(thrice.collect())));
@@ -134,9 +132,9 @@ fn a_large_seal_rules_out_phrases_of_common_words_by_their_long_runs_in_a_shorte
     });
     assert!(now.stored() < before.stored());
     for (words, len) in texts.iter().zip((1..=8).cycle()) {
-        assert!(passes(&shelf, &now, &words[1200..1200 + len]));
+        assert!(passes(&shelf, &now, &words[1000..1000 + len]));
     }
     let others = Vec::from_iter((0..300).map(|_| common(&mut rng, 6)));
     let passed = |filter| others.iter().filter(|words| passes(&shelf, filter, words)).count();
-    assert!(passed(&now) <= passed(&before) + 3 && passed(&now) < 10, "{} against {}", passed(&now), passed(&before));
+    assert!(passed(&now) <= passed(&before) + 3 && passed(&now) < 60, "{} against {}", passed(&now), passed(&before));
 }
