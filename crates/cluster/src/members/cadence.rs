@@ -8,6 +8,8 @@ use std::{collections::VecDeque, time::Duration};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::base::Context;
+
 const SECOND: Duration = Duration::from_secs(1);
 /// Of so many answers, the quickest counts.
 const ANSWERS: usize = 12;
@@ -22,8 +24,12 @@ struct State {
 }
 
 impl Cadence {
-    /// Begins with a wall clock that has so many nanoseconds.
-    pub fn new(wall: u64) -> Self {
+    /// Begins with the node's own wall clock.
+    pub fn new(cx: &Context) -> Self {
+        Self::at((cx.wall_clock)())
+    }
+
+    fn at(wall: u64) -> Self {
         Self(Mutex::new(State { mark: (Instant::now(), Duration::from_nanos(wall)), answers: VecDeque::new() }))
     }
 
@@ -49,7 +55,7 @@ impl Cadence {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_follows_the_quickest_of_the_last_answers() {
-    let (leader, node, ms) = (Cadence::new(7_000_000), Cadence::new(3_930_000_000), Duration::from_millis);
+    let (leader, node, ms) = (Cadence::at(7_000_000), Cadence::at(3_930_000_000), Duration::from_millis);
     for (there, back) in [(1, 1), (90, 2), (3, 400)] {
         let asked = Instant::now();
         tokio::time::sleep(ms(there)).await;

@@ -154,7 +154,7 @@ impl Members {
             heard: Mutex::default(),
             to_relay: Mutex::default(),
             health: health::Health::default(),
-            cadence: cadence::Cadence::new((cx.wall_clock)()),
+            cadence: cadence::Cadence::new(cx),
             delays: Mutex::default(),
             starved: Mutex::default(),
             must_report: Notify::new(),
