@@ -2,7 +2,7 @@
 //!
 //! Copies are only appended, and hash tables lead to them. The ledger is cloned for every snapshot, and goes on changing meanwhile.
 //! Clones share the tables while those fill, since an entry that leads to no row or to another key changes no answer.
-//! It is stored as a sorted map is, so that equal states have equal bytes.
+//! It is stored as a map, in an order that gives equal states equal bytes: by key, or from format 7 on by saving and then by key.
 
 use std::{
     collections::VecDeque,
@@ -172,10 +172,10 @@ impl Latest {
 
 impl Serialize for Latest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        // The time decides nearly every comparison, without a look at the row.
-        let mut rows = Vec::with_capacity(self.len());
-        rows.extend(self.iter().map(|row| (row.0.start, row)));
-        rows.sort_unstable_by_key(|&(start, (key, _))| (start, key));
+        let (mut rows, by_saving) = (Vec::with_capacity(self.len()), tidewrack_format::stored::format() >= 7);
+        // The number decides most comparisons, without a look at the row.
+        rows.extend(self.iter().map(|row| (if by_saving { row.1.saved } else { row.0.start }, row)));
+        rows.sort_unstable_by_key(|&(number, (key, _))| (number, key));
         let mut map = serializer.serialize_map(Some(rows.len()))?;
         rows.into_iter().try_for_each(|(_, (key, copy))| map.serialize_entry(key, copy))?;
         map.end()
@@ -231,9 +231,11 @@ mod tests {
             let asked = key(draw(5, 3_000));
             assert_eq!((latest.get(&asked), latest.len()), (model.get(&asked).copied(), model.len()));
             if step % 500 == 0 {
-                let stored = postcard::to_stdvec(latest).unwrap();
+                let stored = tidewrack_format::stored::in_format(6, || postcard::to_stdvec(latest)).unwrap();
                 assert!(stored == postcard::to_stdvec(model).unwrap());
-                let sorted = postcard::from_bytes(&stored).unwrap();
+                let sorted: Latest = postcard::from_bytes(&stored).unwrap();
+                let [own, reread] = [&*latest, &sorted].map(|it| postcard::to_stdvec(it).unwrap());
+                assert!(own == reread && postcard::from_bytes::<BTreeMap<SpanKey, Copy>>(&own).unwrap() == *model);
                 let clone = (if step % 2_000 == 0 { sorted } else { latest.clone() }, model.clone());
                 maps.truncate(2);
                 maps.insert(0, clone);
