@@ -42,6 +42,8 @@ pub struct Config {
     pub writer_rate: Option<u64>,
     /// Has only as many nodes write and hold spans as the rate needs, each at twice the usual rate for one team.
     pub ingests_on_few: bool,
+    /// Sends parts to other zones without the text that their writers have had lately.
+    pub spares_zones: bool,
     /// The size at which a ledger group's log is folded into a snapshot. Only tests change it, to get snapshots often.
     pub ledger_log_bytes: usize,
     /// Has the ids of deleted traces archived at once, so many to an object. Only tests set it: otherwise that takes millions.
@@ -75,6 +77,7 @@ impl Config {
             part_spans: 4_096,
             writer_rate: None,
             ingests_on_few: false,
+            spares_zones: false,
             ledger_log_bytes: raft::LOG_BYTES,
             leaf_ids: None,
             directory_part: 1 << 30,

@@ -75,6 +75,7 @@ pub enum Service {
     Relay,
     KeepPart,
     TendJob,
+    Lacking,
 }
 
 impl Service {

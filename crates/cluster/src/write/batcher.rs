@@ -210,7 +210,7 @@ impl Batcher {
 
     /// The holder's answer, unless the relay fails or an acknowledgment would wait for it.
     async fn send_through(&self, writing: &Writing, relay: &Addr, append: Append) -> Option<Vec<Outcome<()>>> {
-        let call = Relay { to: self.node.clone(), append };
+        let call = Relay(self.node.clone(), append);
         let hurried = async {
             while !self.state.lock().is_hurried {
                 self.hurried.notified().await;

@@ -3,6 +3,7 @@
 
 mod batcher;
 mod connection;
+mod excerpt;
 mod extent;
 mod found;
 mod gateway;
@@ -74,6 +75,7 @@ pub struct Writing {
     standstills: standstill::Standstills,
     timelines: timeline::Timelines,
     relayable: relay::Relayable,
+    chunks: excerpt::Chunks,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
 }
@@ -109,6 +111,7 @@ impl Writing {
             standstills: standstill::Standstills::new(cx),
             timelines: Default::default(),
             relayable: Default::default(),
+            chunks: excerpt::Chunks::new(&cx.engine),
             at_all_writers: Default::default(),
         }
     }
@@ -117,6 +120,7 @@ impl Writing {
         self.cx.serve::<writer::Forward>(self);
         // A part waits for a tick, and then for its holders.
         self.cx.network.expect_delay(Service::Write.number(self.cx.cluster));
+        self.cx.serve::<excerpt::Lacking>(self);
         self.cx.serve::<room::Room>(self);
         self.cx.serve::<receipt::Receipt>(self);
         self.cx.serve::<replica::Append>(self);

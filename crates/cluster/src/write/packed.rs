@@ -13,7 +13,7 @@ use tidewrack_spans::{
 };
 
 use super::{Connection, limits::LONGEST_PASSED, split};
-use crate::{Error, base::fault::Outcome};
+use crate::{Error, base::fault::Fault};
 
 /// It is inflated in one step, and a stream of empty blocks takes long for its length.
 const LONGEST_PACKED: usize = 512 << 10;
@@ -75,18 +75,6 @@ impl Packed {
         [1, 2, 2, 1].into_iter().try_fold(&head[..], enter)?.first_chunk().copied().map(TraceId)
     }
 
-    /// What [`split::settle`] makes of its spans, or [`Error::Invalid`] unless all are ordinary and there are at most `most`.
-    pub(super) fn unpack(&self, most: usize) -> Outcome<(Vec<Span>, Vec<u64>)> {
-        let ordinary = || {
-            let protobuf = self.inflate()?;
-            otlp::count_spans(&protobuf).ok().filter(|&spans| spans <= most)?;
-            let otlp::Request { mut spans, losses, last_former, .. } = otlp::parse(protobuf.into()).ok()?;
-            let repeats = split::settle(&mut spans);
-            (losses.is_empty() && last_former.is_none() && !spans.is_empty()).then_some((spans, repeats))
-        };
-        Ok(ordinary().ok_or_else(|| Error::Invalid("the request must be decoded by its gateway".into()))?)
-    }
-
     /// How long it says that it is inflated.
     pub fn inflated_len(&self) -> usize {
         self.inflated
@@ -105,6 +93,19 @@ impl Packed {
         };
         protobuf.filter(|protobuf| protobuf.len() == self.inflated)
     }
+}
+
+/// What [`split::settle`] makes of an inflated request's spans, if all are ordinary and there are at most `most`.
+pub(super) fn settle(protobuf: Bytes, most: usize) -> Option<(Vec<Span>, Vec<u64>)> {
+    otlp::count_spans(&protobuf).ok().filter(|&spans| spans <= most)?;
+    let otlp::Request { mut spans, losses, last_former, .. } = otlp::parse(protobuf).ok()?;
+    let repeats = split::settle(&mut spans);
+    (losses.is_empty() && last_former.is_none() && !spans.is_empty()).then_some((spans, repeats))
+}
+
+/// How a writer turns any other down.
+pub(super) fn unusual() -> Fault {
+    Error::Invalid("the request must be decoded by its gateway".into()).into()
 }
 
 pub(super) fn inflate_zstd(bytes: &[u8], most: usize) -> std::io::Result<Vec<u8>> {
@@ -142,7 +143,8 @@ mod tests {
     fn only_a_whole_and_ordinary_request_is_unpacked() {
         let [first, second] = [1, 2].map(|id| otlp::encode(&[span(id, 20_000)]));
         for codec in [Codec::Gzip, Codec::Zstd] {
-            let unpack = |bytes: Vec<u8>, most| Some(Packed::new(codec, bytes.into())?.unpack(most).ok()?.0.len());
+            let unpack =
+                |bytes: Vec<u8>, most| Some(settle(Packed::new(codec, bytes.into())?.inflate()?.into(), most)?.0.len());
             let both = compress(codec, &[&first[..], &second].concat());
             assert_eq!(Packed::new(codec, both.clone().into()).unwrap().first_trace(), Some(TraceId([1; 16])));
             assert_eq!([2, 1].map(|most| unpack(both.clone(), most)), [Some(2), None]);

@@ -68,10 +68,7 @@ impl Relayable {
 
 /// Asks a holder to make this call to another, with its own copies of the records.
 #[derive(Serialize, Deserialize)]
-pub struct Relay {
-    pub to: Addr,
-    pub append: Append,
-}
+pub struct Relay(pub Addr, pub Append);
 
 impl Call for Relay {
     const SERVICE: Service = Service::Relay;
@@ -79,14 +76,15 @@ impl Call for Relay {
     type Reply = <Append as Call>::Reply;
 
     async fn serve(self, writing: Arc<Writing>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
+        let Self(to, append) = self;
         let take = |&(stream, batch, len, _): &(u128, u32, usize, bool)| {
             writing.relayable.0.lock().take((stream, batch)).filter(|record| record.len() == len)
         };
-        let records = self.append.records.iter().map(take).collect::<Option<Vec<_>>>();
+        let records = append.records.iter().map(take).collect::<Option<Vec<_>>>();
         let records = records.ok_or_else(|| Fault::elsewhere("a record is no longer in memory"))?;
-        let message = writing.cx.counted(self.append.with(&records));
+        let message = writing.cx.counted(append.with(&records));
         drop(records);
-        Ok((writing.cx.send::<Append>(&self.to, message).await?.0, Vec::new()))
+        Ok((writing.cx.send::<Append>(&to, message).await?.0, Vec::new()))
     }
 }
 

@@ -188,6 +188,7 @@ impl Writing {
     pub fn tidy(&self) {
         self.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
         self.relayable.trim();
+        self.chunks.trim();
         self.tails.trim();
         self.views.forget_idle();
         self.cx.metrics.journal_bytes.set(self.replica.journal.bytes() as i64);

@@ -10,8 +10,15 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::otlp::{self, Span};
 
-use super::{Codec, Packed, packed::inflate_zstd};
-use crate::base::fault::{Fault, Outcome};
+use super::{
+    Codec, Packed, Writing,
+    excerpt::Excerpt,
+    packed::{self, inflate_zstd},
+};
+use crate::{
+    base::fault::{Fault, Outcome},
+    ledger::TeamId,
+};
 
 /// Long enough to reach the same history in a part's previous span.
 const WINDOW_LOG: u32 = 22;
@@ -23,12 +30,14 @@ thread_local! {
 }
 
 /// How a payload is written. The compressed forms have their length after decompression.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum Form {
     Plain,
     Zstd(usize),
     /// A [`Packed`] request, which nobody has looked into yet.
     Original(Codec, usize),
+    /// From format 7 on.
+    Excerpt(Excerpt),
 }
 
 /// What is to be written: a request's, or one part's.
@@ -40,10 +49,12 @@ pub enum Content {
 }
 
 impl Form {
-    pub fn inflated(self) -> Option<usize> {
-        match self {
+    pub fn inflated(&self) -> Option<usize> {
+        match *self {
             Self::Plain => None,
-            Self::Zstd(bytes) | Self::Original(_, bytes) => Some(bytes),
+            Self::Zstd(bytes) | Self::Original(_, bytes) | Self::Excerpt(Excerpt { inflated: bytes, .. }) => {
+                Some(bytes)
+            }
         }
     }
 }
@@ -58,31 +69,46 @@ pub fn pack(spans: &[Span], compress: bool) -> Outcome<(Form, Vec<u8>)> {
     if !compress || protobuf.len() <= WORTH_COMPRESSING {
         return Ok((Form::Plain, protobuf));
     }
+    Ok((Form::Zstd(protobuf.len()), self::compress(&protobuf)?))
+}
+
+pub fn compress(bytes: &[u8]) -> Outcome<Vec<u8>> {
     let compressed = COMPRESSOR.with_borrow_mut(|zstd| {
         zstd.set_compression_level(1)?;
         zstd.window_log(WINDOW_LOG)?;
-        zstd.compress(&protobuf)
+        zstd.compress(bytes)
     });
-    Ok((Form::Zstd(protobuf.len()), compressed.map_err(Fault::elsewhere)?))
+    compressed.map_err(Fault::elsewhere)
 }
 
-/// The part's spans, each identity once, and the start times of the copies that were dropped. It has at most `most`.
-pub fn unpack(form: Form, payload: Bytes, most: usize) -> Outcome<(Vec<Span>, Vec<u64>)> {
-    let protobuf = match form {
-        Form::Plain => payload,
-        Form::Zstd(bytes) => inflate_zstd(&payload, bytes).map_err(Fault::elsewhere)?.into(),
-        Form::Original(codec, inflated) => {
-            return Packed { codec, bytes: payload, inflated, connection: None }.unpack(most);
+impl Writing {
+    /// The part's spans, each identity once, and the start times of the copies that were dropped.
+    pub(super) fn unpack(&self, team: TeamId, form: Form, payload: Bytes) -> Outcome<(Vec<Span>, Vec<u64>)> {
+        let (protobuf, is_original) = match form {
+            Form::Plain => (payload, false),
+            Form::Zstd(bytes) => (inflate_zstd(&payload, bytes).map_err(Fault::elsewhere)?.into(), false),
+            Form::Original(codec, inflated) => {
+                let packed = Packed { codec, bytes: payload, inflated, connection: None };
+                (packed.inflate().ok_or_else(packed::unusual)?.into(), true)
+            }
+            Form::Excerpt(ref excerpt) => (self.chunks.complete(team, excerpt, &payload)?.into(), excerpt.is_original),
+        };
+        if self.cx.config.spares_zones && !matches!(form, Form::Excerpt(_)) {
+            self.chunks.learn(team, &protobuf);
         }
-    };
-    Ok((otlp::parse_saved(protobuf).map_err(Fault::elsewhere)?, Vec::new()))
+        match is_original {
+            true => packed::settle(protobuf, self.cx.config.part_spans).ok_or_else(packed::unusual),
+            false => Ok((otlp::parse_saved(protobuf).map_err(Fault::elsewhere)?, Vec::new())),
+        }
+    }
 }
 
 #[test]
 fn a_part_is_compressed_unless_it_is_short_or_stays_on_the_machine() {
     let sent = |node: &str, bytes| {
         let (form, payload) = pack(&[super::split::tests::span(1, bytes)], is_remote(&node.into())).unwrap();
-        assert_eq!(unpack(form, payload.clone().into(), 1).unwrap().0[0].name().len(), bytes);
+        let protobuf = form.inflated().map_or(payload.clone(), |len| inflate_zstd(&payload, len).unwrap());
+        assert_eq!(otlp::parse_saved(protobuf.into()).unwrap()[0].name().len(), bytes);
         payload.len()
     };
     assert!((0..100).all(|_| sent("peer:1", 1_000_000) < 1_000));

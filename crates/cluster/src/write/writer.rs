@@ -97,9 +97,8 @@ impl Call for Forward {
         let part = async move {
             let (writing, work) = inner;
             let _memory = work.reserve_from(Share::Parts, form.inflated().unwrap_or(0)).await?;
-            let (most, large) =
-                (writing.cx.config.part_spans, form.inflated().is_some() && payload.len() > LARGE_PART / 4);
-            let unpack = async move { wire::unpack(form, payload, most) };
+            let (unpacker, large) = (writing.clone(), form.inflated().is_some() && payload.len() > LARGE_PART / 4);
+            let unpack = async move { unpacker.unpack(team, form, payload) };
             let (spans, repeats) = step_unless(large || write.bytes > LARGE_PART, &work, unpack).await?;
             let written = writing.members.unless_cut_off(team, writing.write(write, &Arc::new(spans), &work)).await?;
             Ok(Written { repeats, ..written })
@@ -120,6 +119,11 @@ impl Writing {
         // A part's waits at its writer have a limit of their own, so that one that is refused can try another.
         let (past, bytes) = (|| Past { waited: Duration::ZERO, ..work.past() }, write.bytes);
         let call = async |delegation: Delegation| {
+            if self.takes_excerpt(node, bytes)
+                && let Some((form, payload)) = Box::pin(self.excerpt(node, (content.clone(), bytes), work)).await?
+            {
+                return Ok(self.cx.send::<Forward>(node, frame(&Forward(write, form, delegation), payload)).await?.0);
+            }
             let message = match content.clone() {
                 Content::Spans(spans) if *node == self.cx.me => {
                     let _place = self.let_in(&write)?;

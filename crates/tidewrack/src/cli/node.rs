@@ -266,6 +266,7 @@ impl Args {
             writer_rate: self.writer_rate,
             shelving: self.tuning.shelving.unwrap_or(usual.shelving),
             ingests_on_few: self.ingest_on_few,
+            spares_zones: self.tuning.spare_zones.unwrap_or(usual.spares_zones),
             scratch: self.data_dir.clone(),
             ..usual
         }

@@ -78,6 +78,11 @@ pub struct Tuning {
     /// Encrypt traffic between nodes, with keys derived from the cluster secret; on all nodes or on none [default: true, unless every seed is on loopback]
     #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
     pub peer_tls: Option<bool>,
+    // It saves up to a third of the bytes between zones. It is off because it takes more calls, CPU and memory, which a burst of searches
+    // needs. Turn it on, on every node, where those bytes are charged for. See `journal/excerpts.md`.
+    /// Send spans to other zones without the text that is there already [default: false]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, default_missing_value = "true")]
+    pub spare_zones: Option<bool>,
 }
 
 impl Tuning {
@@ -97,6 +102,7 @@ impl Tuning {
             ("--replicas", self.replicas.map(|n| n.to_string())),
             ("--ledger-groups", self.ledger_groups.map(|n| n.to_string())),
             ("--peer-tls", self.peer_tls.map(|on| on.to_string())),
+            ("--spare-zones", self.spare_zones.map(|on| on.to_string())),
         ];
         options.into_iter().filter_map(|(flag, value)| Some([flag.to_owned(), value?])).flatten().collect()
     }

@@ -11,8 +11,9 @@ use tidewrack_mesh::{Addr, raft::Purpose};
 
 use crate::base::peer::Service;
 
-const KINDS: [(Service, &str); 16] = [
+const KINDS: [(Service, &str); 17] = [
     (Service::Write, "parts"),
+    (Service::Lacking, "parts"),
     (Service::Append, "records"),
     (Service::Relay, "records"),
     (Service::RootGroup, "ledger"),

@@ -8,7 +8,7 @@ use std::{
 use futures::FutureExt;
 use tidewrack_cluster::{Caller, Node, Scope};
 use tidewrack_engine::{Class, Work};
-use tidewrack_mesh::Addr;
+use tidewrack_mesh::{Addr, sim::Rng};
 use tokio::time::Instant;
 
 use super::{placement::play_placed, *};
@@ -78,6 +78,25 @@ fn records_of_patient_senders_share_calls_and_syncs() {
     });
 }
 
+#[test]
+fn a_team_that_starts_fast_gets_more_writers_while_its_first_commits_nothing() {
+    play(5, Config { writer_rate: Some(1_000), ..calm() }, async |world| {
+        let first = Arc::new(Mutex::new(None));
+        let (writer, stuck) = (first.clone(), Instant::now() + seconds(1));
+        world.sim.intercept(move |message| {
+            let is_record = is(message, Service::Append) && !message.is_reply && Instant::now() < stuck;
+            only_if(
+                is_record && *writer.lock().unwrap().get_or_insert(message.from.clone()) == message.from,
+                Verdict::Hold,
+            )
+        });
+        let write = async |n: u64| (world.time_write(1 + n, 5 * n, false).await, Instant::now());
+        let times = futures::future::join_all((0..120).map(write)).await;
+        let early = times.iter().filter(|(_, saved)| *saved < stuck).count();
+        assert!(first.lock().unwrap().is_some() && early > 40, "{early} were saved without the first writer");
+    });
+}
+
 /// Six nodes in three zones, of which five hold the team's extent.
 fn play_in_three_zones(scenario: impl AsyncFnOnce(&World)) {
     play_placed(6, calm(), |at, machine| drop(machine.zone.replace((at % 3).to_string())), scenario);
@@ -109,6 +128,30 @@ fn a_record_crosses_to_each_other_zone_once() {
         let (own, other) = (world.record_bytes("own"), world.record_bytes("other"));
         assert!(other < own + own / 2, "two copies cross and two don't, but the bytes are {other} and {own}");
     });
+}
+
+#[test]
+fn a_conversation_crosses_between_zones_about_once_if_they_are_to_be_spared() {
+    let turn = |at: u64| (0..4_000).map(move |word| format!("{:05x} ", Rng::new(at << 20 | word).index(1 << 20)));
+    for spares_zones in [false, true] {
+        let place = |at: usize, machine: &Machine| drop(machine.zone.replace((at % 3).to_string()));
+        play_placed(6, Config { spares_zones, ..calm() }, place, async |world| {
+            for id in 1..=18 {
+                let history = String::from_iter((0..id).flat_map(turn));
+                let spans = vec![span(id).span_with_name(&Arc::default(), history.as_bytes())];
+                let save = async move |node: Node, caller, work| node.ingest(&caller, &work, spans).await;
+                assert_eq!(
+                    world.request((TEAM, &world.machines()[id as usize % 6]), Class::Ingest, save).await,
+                    Some(Ok(0))
+                );
+            }
+            let name = "peer_call_bytes_total{kind=\"parts\",zone=\"other\"}";
+            let crossed = world.machines().iter().map(|machine| machine.metric(name)).sum::<u64>();
+            // A turn takes about 12 KB compressed. Of the 171 that were sent, two thirds came to another zone than their writer's.
+            assert_eq!(crossed < 30 * 12_000, spares_zones, "{crossed}");
+            assert_eq!(world.machines().iter().map(|machine| machine.metric("saved_spans_total")).sum::<u64>(), 18);
+        });
+    }
 }
 
 #[test]
