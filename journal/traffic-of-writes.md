@@ -103,7 +103,7 @@ Smaller clusters keep 10 ms, since a few clients that send one request after ano
 | Delayed TCP acknowledgments by force | 2% of the packets |
 | Commits proposed by a writer | As many messages |
 | Parts through one node of each zone | A hop more for each part, and the same bytes between zones |
-| Asking the writer which text it lacks | Twice the parts' messages |
+| Asking the writer which text it lacks | Twice the parts' messages. It is now [an option](excerpts.md) |
 
 ## Slow acknowledgments
 
