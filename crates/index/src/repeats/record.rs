@@ -1,5 +1,6 @@
 //! What one span says of its call, and what two such records say of each other.
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
@@ -166,6 +167,16 @@ impl CallRecord {
     pub const MEMORY: usize = 600;
     /// Two spans of a model's call start within so many nanoseconds.
     pub const NEAR: u64 = 600_000_000_000;
+
+    /// The span above it, if it is one of MCP.
+    pub fn caller(&self) -> Option<SpanId> {
+        self.parent.filter(|_| self.is_of_tool && self.is_mcp)
+    }
+
+    /// Whether it can bear on a verdict, given all the [callers](CallRecord::caller) of its trace.
+    pub fn matters(&self, callers: &BTreeSet<SpanId>) -> bool {
+        !self.is_of_tool || self.is_mcp || callers.contains(&self.span)
+    }
 
     /// What [`CallRecord::of_hit`] needs the values of.
     pub fn fields() -> &'static [Fields] {

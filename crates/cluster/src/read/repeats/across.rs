@@ -1,9 +1,10 @@
 //! Finds the calls whose two spans may lie in different sources, from the sources' summaries of their traces, and judges only those.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::FutureExt;
 use tidewrack_index::{Breakdown, CallListing, CallRecord, CallSummary, CallWindow, Filter, Search};
+use tidewrack_spans::SpanId;
 
 use super::{Among, Repeats, query_of, rewriting::in_traces};
 use crate::{
@@ -42,33 +43,29 @@ impl Repeats<'_> {
                 of_trace.clear();
             }
             if windows.len() >= if next.is_some() { most } else { 1 } {
-                self.judge_windows(std::mem::take(&mut windows), filter).boxed().await?;
+                self.judge_windows(&std::mem::take(&mut windows), filter).boxed().await?;
             }
         }
         Ok(())
     }
 
-    async fn judge_windows(&mut self, windows: Vec<CallWindow>, filter: &Filter) -> Outcome<()> {
-        let search = &Search { filter: filter.clone(), ..Search::new(in_traces(windows.iter().map(|it| it.trace)), 0) };
-        let (of_windows, room) =
-            (windows.len() * WINDOW_BYTES * (1 + self.attempt.copies()), self.attempt.room_for_keys() / 4);
+    async fn judge_windows(&mut self, windows: &[CallWindow], filter: &Filter) -> Outcome<()> {
         let (mut records, mut next) = (Vec::new(), Some(CallRecord::default()));
-        while let Some(mut first) = next {
-            // Its source may be another by now.
-            first.is_repeat_in_source = false;
-            let calls = Some(CallListing::Records(windows.clone(), first).into());
-            let asked = &Breakdown { calls, room, ..Breakdown::default() };
-            let list = move |attempt: Arc<Attempt>| async move {
-                Plan::new(&attempt, search.clone()).tally(Some(asked.clone())).await
-            };
-            self.cover(of_windows + records.len() * CallRecord::MEMORY)?;
-            let (_, facets) = self.attempt.step(list).boxed().await?;
+        // The last trace whose records did not fit, and its callers.
+        let (mut crowded, mut callers) = (None, BTreeSet::new());
+        while let Some(first) = next {
             let page;
-            (page, next) = facets.calls.unwrap_or_default().records.into_page();
-            records.extend(page.into_iter().map(|(record, _)| record));
-            self.cover(of_windows + records.len() * CallRecord::MEMORY)?;
+            (page, next) = self.list(windows, filter, first, records.len()).await?;
+            records.extend(page.into_iter().filter(|it| crowded != Some(it.trace) || it.matters(&callers)));
             let mut whole =
                 records.partition_point(|record| next.as_ref().is_none_or(|next| record.trace < next.trace));
+            if let Some(trace) = records.get(whole + self.most_records()).map(|it| it.trace)
+                && crowded.replace(trace) != Some(trace)
+            {
+                let own = &windows[trace.place_in(windows, |it| it.trace)..][..1];
+                callers = self.callers(own, filter, records.len()).boxed().await?;
+                records.retain(|it| it.trace != trace || it.matters(&callers));
+            }
             if records.len() - whole > self.most_records() {
                 (whole, self.may_remain) = (records.len(), true);
             }
@@ -76,5 +73,41 @@ impl Repeats<'_> {
             records.drain(..whole);
         }
         Ok(())
+    }
+
+    /// Those of one window. It stops once they are too many for their records to fit.
+    async fn callers(&mut self, window: &[CallWindow], filter: &Filter, held: usize) -> Outcome<BTreeSet<SpanId>> {
+        let (mut callers, mut next) = (BTreeSet::new(), Some(CallRecord::default()));
+        while let Some(first) = next.filter(|_| window[0].tools && callers.len() <= self.most_records()) {
+            let page;
+            (page, next) = self.list(window, filter, first, held).await?;
+            callers.extend(page.iter().filter_map(CallRecord::caller));
+        }
+        Ok(callers)
+    }
+
+    /// A page of some windows' records, and the first of the next. So many others are `held` meanwhile.
+    async fn list(
+        &mut self,
+        windows: &[CallWindow],
+        filter: &Filter,
+        mut first: CallRecord,
+        held: usize,
+    ) -> Outcome<(Vec<CallRecord>, Option<CallRecord>)> {
+        let search = &Search { filter: filter.clone(), ..Search::new(in_traces(windows.iter().map(|it| it.trace)), 0) };
+        let (of_windows, room) =
+            (windows.len() * WINDOW_BYTES * (1 + self.attempt.copies()), self.attempt.room_for_keys() / 4);
+        // Its source may be another by now.
+        first.is_repeat_in_source = false;
+        let calls = Some(CallListing::Records(windows.to_vec(), first).into());
+        let asked = &Breakdown { calls, room, ..Breakdown::default() };
+        let list = move |attempt: Arc<Attempt>| async move {
+            Plan::new(&attempt, search.clone()).tally(Some(asked.clone())).await
+        };
+        self.cover(of_windows + held * CallRecord::MEMORY)?;
+        let (_, facets) = self.attempt.step(list).boxed().await?;
+        let (page, next) = facets.calls.unwrap_or_default().records.into_page();
+        self.cover(of_windows + (held + page.len()) * CallRecord::MEMORY)?;
+        Ok((page.into_iter().map(|(record, _)| record).collect(), next))
     }
 }
