@@ -17,6 +17,24 @@ Texts of over 256 bytes get BLAKE3, and shorter ones XXH3. Among 2^32 distinct v
 | A stored mark on the traces that lie in one segment | A segment can't know that: a later span of the trace may come at any time. At least 28% of a live team's traces lie in several segments, so by arithmetic the gain is at most 3.5 times |
 | Read the text of equal digests to confirm | It would read the longest values of just the runs that loop, to rule out that chance |
 
+On 3.9 GB of real traces, as in [groups as bytes](groups-as-bytes.md#measurements), where 10 CPU-s a TB are 39 CPU-ms:
+
+| A count of the traces that | CPU-ms |
+|---|---|
+| made one call three times | 31 |
+| got one result for it three times | 28 |
+| took over a minute | 34 |
+| used over a million tokens | 58, with the check of repeats |
+
+| Least ms of five, for all spans and with a rare word | HTTP | MCP | Command line |
+|---|---|---|---|
+| A page of the runs with a loop | 49; 12 | 73; 10 | 92; 24 |
+| The 20 `largest` by an attribute | 27; 5 | 22; 6 | 74; 41 |
+| `first`, `last` and `duration_ms` by tool | 14; 5 | 11; 5 | 45; 48 |
+| 100 traces by `duration_ms`, at `offset` 30,000 | 78; 4 | 78; 6 | 64; 30 |
+
+The command line starts a process, and with `--largest` it also asks for each hit's number.
+
 ## `largest`
 
 Each source reads the field's numbers for its matches, and sends its best rows after the cursor (`facets/leaders.rs`). The coordinator keeps the best of those, and reads them as hits (`keys/largest.rs`).

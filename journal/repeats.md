@@ -20,4 +20,5 @@ Up to 0.4.0 a coordinator read up to 50,000 calls as hits to find those that two
 
 - Corrections must fit a search's share of memory, at 40 bytes each. Only pairs whose spans lie in different sources need one.
 - One source judges up to 100,000 calls of one trace that overlap in a chain.
+- The coordinator judges as many calls of one trace as fit its memory. Of a longer run's tools it keeps only the spans of MCP and their parents, which it lists in a pass of their own.
 - A cluster of format 6 can't ask its sources, so it reads the calls as hits (`by_reading.rs`): 50,000 at once, and 500,000 for a search. It no longer samples, so a team with more calls than that, and with ids, gets the hint though it has no pairs.

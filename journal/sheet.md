@@ -57,8 +57,15 @@ On 2 GB of generated traces, a count by host fell from 53 to 3.7 CPU-ms, one by 
 
 A filter of format 7 lists its spans' ids, so a search by one alone reads few segments. A directory can mix such filters with older ones. Each new one says so with a class of common words that no word has, since those are stored exactly.
 
+## Tools' arguments and results
+
+A tool's arguments of over 128 bytes, and its result of over 32, are *abridged*: the entry has a digest of the text. That of arguments also has their JSON object, with `null` for each member of over 64 bytes.
+A path is followed in that object, unless it leads into such a member. So members need no columns of their own, and their names take none of the 256.
+
+The real traces took 235.8 MB with these entries, and 230.4 MB before them and some other changes: at most 0.14% of the input. Their cost at ingest was not measured by itself. Only tools' spans are hashed, once, at the seal.
+
 ## Left
 
-- A group costs about 1 µs, for its key's text, its place in a tree and its encoding. So totals by a trace, a session or an id miss the goal of 2 CPU-s a TB.
-- `TRACE` and `THEN` list a segment's traces from the numbers, but the coordinator still joins them by their ids.
-- Members of tools' arguments, and hashes of arguments and results, have no columns.
+- A path in a long value of another span, such as `@input.value->model` of a model's request, reads the spans.
+- A hit's `fields` are read from its span, even if they have columns.
+- See also [groups as bytes](groups-as-bytes.md#left).
