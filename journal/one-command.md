@@ -52,6 +52,37 @@ The table lists every series that moved, so a new metric needs no change here. T
 It ran there at its first try, with [these results](full-size.md). From the roll to ready nodes took 24 s with the rig on the stores already, and 18 s for an empty cluster.
 The scan of 123 GB took 6.3 s, and that of 56 GB took 3.4 s. The final count of 923 lanes took 1.5 s, or 21 s when ingest was far behind. Watching took at most 0.01 of a node's cores.
 
+## Faults
+
+Each node used to follow a timetable of its own. A restart in turn has to wait for each node, and may outlast several bursts. So the conductor now cues every fault, and records when each machine was ready again.
+
+Six local nodes of `7162b9ed` and three more to add had 0.13 TB addressed, three stores, 8 MB/s of ingest and no disk cache. They shared six cores with compilers. It is one run, with one burst of 120 for each fault, so a p99 is about the second slowest.
+All 1,080 answers were right, no span was lost, no other node was sick, and no job failed.
+
+| Fault | Top 20s' p99, ms: sent to live nodes | All | Ingest, % of its rate | Its worst p99, ms | Fetched ahead by the others, MB |
+|---|---|---|---|---|---|
+| None | 365 | 365 | 102 | 162 | 1 |
+| A node killed | 434 | 432 | 98 | 162 | 2 |
+| Frozen | 413 | 1,318 | 99 | 6,050 | 3 |
+| Starved | 429 | 476 | 100 | 250 | 2 |
+| The first store of three at 2 s | **8,293** | 8,293 | 100 | 97 | 41 |
+| Three nodes added | 357 | 357 | 100 | 112 | 92 |
+| A zone frozen | 334 | 1,372 | 100 | 6,150 | 50 |
+| All restarted in turn, in 28 s: two bursts | 477, 333 | 1,288, 496 | 100 | 1,100 | 3, 13 |
+
+The plans were 240 MB in all. Nearly all that was fetched beside the slow store and the frozen zone went to one node, about 20 MB at a time, and is probably the directories that it keeps of new segments. So no failure is seen to set off reloads.
+The 1 s and 6 s are the clients' own waits for a frozen node, or the hint of one that is starting. A third of the objects is on the slow store, so most pages need it.
+
+This load is too light to show what a frozen writer costs at full size, where its tails take seconds to rebuild.
+
+## Larger bursts
+
+A rig's searches are scanned when it is built, and 4,800 were too few for bursts of 1,800 and 3,600. Teams share no object and no cache, so another team's having made a search saves nothing. Once all have been made, each team takes those that it has not had, in the same mix.
+The largest team makes 23% of the searches, so that gives four times as many.
+
+A conductor on one core sent 1,800 and 3,600 to three overloaded nodes, which refused them 80,000 times. Its sends were 1 ms late at the median and 14 at most, and all 5,400 were answered rightly.
+Checking them took that core 112 s. A lane and its team's answers used to go out with every piece, and now go once to each machine that scans it. That gain was not measured.
+
 ## What was wrong at first
 
 - The first run with history lost its verdict. Ingest was so far behind that requests were acknowledged in periods after its end, and the table's code panicked on their windows, which ran backward. The verdict is now logged before the table is made.

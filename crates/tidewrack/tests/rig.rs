@@ -61,3 +61,21 @@ async fn a_job_whose_nodes_do_not_start_ends_with_the_reason_and_leaves_no_data(
     assert!(std::fs::read_dir(folder.path().join("data"))?.flatten().all(|entry| entry.path().is_file()));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_on_stores_like_s3_has_each_fault_befall_its_machines_and_loses_nothing() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let faults = "--fault 1+0:slow:0:2 --fault 1+1:starve:0:2 --fault 2+0:add:3:0 --fault 3+0:restart:2:60";
+    let course = "--like-s3 --slow-ms 300 --quiet 3 --gap 2 --bursts 12,12,12 --nodes 4 --loads 1 --stores 1";
+    let (table, outcome) = job(folder.path(), &format!("{course} {faults}")).await;
+    outcome?;
+    assert!(
+        table.contains("Of 36 answers, **36 were checked whole**") && table.contains("store_connections"),
+        "{table}"
+    );
+    let rows = table.split("## What each fault did").nth(1).unwrap_or_default().lines();
+    let machines_out =
+        rows.filter(|row| row.starts_with("| burst ")).skip(1).take(3).filter_map(|row| row.split(" | ").nth(2));
+    assert_eq!(Vec::from_iter(machines_out), ["2", "1", "1"], "{table}");
+    Ok(())
+}

@@ -11,6 +11,7 @@ use crate::job::bursts::Fired;
 use crate::job::conductor::Record;
 use crate::job::members::View;
 use crate::job::options::{Role, SECOND};
+use crate::job::readings::Timeline;
 
 /// The share of its rate that ingest took in a stretch, in percent, the same in its worst period, and its worst p99.
 fn ingest(view: &View, record: &Record, stretch: &Range<u64>) -> [f64; 3] {
@@ -33,7 +34,9 @@ fn row(view: &View, record: &Record, burst: &Fired, stretch: Range<u64>) -> Stri
         let nodes = view.of(Role::Node).filter(|(node, _)| is_harmed(*node) == harmed);
         nodes.map(|(_, node)| node.program.growth("tables_fetched_bytes_total", &stretch)).sum::<f64>() / 1e6
     };
-    let others = || view.of(Role::Node).filter(|(node, _)| !is_harmed(*node)).map(|(_, node)| &node.program);
+    // A node that has yet to be added has no readings, and so no weight.
+    let has_begun = |node: &&Timeline| node.span().is_some_and(|span| span.start <= stretch.start);
+    let others = || view.of(Role::Node).filter(|it| !is_harmed(it.0)).map(|it| &it.1.program).filter(has_begun);
     let ever = |name, is: fn(f64) -> bool| others().filter(|it| it.values(name, &stretch).any(is)).count() as f64;
     let lasted = spells.iter().map(|it| if it.time.end == u64::MAX { f64::INFINITY } else { seconds(&it.time) });
     let of = |count: bool, p| latency(burst.samples.iter().filter(|sample| sample.count == count), p);
