@@ -18,6 +18,8 @@ Ends are used since a span is sent when it ends, so a long one stays with its tr
 It costs a team with odd times one more small segment for each seal. Late and fast spans share a class, so a top 20 of a team that has both reads all its odd segments: 1% of them, if 1% of spans are odd.
 A backfill in no order still defeats time bounds.
 
+With one fast span in each of 200 seals, a top 20 read 200 segments with 1,034 requests. It now reads 13 with 68, as many segments as without that span. Late spans were tested in a seal, but not measured on a node.
+
 ## Pages across teams
 
 A top 20 across 100 idle teams probed a segment of each: 911 requests, against 19 for one team.

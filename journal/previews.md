@@ -32,21 +32,42 @@ Format 6, pages by trace, pages of over 64, and queries that lists can't decide 
 
 ## Measured
 
-The rig had 400 large segments on three nodes, with 4 MB/s of ingest and 900 top 20s in 60 s. The machine was shared, and a node that waits for a core counts rounds that it did not need.
-So both runs were cut into stretches of 30 searches, and those in which three waited 60 ms for cores or links were left out. That kept 660 searches before and 450 after. The build after has debug assertions and no LTO, so its CPU is overstated.
+The rig had 400 large segments on three nodes, which shared four cores of a busy machine, with 4 MB/s of ingest and 900 top 20s in 60 s. Each figure is of one run, of release builds of `a6216239` and `1d85b2c6`.
+The second has other changes too, which bear on times and CPU, but hardly on rounds and reads. All answers were right.
 
-| Before, and after | rounds | reads | MB | CPU, ms | median, ms |
-|---|---|---|---|---|---|
-| rare phrase | 3.29, **2.60** | 73, **50** | 4.5, **2.7** | 29, 25 | 270, **217** |
-| boolean | 1.95, 1.92 | 31, 24 | 1.3, 1.1 | 14, 16 | 176, 190 |
-| passage | 2.73, 2.74 | 69, 70 | 2.4, 3.0 | 17, 20 | 269, 262 |
-| id | 2.99, 2.97 | 17, 18 | 0.5, 0.6 | 7, 9 | 230, 236 |
-| common phrase | 1.21, 1.28 | 4.6, 5.7 | 0.2, 0.3 | 5, 8 | 92, **126** |
-| over three rounds | 4.2%, **0.2%** | | | | |
+| Before, and after | rounds | reads | MB | CPU, ms | median, ms | p99 |
+|---|---|---|---|---|---|---|
+| rare phrase | 3.28, **2.60** | 72, **50** | 4.3, **2.7** | 29, 25 | 275, **211** | 461, 370 |
+| boolean | 2.00, 1.97 | 30, 31 | 1.3, 1.4 | 15, 18 | 181, 179 | 800, 617 |
+| passage | 2.78, 2.81 | 69, 71 | 2.5, 2.8 | 17, 18 | 285, 250 | 459, 321 |
+| id | 2.99, 3.00 | 17, 17 | 0.5, 0.5 | 7, 8 | 236, 222 | 349, 309 |
+| common phrase | 1.15, **1.32** | 4.4, 6.0 | 0.2, 0.3 | 5, 7 | 91, **119** | 255, 320 |
+| all, with absent words | 2.20, 2.12 | 33, 30 | 1.5, 1.3 | 12.6, 13.2 | 204, 189 | 451, **330** |
 
-With the stalls left in, 5.1% took over three rounds before and 6.7% after. The second run had stalls of a second, in which the store's own p99 was 285 ms.
+**Of the 900, 46 took over three rounds before, and 7 after.** The goal was 4. In two earlier runs, in which the machine stalled, it was 52 and 60: a node that waits for a core counts rounds that it did not need.
 
-**Reads and CPU were not halved.** About three in four of a passage's reads are of directories. A common phrase pays a little, since small segments that are cached now take two calls.
+**Reads and CPU were not halved.** About three in four of a passage's reads are of directories. A common phrase pays a little, probably since small segments now take two calls.
+
+### At full size
+
+On `1d85b2c6` the largest team had 6,604 segments. Of its plain pages, 1 of 113 took over three rounds without ingest, and **24 of 500 beside it**, against 13% before. Two thirds of those were rare phrases,
+which took 2.9 rounds, 88 reads and 22 segments in the mean, against 3.4, 126 and 12. A passage took 2.8 rounds and **135 reads, against 3.1 and 90**; its team is larger than before, and the rise was not traced.
+One boolean, a word `NOT` a phrase, read 952 MB in 600 segments. The plan prices a preview by its segment's size, and not by the length of its lists.
+
+### Narrowed pages miss their goal
+
+The same run with a third of its searches narrowed by a status, a service, a field or `@tool`:
+
+| `1d85b2c6` | rounds | over four | reads | their median | MB | CPU, ms |
+|---|---|---|---|---|---|---|
+| 300 narrowed | 2.56 | 29 | 128 | 34 | 5.6 | 50 |
+| 600 plain beside them | 2.12 | 4 | 30 | 19 | 1.1 | 13 |
+
+The median one costs under twice a plain one's reads, but the mean is four times. Fifteen make 56% of the reads, with up to 2,600 each. They overload the four cores: the run's p99 was 4.0 s, and in another run 12.9, and **ingest fell 5-7 s behind**.
+Before, the p99 was 28 s, and 8 searches failed. The burst's CPU fell from 117 s to 48, much of it through volumes' exact counts in fields.
+
+The dear ones are nearly all passages of boilerplate, or phrases of common words, that have no match under their condition. They read thousands of blocks in a few segments. The likely cause is that lists leave their rows unsure,
+and each is then settled by its text. The next step is to let the first previews show that, and ask volumes before any such segment is read. Searches with a least duration have no previews yet.
 
 In the planner's model (`waves/tests.rs`), with 4,900 segments, a phrase takes at most three rounds at any density, and reads at most 30 hits. A narrowed one takes 2 to 4.1 in the mean, and 5 at most.
 A boolean whose parts are in every segment and never together still takes 4 or 5.
