@@ -16,7 +16,7 @@ These are means of the hundred nodes over 33 s of steady ingest, in the early ru
 | Others | 25 | Not told apart then. `peer_calls_total` now does |
 | Syncs | 117 | **A node without a vote made 80-93, where the tick should give 25** |
 
-The syncs show that the tick did not work there. It followed each node's wall clock, and those machines agree only within tens of milliseconds. So a holder synced once for each of its writers, and a request waited for the latest of its writers' ticks.
+The syncs show that the tick did not work there. I took the cause to be the machines' clocks, which agree only within tens of milliseconds. [That was wrong, or not all of it](#at-full-size).
 
 A fit over the nodes of a later run gives the tunnel 0.15 ms for each write to a socket and 2.4 ms for each MB, and the process another 0.15 ms a write. The nodes differ little, so those are rough.
 On local nodes with one loop, a profile has zstd at 20%, cutting and indexing at 17% and parsing at 2%. The rest is spread over sockets (15%), Raft (6%), the disk (6%), HTTP (5%), Tokio (9%) and the scheduler (4%), at about 0.5 ms for each call or sync.
@@ -27,7 +27,6 @@ On local nodes with one loop, a profile has zstd at 20%, cutting and indexing at
 |---|---|---|
 | **Routine queries wait for the next command's round.** They stay linearizable, and get a round of their own after 60 ms | `Query::is_routine`, `mesh/src/raft/running.rs` | Those queries take up to 20 ms more. Searches' barriers are as before |
 | **A follower that takes entries gets no heartbeat** | `mesh/src/raft/quorum.rs` | The longest gap between two calls is 140 ms, not 100. The shortest timeout is 150 after a lease of 300 |
-| **All nodes take their tick from the root leader,** by the quickest of their last twelve heartbeats | `members/cadence.rs` | Nodes that share a host wake together |
 | **Records that nobody waits for leave 4 ms before a tick,** so that they share its sync even through a relay | `write/tick.rs` | |
 | **A part under 12 KB joins its request's largest** | `write/split.rs` | Its text is indexed again if its trace repeats it on another writer, until a merge |
 | **A record's receipts wake its writer once,** not three times, and the journal is woken only for an earlier sync | `write/tally.rs` | |
@@ -54,7 +53,27 @@ The figures are for each MB, over 20 s of one run. The sketch's change is not in
 | CPU-ms | 41.8 | 39.1 | |
 
 **The goal was half, and is missed.** The steps were built together, so the last column goes by which counter each can move.
-One machine has one clock, and nine nodes ask few queries, so this run can't show the tick's gain and shows little of Raft's. By arithmetic, a node at full size goes from 331 calls a second to about 255, and from 117 syncs to about 55.
+
+### At full size
+
+One run had all of that but the sketch's change, and one more: all nodes took their tick from the root leader, by their heartbeats. These are means of the hundred nodes over seconds 25-55 of ingest.
+**The hosts withheld nearly three times as much CPU in the second run,** which also had others' changes, so only the counts can be compared.
+
+| In a second, on one node | Before | After | I had predicted |
+|---|---|---|---|
+| Parts | 111 | 83 | 85 |
+| Raft's calls | 44 | 29 | 20 |
+| Messages | 620 | 542 | 510 |
+| Writes to sockets | 709 | 644 | |
+| Slices of the scheduler | 1,110 | 817 | |
+| Syncs | 99 | **96** | 55 |
+| The process's CPU, ms | 516 | 584 | |
+| Taken by the host, ms | 128 | 340 | |
+| Acknowledgments' median; p99 in each 10 s, ms | 76; 250-350 | 110; 450-700 | |
+
+**The shared tick saved no syncs, and was taken out** (`experiments/ingest/shared-tick.patch`). The quarter of the nodes with the quietest hosts still made 115 at the median.
+Probably calls reach a holder more than 4 ms apart whatever the clocks say, since loops are late and the tunnel takes milliseconds. A longer wait before the sync was not tried.
+Waking a hundred machines at one instant may also have added to what their hosts withheld. The earlier runs' medians rise with that too: 76 ms at 128, and 97 at 240.
 
 ## Slow acknowledgments
 
@@ -65,7 +84,8 @@ In the readings of two runs at full size, slow commits had two causes.
 
 **At the start** every team has one writer. That one noticed a surge after 400 ms, but gateways heard of the new width only with their next commit, which was queued behind the surge. Parts reached their steady number after 5 s.
 Now a window that has brought a surge ends after 100 ms, a team's only writer asks at half the rate, and a writer with a backlog sends back the parts of gateways that have not heard (`write/inflow.rs`).
-A test in the simulation shows requests being saved while the first writer commits nothing. On one busy machine the p99 of a start ranged from 0.3 to 13 s with either build, so **no gain was measured.**
+A test in the simulation shows requests being saved while the first writer commits nothing. On one busy machine the p99 of a start ranged from 0.3 to 13 s with either build. **At full size it was still 5-7 s.** Teams widened within the first second there, but about twenty nodes stayed full for 6 s while the mean node had 0.55 cores idle.
+Probably several wide teams meet on those, since writers are chosen by hash until the root leader lists them. Each node also asked the ledger 70-100 times a second, for the keys and advice of teams that it had not met.
 
 **A part still holds its lane while it waits for the CPU.** The parts behind it are of the same team, and would wait for the same share. A task that works through each lane's queue would have the same turns.
 

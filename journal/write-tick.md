@@ -13,7 +13,7 @@ The goal allows an acknowledgment 150 ms, of which about 20 were used.
 |---|---|
 | Each journal syncs on a tick of its own | The prototype: 3.8-5.5 CPU-ms a MB less at 20 ms. But a writer has one call under way, so a record waits for the tick that ends that call, and then for a whole one more |
 | Each writer sends on a tick of its own | Not built. A record waits for one tick, but a holder syncs once for each of its writers |
-| **Writers send on a tick of the wall clock, and holders sync 4 ms later** | Chosen (`write/tick.rs`). One wait and one sync, so the tick can be 40 ms. If clocks differ by more than a few ms it becomes the row above, so [nodes now follow the root leader's](calls-of-a-write.md) |
+| **Writers send on a tick of the wall clock, and holders sync 4 ms later** | Chosen (`write/tick.rs`). One wait and one sync, so the tick can be 40 ms. If clocks differ by more than a few ms it becomes the row above, and nothing else depends on them. At full size it [saves few syncs](calls-of-a-write.md#at-full-size) |
 | Gateways batch their parts on the tick too | Not built. It adds a second wait. A gateway has six parts in a tick, and on a hundred machines those go to different writers |
 | A longer tick for Raft | Not needed. Commits now come in one bunch after each tick, and share its rounds |
 

@@ -50,7 +50,7 @@ const OWN_CLOCK: [&str; 15] = [
     "upkeep/expiry.rs",
     "write/standstill.rs",
     // It only steers work.
-    "members/cadence.rs",
+    "write/tick.rs",
     "worker/job.rs",
     // After a loss it ranks unproven copies, and dates records that can't be read.
     "write/gateway.rs",

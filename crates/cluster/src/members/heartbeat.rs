@@ -81,9 +81,6 @@ pub enum Reply {
         median: Duration,
         /// See [`Lease::all_clear`](crate::bucket::roll_call::lease::Lease::all_clear).
         all_clear: Option<Duration>,
-        /// See [`Cadence`](super::cadence::Cadence).
-        #[serde(with = "tidewrack_format::stored::since_7")]
-        phase: Option<Duration>,
     },
     /// The node does not lead, and can't pass the report on; one of these may lead.
     Try(Vec<Addr>),
@@ -116,8 +113,8 @@ impl Call for Report {
             let voters = members.ledger.root.voters(0).or_else(|| members.placement().roster.voters.last().cloned());
             return Ok((Reply::Try(voters.unwrap_or_default()), Vec::new()));
         };
-        let (median, phase) = (members.delays.lock().1, Some(members.cadence.tell()));
-        Ok((Reply::News { roster, assignment, median, all_clear: members.lease.all_clear(), phase }, Vec::new()))
+        let median = members.delays.lock().1;
+        Ok((Reply::News { roster, assignment, median, all_clear: members.lease.all_clear() }, Vec::new()))
     }
 }
 
@@ -164,8 +161,7 @@ impl Members {
     async fn report_to(&self, node: &Addr, for_deputy: bool, told: &mut Vec<Addr>) -> bool {
         let (report, sent) = (self.report(for_deputy), Instant::now());
         match self.cx.call(node, &report).await {
-            Ok(Reply::News { roster: news, assignment, median, all_clear, phase }) => {
-                phase.into_iter().filter(|_| *node != self.cx.me).for_each(|phase| self.cadence.follow(phase, sent));
+            Ok(Reply::News { roster: news, assignment, median, all_clear }) => {
                 self.delays.lock().1 = median;
                 if let Some(news) = news
                     && let placement = self.placement.lock()

@@ -1,6 +1,5 @@
 //! Who is in the cluster, and which of them does what.
 
-mod cadence;
 mod clocks;
 mod contacts;
 mod detour;
@@ -107,7 +106,6 @@ pub struct Members {
     /// When a ledger group last answered a query that stood in for a heartbeat.
     reached: Mutex<Instant>,
     pub health: health::Health,
-    pub cadence: cadence::Cadence,
     /// This node's last reported [delay](tidewrack_engine::Pace::delay), and the median node's.
     delays: Mutex<(Duration, Duration)>,
     /// Since when it has had no weight, and when it was last late even so.
@@ -154,7 +152,6 @@ impl Members {
             heard: Mutex::default(),
             to_relay: Mutex::default(),
             health: health::Health::default(),
-            cadence: cadence::Cadence::new(cx),
             delays: Mutex::default(),
             starved: Mutex::default(),
             must_report: Notify::new(),

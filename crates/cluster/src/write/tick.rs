@@ -1,8 +1,8 @@
 //! When log records leave for their holders.
 //!
-//! A call and an fsync cost far more than a record's bytes. So records leave together, on a tick that all nodes share. All writers
+//! A call and an fsync cost far more than a record's bytes. So records leave together, on a tick of the wall clock. All writers
 //! then call a holder at about the same time, one sync saves all that they bring, and the replies and commits that follow share
-//! their writes and rounds too. Ticks that differ only make for more syncs. See `journal/write-tick.md`.
+//! their writes and rounds too. Clocks that differ only make for more syncs. See `journal/write-tick.md`.
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ impl Due {
 
 impl Writing {
     fn next_tick(&self) -> Due {
-        let send = Instant::now() + TICK - self.members.cadence.phase(TICK);
+        let send = Instant::now() + TICK - Duration::from_nanos((self.cx.wall_clock)() % TICK.as_nanos() as u64);
         Due { send, sync: send + SYNC_DELAY }
     }
 
