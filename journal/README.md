@@ -30,13 +30,17 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [flat-profile](flat-profile.md) | Keep thin LTO, small pages and plain loops, since no one change saves much of what ingest costs | Current |
 | [ingest-stages](ingest-stages.md) | Keep the small gains that cost nothing, and not those that cost memory or latency | Current |
 | [one-fast-team](one-fast-team.md) | Run one team at 400 MB/s on the smallest cluster that carries it | Current |
-| [format-7](format-7.md) | The design of format 7 on paper, and where the build departs from it | Partly replaced by the next six |
+| [format-7](format-7.md) | The design of format 7 on paper, and where the build departs from it | Partly replaced by those that its table names |
 | [slots](slots.md) | Number rows by label and trace, let the map know fields, and make filters masks | Current |
 | [roles](roles.md) | The writer applies the aliases' rules | Current |
 | [sheet](sheet.md) | Keep short values in columns | Current |
-| [volumes](volumes.md) | Lay 64 segments' short lists and sets side by side, and count passages from shared text and links | Current |
+| [volumes](volumes.md) | Lay 64 segments' short lists and sets side by side, and count passages from shared text and links | Partly replaced by [dearest-counts](dearest-counts.md) |
 | [shelves](shelves.md) | How volumes are built, placed and asked, and why small teams' are narrower | Current |
 | [index-once](index-once.md) | A merge takes over grams and sets, and still drops repeats | Current |
+| [dearest-counts](dearest-counts.md) | What the costliest counts spent their time on: windows, tallies, and grams of six words | Current |
+| [flat-merges](flat-merges.md) | Why seals and merges were not halved, and what each change gained | Current |
+| [noise](noise.md) | List base64 by the stems of its tokens | Current |
+| [odd-times](odd-times.md) | Seal spans with odd times apart, and ask the largest teams first for a page across teams | Current |
 
 ## Searching
 
@@ -58,7 +62,13 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [pages-from-the-map](pages-from-the-map.md) | Take a page's rows from the row map, so that a searcher need not hold the holders | Current |
 | [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces | Current |
 | [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those | Current |
+| [sweeps](sweeps.md) | Try a pattern on each distinct piece once, and find substrings in a list of words | Current |
+| [said-and-seen](said-and-seen.md) | Read messages at search time, behind a guard of words | Current |
+| [search-jobs](search-jobs.md) | A job is a search that is not given up | Current |
+| [previews](previews.md) | A page reads lists first, and then only the hits that stay | Current |
 | [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping | Current |
+| [groups-as-bytes](groups-as-bytes.md) | Groups travel as bytes, and distinct values as digests | Current |
+| [having](having.md) | Judge a run's measures in its source | Current |
 | [computed-fields](computed-fields.md) | Judge a call by its own span, and read that without its other texts | Current |
 | [scans](scans.md) | Count long questions in windows of start times, added up on the coordinator's disk | Current |
 | [following](following.md) | A snapshot is the team's sequence number, and waiting searches share one watcher | Current |
@@ -80,7 +90,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [read-cost](read-cost.md) | Write the disk cache in batches; what else a read costs | Current |
 | [hedging](hedging.md) | Hedge reads by their recent latency, and send a short page's twice | Current |
 | [caches](caches.md) | Our own caches, which keep tables first, know teams and outlast a restart | Partly replaced by [one-plan](one-plan.md) |
-| [one-plan](one-plan.md) | A node holds the tables that follow from bytes and lasting members, cut to its cache, and fetches each once | Current |
+| [one-plan](one-plan.md) | A node holds the tables that follow from bytes and lasting members, cut to its cache, and fetches each once | Partly replaced by [pieces](pieces.md) |
+| [pieces](pieces.md) | Memory holds the plan in long pieces by worth, and its columns are packed | Current |
 | [throttling](throttling.md) | Send a throttling store a window of reads, and let searches in to match | Partly replaced by [store-limiter](store-limiter.md) |
 | [upload-integrity](upload-integrity.md) | Send a checksum, and read back unless the store repeats it | Current |
 | [conditional-puts](conditional-puts.md) | Test a store's conditional puts before the first record is written | Current |
@@ -117,8 +128,10 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [costs-by-cause](costs-by-cause.md) | Every account has a cause, which names its reads and CPU time in the metrics | Current |
 | [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Partly replaced by [slow-endpoints](slow-endpoints.md) |
 | [slow-endpoints](slow-endpoints.md) | A window for each endpoint, a door that goes by most, and no new objects on one that lags | Current |
+| [like-s3](like-s3.md) | Bound handshakes, and give second copies up first under a limit | Current |
+| [front-threads](front-threads.md) | Pages run at full priority, a node that lags is hedged at once, and a backlog widens no team | Current |
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Partly replaced by [fewer-nodes](fewer-nodes.md) |
-| [fewer-nodes](fewer-nodes.md) | Cut weights only for a slowness that lasts, name eight keepers, and rebuild no tail for a late writer | Current |
+| [fewer-nodes](fewer-nodes.md) | Cut weights only for a slowness that lasts, name eight keepers, and rebuild no tail for a late writer | Partly replaced by [front-threads](front-threads.md) |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
 | [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Partly replaced by [one-plan](one-plan.md) |
 | [resends-in-the-ledger](resends-in-the-ledger.md) | Seek a resend's copy among the unsealed batches in place, since a few timeouts stopped a fast team's voters | Current |
@@ -191,10 +204,12 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces | Current |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
-| [rig-volumes](rig-volumes.md) | Serve volumes from a few real columns. Counts cost what real ones do, and pages are 12-25% kinder | Current |
+| [rig-volumes](rig-volumes.md) | Serve volumes from a few real columns. Aliases have the real load's gaps, so pages cost what real ones do | Current |
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
 | [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Replaced by [full-size-7](full-size-7.md) |
-| [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Current |
+| [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Partly replaced by [limits-at-full-size](limits-at-full-size.md) |
+| [limits-at-full-size](limits-at-full-size.md) | The main job, failures and larger bursts at full size | Current |
+| [ten-times](ten-times.md) | What grows with 4 PB and a thousand nodes | Current |
 | [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |
 | [search-cost](search-cost.md) | A top 20's CPU is spread thin, and what tails and directories were spared | Current |

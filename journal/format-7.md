@@ -5,12 +5,15 @@
 | Part | Built | Departs from the plan |
 |---|---|---|
 | Footer's parts, `secret` | Yes | The footer also counts its tables. Commands and services were added with each part, and not in one commit |
-| [`slots`, `classes`](slots.md) | Yes, as one part | A slot is not the recipe's number. Holders stay in rows, and the column of labels stays. No sets by side |
-| [Roles](roles.md) | Yes, for aliases | They are further values that only searches see, and not cuts in recipes. No kinds of message yet |
-| [`columns`](sheet.md) | Yes, as the *sheet* | By row, with a dictionary for each block. No members of tools' arguments, no hashes, and no joins inside a segment. [Pairs](repeats.md) are not stored |
-| [Volumes and links](volumes.md) | Yes | Heavy is 8,192 positions. The cipher's key comes from the column's nonce. [Widths follow the team's size](shelves.md), and the shelf is on the volume's record |
+| [`slots`, `classes`](slots.md) | Yes, as one part | A slot is not the recipe's number. Holders stay in rows, and the column of labels stays. Sets by side are in volumes |
+| [Roles](roles.md) | Yes, for aliases | They are further values that only searches see, and not cuts in recipes. [Messages are read at search time](said-and-seen.md) |
+| [`columns`](sheet.md) | Yes, as the *sheet* | By row, with a dictionary for each block. Tools' members are inside the arguments' entries. Only [`HAVING`](having.md) is judged in a segment, and no volume marks shared traces. [Pairs](repeats.md) are not stored |
+| [Volumes and links](volumes.md) | Yes | Heavy is 8,192 positions. The cipher's key comes from the column's nonce. [Widths follow the team's size](shelves.md), and the shelf is on the volume's record. [Grams have up to six words, and keys have tallies](dearest-counts.md) |
 | [Lexicon and stacks](index-once.md) | Otherwise | Copying text unopened stored 22-59% more, so a stack still drops repeats and gives positions anew. No part, no generations, and no lists in parts |
-| Blanking, large tails, `words`, `noise`, jobs | No | |
+| [`words`](sweeps.md) | Yes | Skeletons were not moved, and directories have no keys for the starts of ids |
+| [`noise`](noise.md) | Yes, as *stems* | Only in a last merge that is half noise. Eight bytes. Filters keep whole tokens |
+| [Jobs](search-jobs.md) | Yes | |
+| Blanking, large tails | No | |
 
 A model that had just changed the index read the design, and its objections are worked in. Figures come from prototypes on release 0.4.0 unless they are marked *arithmetic* or *guess*.
 A *full* segment has 9-13 GB of generated input in 250,000 spans. "Real" is 3.8 GB of public traces in 407,000 spans.
