@@ -33,6 +33,20 @@ A job is the ordinary search of one snapshot, without its deadline. So it has ev
 A scan was judged by the segments that it had finished. A sweep of a large segment on a busy node finishes none in 5 s. So a sweep now tells how far it is, and its node foresees each segment's cost from that.
 Other scans are judged as before.
 
+## Figures
+
+Three nodes on three shared cores, with 1.3 GB of real traces in five segments, in a `quick` build on a busy machine. Each is one run.
+
+| | |
+|---|---|
+| Four kinds of secret, as a search | 0.2 to 0.4 s |
+| The same as a job: by HTTP, by MCP, by `job start` and `job show` | 0.32 s, 0.13 s, 0.25 s |
+| A wide pattern, as a search | 36 s, and 23 CPU-s |
+| The same as a job, with a node killed at a third | 21 s, and 20 CPU-s in its result |
+
+In the simulation a job of 120 segments loses any one of three nodes halfway, and reads again at most what 12 segments take.
+Not measured: a job on the rig, the p99 of pages beside one, and how soon a real sweep is refused.
+
 ## Limits
 
 - A part of over 256 KiB is not copied, and all parts share the room for kept results. What is lost or pushed out is done again after a failure.

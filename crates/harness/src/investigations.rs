@@ -104,6 +104,15 @@ pub fn with_measures(mut search: Search, rng: &mut Rng) -> Search {
         let not = rng.pick(&["", "", "NOT "]);
         search.q = format!("{old}{not}TRACE({inner}{by}HAVING {measure} {sign} {})", rng.below(most));
     }
+    if rng.chance(0.5) {
+        let mut extracted = |sources: &[&str]| {
+            let patterns = [r"(\w+Error)\b", r"\d{3,}", r"(?i)\bthe (\w+) of", r"/[a-z]+/.{0,40}", r"^\W*[A-Z]\w*"];
+            format!("{}~\"{}\"", rng.pick(sources), rng.pick(&patterns))
+        };
+        search.fields = vec![extracted(&["", "output", "tool", "said"])];
+        search.count_by =
+            vec![format!("@{}", extracted(&["input", "output", "tool", "name", "said.tool_result", "output->role"]))];
+    }
     search.largest = rng.chance(0.5).then(|| format!("@{}", rng.pick(&numeric)));
     search.aggregate = rng.chance(0.5).then(|| {
         let mut table = Aggregate { offset: Some(rng.below(4)), ..aggregate(&keys[..3], &numeric, rng) };

@@ -219,7 +219,7 @@ impl SearchRequest {
     /// Whether it has a form that the nodes of release 0.4.0 don't know.
     fn needs_format_7(&self) -> bool {
         let mut fields = self.query.fields().into_iter().chain(self.fields_beside_query());
-        fields.any(Fields::is_of_messages)
+        fields.any(|it| it.is_of_messages() || it.pattern().is_some())
             || self.largest.is_some()
             || self.count_by.aggregate.as_ref().is_some_and(Aggregate::needs_format_7)
             || self.query.trace_conditions().iter().any(|condition| condition.having().is_some())

@@ -28,6 +28,9 @@ const COUNTED: [Field<String>; 4] = [
     ("status", |draft| draft.status().into()),
 ];
 
+const EXTRACTED: Field<String> =
+    (r#"@call.model~"a(\w+)ed""#, |draft| draft.model()[1..].trim_end_matches("ed").into());
+
 /// What a run's spans may be asked to meet.
 const HAVINGS: [&str; 5] = [
     "BY @lot HAVING spans >= 2",
@@ -140,6 +143,9 @@ pub struct Newer {
     largest: Option<usize>,
     /// Whether its table skips a row, and says when each group begins and ends.
     has_ends: bool,
+    /// Whether it also counts by [`EXTRACTED`].
+    #[serde(default)]
+    extracts: bool,
 }
 
 impl Newer {
@@ -149,7 +155,12 @@ impl Newer {
             having: rng.chance(0.3).then(|| rng.below(HAVINGS.len())),
             largest: rng.chance(0.3).then(|| rng.below(SUMMED.len())),
             has_ends: rng.chance(0.3),
+            extracts: rng.chance(0.3),
         }
+    }
+
+    fn counted(self) -> impl Iterator<Item = Field<String>> {
+        COUNTED.into_iter().chain(self.extracts.then_some(EXTRACTED))
     }
 
     fn holds(self, trace: &[&Draft]) -> bool {
@@ -245,7 +256,7 @@ impl Question {
         if self.tallied {
             search.sum = SUMMED.map(|(field, _)| field.into()).into();
             search.aggregate = Some(aggregate(self.newer.has_ends));
-            search.count_by = COUNTED.map(|(field, _)| field.into()).into();
+            search.count_by = self.newer.counted().map(|(field, _)| field.into()).collect();
         }
         search
     }
@@ -274,7 +285,7 @@ impl Question {
     fn tally(&self, matches: &[&Draft], spans: &[Draft]) -> Tallies {
         let sums = SUMMED.map(|(field, number)| (field.into(), Some(matches.iter().copied().map(number).sum())));
         let mut counts = BTreeMap::new();
-        for (field, value) in COUNTED {
+        for (field, value) in self.newer.counted() {
             let mut traces = BTreeMap::<_, Vec<_>>::new();
             matches.iter().for_each(|draft| traces.entry(value(draft)).or_default().push(draft.id.trace));
             for (value, of) in traces {

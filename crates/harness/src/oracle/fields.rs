@@ -5,7 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use serde_json::{Value, json};
 
-use super::computed::Name;
+use super::extracted::Member;
 use super::mixed::{Wanted, spots};
 use super::text::Number;
 use super::{Key, Row, key_of};
@@ -32,18 +32,24 @@ pub fn names(search: &Search) -> impl Iterator<Item = &str> {
 }
 
 /// A span's values in the fields of these names.
-pub fn named_values(record: &Record, names: &[Name]) -> Vec<Named> {
+pub fn named_values(record: &Record, names: &[Member]) -> Vec<Named> {
     let mut values = Vec::new();
-    spots(record, &Wanted::by(names.iter()), |spot, text, number| {
-        for name in (0..names.len()).filter(|&name| names[name].selects(spot, true)) {
-            let text = match (text, number) {
-                (None, Some(Number::Double(double))) => format!("{double:?}"),
-                (text, _) => text.unwrap_or_default().to_owned(),
-            };
-            let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&text);
-            let head = &text[..text.ceil_char_boundary(LONGEST)];
-            let text = if text.len() > LONGEST { format!("{head}… [{} bytes]", text.len()) } else { text };
-            values.push(Named { name, text: (text, hash), number });
+    let mut add = |name, text: String, number| {
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one(&text);
+        let head = &text[..text.ceil_char_boundary(LONGEST)];
+        let text = if text.len() > LONGEST { format!("{head}… [{} bytes]", text.len()) } else { text };
+        values.push(Named { name, text: (text, hash), number });
+    };
+    spots(record, &Wanted::by(names.iter().flat_map(|member| &member.name)), |spot, text, number| {
+        for (name, member) in names.iter().enumerate() {
+            match (text, number) {
+                (None, Some(Number::Double(double))) if member.selects(spot) => {
+                    add(name, format!("{double:?}"), number)
+                }
+                _ if member.selects(spot) => add(name, text.unwrap_or_default().to_owned(), number),
+                (Some(text), None) => member.extracts(spot, text).into_iter().for_each(|found| add(name, found, None)),
+                _ => {}
+            }
         }
     });
     values

@@ -8,6 +8,7 @@
 
 mod aliases;
 mod computed;
+mod extracted;
 mod fields;
 mod judge;
 mod matcher;
@@ -121,7 +122,7 @@ pub fn check(history: History, answers: &[Answered]) -> anyhow::Result<Vec<Verdi
     }
     let names = answers.iter().flat_map(|answer| fields::names(answer.search)).chain(matcher.measured_fields());
     let names = Vec::from_iter(BTreeSet::from_iter(names));
-    let parsed = Vec::from_iter(names.iter().map(|name| computed::Name::of_member(name)));
+    let parsed = Vec::from_iter(names.iter().map(|name| extracted::Member::of(name)));
     let row = |record: &Record| {
         let (hit, found) = (hit_of(record), matcher.leaves_in(record));
         let (key, end) = (key_of(&hit), hit.end_time_unix_nano);

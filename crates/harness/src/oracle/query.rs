@@ -26,7 +26,7 @@ impl Phrase {
     }
 }
 
-fn looks_in(name: &Option<Name>, spot: Spot) -> bool {
+pub(super) fn looks_in(name: &Option<Name>, spot: Spot) -> bool {
     name.as_ref().map_or(spot.alias.is_none() && spot.computed.is_none(), |name| name.selects(spot, false))
 }
 

@@ -12,8 +12,9 @@ use tidewrack_spans::text::Number;
 use super::by_field::{FieldReader, FieldValues, Goal};
 use super::by_note::NoteValues;
 use super::cells::{Sheet, stored_in};
+use super::inspect::Extraction;
 use super::sheet_values::SheetValues;
-use super::{Bits, Reader, RowTraces};
+use super::{Bits, Gate, Reader, RowTraces};
 use crate::budget::{Claim, Pace, together};
 use crate::column::{Column, Intrinsic, milliseconds, tokens};
 use crate::names::NameList;
@@ -34,6 +35,7 @@ pub(super) enum Values {
     Column(Column),
     Sheet(SheetValues),
     Fields(FieldValues),
+    /// Those of annotations, or extracted ones.
     Notes(NoteValues),
     Digests(Digests),
 }
@@ -143,6 +145,8 @@ pub(super) struct Batches<'a, R: Reader> {
     notes: &'a [Arc<NoteTable>],
     /// For the fields that are stored elsewhere.
     fields: FieldReader<'a, R>,
+    /// For the inputs whose values are extracted, with their indexes.
+    extractions: Vec<(usize, Extraction<'a, R::Io>)>,
     /// The rows of this pass, those of the next, and the first that is still to be read.
     rows: Bits,
     untold: Bits,
@@ -155,9 +159,14 @@ pub(super) struct Batches<'a, R: Reader> {
     _claim: Claim<'a, R::Io>,
 }
 
-/// The fields that an input reads from its spans, if it does.
+/// The fields that an input reads from its spans as they are, if it does.
 fn own_fields((dimension, _): &Input) -> Option<&Fields> {
-    if let Dimension::Fields(fields) = dimension { Some(fields).filter(|it| it.note().is_none()) } else { None }
+    dimension.fields().filter(|it| it.note().is_none() && it.pattern().is_none())
+}
+
+/// Those that it extracts from its spans.
+fn extracted((dimension, _): &Input) -> Option<&Fields> {
+    dimension.fields().filter(|it| it.note().is_none() && it.pattern().is_some())
 }
 
 impl<'a, R: Reader> Batches<'a, R> {
@@ -183,7 +192,33 @@ impl<'a, R: Reader> Batches<'a, R> {
         rows.subtract(&untold);
         let fields = Self::field_reader(reader, &inputs);
         let (next, most, too_much, has_begun) = (0, usize::MAX, 0, false);
-        Ok(Batches { reader, inputs, notes, fields, rows, untold, next, most, too_much, has_begun, _claim: claim })
+        let (extractions, _claim) = (Vec::new(), claim);
+        Ok(Batches {
+            reader,
+            inputs,
+            notes,
+            fields,
+            extractions,
+            rows,
+            untold,
+            next,
+            most,
+            too_much,
+            has_begun,
+            _claim,
+        })
+    }
+
+    /// Readies the inputs whose values are extracted. Its rows are among those that the gate admits.
+    pub async fn begin_extractions(&mut self, gate: &Gate<'_>) -> Result<()> {
+        for at in 0..self.inputs.len() {
+            if let Some(fields) = extracted(self.inputs[at].0) {
+                let mut rows = self.rows.clone();
+                rows.unite(&self.untold);
+                self.extractions.push((at, Box::pin(Extraction::new(self.reader, fields, gate, &rows)).await?));
+            }
+        }
+        Ok(())
     }
 
     async fn locate(reader: &R, inputs: &'a [Input], rows: &Bits) -> Result<Vec<(&'a Input, Stored)>> {
@@ -213,7 +248,8 @@ impl<'a, R: Reader> Batches<'a, R> {
     /// The batch before must have been dropped.
     pub async fn next(&mut self) -> Result<Option<Batch<'a, R::Io>>> {
         loop {
-            self.most = self.most.min(self.fields.batch().unwrap_or(COLUMN_ROWS.get()));
+            let most = COLUMN_ROWS.get().div_ceil(if self.extractions.is_empty() { 1 } else { 4 });
+            self.most = self.most.min(self.fields.batch().unwrap_or(most));
             let rows = self.rows.some_from(self.next, self.most);
             let Some(&last) = rows.last() else {
                 if self.untold.is_empty() {
@@ -260,10 +296,15 @@ impl<'a, R: Reader> Batches<'a, R> {
         self.has_begun = false;
         let mut claim = Claim::new(reader.io(), (16 + 8 * self.inputs.len()) * rows.len())?;
         let mut fields = self.fields.read(&rows, &mut claim).await?.into_iter().map(Values::Fields);
+        let mut extracted = Vec::new();
+        for (at, extraction) in &self.extractions {
+            extracted.push((*at, Values::Notes(Box::pin(extraction.read(reader, &rows, &mut claim)).await?)));
+        }
         self.has_begun = true;
         let read = |at: usize| Self::read_one(reader, &rows, &self.inputs[at], self.notes);
-        let (read, mut claims): (Vec<_>, Vec<_>) =
+        let (mut read, mut claims): (Vec<_>, Vec<_>) =
             try_join_all(Vec::from_iter((0..self.inputs.len()).map(read))).await?.into_iter().unzip();
+        extracted.into_iter().for_each(|(at, values)| read[at] = Some(values));
         let mut values = Vec::from_iter(read.into_iter().filter_map(|values| values.or_else(|| fields.next())));
         for (values, ((_, goal), _)) in values.iter_mut().zip(&self.inputs) {
             if *goal == Goal::Digests && !matches!(values, Values::Digests(_)) {
@@ -274,7 +315,7 @@ impl<'a, R: Reader> Batches<'a, R> {
         Ok(Batch { rows, values, claims })
     }
 
-    /// Gives no values for an input that the [`FieldReader`] has.
+    /// Gives no values for an input that the [`FieldReader`] or an [`Extraction`] has.
     async fn read_one(
         reader: &'a R,
         rows: &[u32],

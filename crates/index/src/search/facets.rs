@@ -4,7 +4,7 @@ mod having;
 mod leaders;
 
 use super::measure::measure;
-use super::{Bits, Reader, repeats, traces};
+use super::{Bits, Gate, Reader, repeats, traces};
 use crate::counts::weight;
 use crate::row::Row;
 use crate::{Breakdown, Counts, Facets, ListedNote, Result, Search};
@@ -16,13 +16,18 @@ pub(super) fn are_asked(asked: &Breakdown) -> bool {
 }
 
 /// Makes the facets that a search asks for of some rows.
-pub(super) async fn add(reader: &impl Reader, search: &Search, matches: Bits, facets: &mut Facets) -> Result<()> {
+pub(super) async fn add(
+    reader: &impl Reader,
+    (search, gate): (&Search, &Gate<'_>),
+    matches: Bits,
+    facets: &mut Facets,
+) -> Result<()> {
     let Some(asked) = search.facets.as_ref().filter(|_| !matches.is_empty()) else { return Ok(()) };
     if let Some(ranking) = &asked.ranking {
         facets.leaders = Some(Box::pin(leaders::find(reader, ranking, &search.notes, matches.clone())).await?.into());
     }
     if let Some((having, first)) = asked.having.as_deref().zip(asked.trace) {
-        facets.trace = Box::pin(having::judge(reader, (search, having), (first, asked.room), &matches)).await?;
+        facets.trace = Box::pin(having::judge(reader, (search, having), (first, asked.room), (gate, &matches))).await?;
     } else if asked.trace.is_some() || asked.sightings.is_some() {
         Box::pin(traces::tally(reader, asked, &matches, facets)).await?;
     }
@@ -30,7 +35,7 @@ pub(super) async fn add(reader: &impl Reader, search: &Search, matches: Bits, fa
         facets.calls = Some(Box::pin(repeats::list(reader, listing, asked.room, &matches)).await?.into());
     }
     if !asked.groups.is_empty() {
-        facets.groups = Box::pin(measure(reader, (asked, &search.notes), matches)).await?;
+        facets.groups = Box::pin(measure(reader, (asked, &search.notes), (gate, matches))).await?;
     }
     Ok(())
 }

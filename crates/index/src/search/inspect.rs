@@ -3,16 +3,20 @@
 //! A pattern is tried on pieces ([`spots`]), so text that many spans share is read once, and most [`values`] are decided without being put
 //! together. For many rows, all the text is swept at once ([`sweep`]). All else needs the span around the value, and reads its owner whole.
 
+mod extract;
+mod keys;
 mod spots;
 mod sweep;
 mod values;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use tidewrack_spans::otlp::{STATUS_MESSAGE, Value};
 use tidewrack_spans::query::{Inspection, Pacer, Pattern, Picked, Query, Test, Tester};
 use tidewrack_spans::text::Mode;
 
+pub(super) use self::extract::Extraction;
 use self::spots::{Judge, Spots};
 pub(super) use self::sweep::Swept;
 use self::values::State;
@@ -173,8 +177,35 @@ impl InspectPlan {
         owners: &[Owner],
         (spots, trial): (Option<&Spots>, &mut Trial<'_, R::Io>),
     ) -> Result<Vec<State>> {
+        let mut claim = Claim::empty(reader.io());
+        let mut listed = self.list(reader, owners, spots, &mut claim).await?;
+        let (mut judge, own) = self.judge(reader, &listed, spots.is_none(), &mut claim).await?;
+        let Listed { states, values, extents, .. } = &mut listed;
+        let swept = spots.or(own.as_ref()).zip(judge.as_mut());
+        values::decide(reader, values, extents, swept, trial, states).await?;
+
+        let open = Vec::from_iter((0..owners.len()).filter(|&owner| states[owner] == State::Unread));
+        let whole =
+            Whole::for_only(reader, &Vec::from_iter(open.iter().map(|&owner| owners[owner])), &self.needed).await?;
+        let mut passing = Passing(trial, vec![false; open.len()]);
+        visit(reader, &whole, &self.inspection, &mut passing).await?;
+        open.into_iter()
+            .zip(passing.1)
+            .filter(|&(_, passes)| passes)
+            .for_each(|(owner, _)| states[owner] = State::Passes);
+        Ok(listed.states)
+    }
+
+    /// Lists the values of some owners that may have a match, as far as any `spots` tell.
+    async fn list<R: Reader>(
+        &self,
+        reader: &R,
+        owners: &[Owner],
+        spots: Option<&Spots>,
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<Listed> {
         let mut states = vec![if self.whole.is_none() { State::Unread } else { State::Fails }; owners.len()];
-        let (mut extents, mut values, mut claim) = (Vec::new(), Vec::new(), Claim::empty(reader.io()));
+        let (mut extents, mut values, mut fields) = (Vec::new(), Vec::new(), Vec::new());
         let list = |owner: usize, _, runs: &[Run]| {
             for value in values_of(runs) {
                 if self.passing.has(value[0].field) {
@@ -186,6 +217,8 @@ impl InspectPlan {
                 if self.by_pieces.has(value[0].field) && spots.is_none_or(may_match) {
                     claim.reserve(&mut values, 1)?;
                     claim.reserve(&mut extents, value.len())?;
+                    claim.reserve(&mut fields, value.len())?;
+                    fields.extend(value.iter().map(|run| run.field));
                     values.push((owner, extents.len()..extents.len() + value.len()));
                     extents.extend(value.iter().map(Run::extent));
                 }
@@ -194,30 +227,35 @@ impl InspectPlan {
         };
         reader.visit_recipes(owners, list).await?;
         values.retain(|&(owner, _)| states[owner] == State::Fails);
-
-        let judge = self.swept_pattern().filter(|_| !values.is_empty()).and_then(|it| Judge::new(reader.io(), it));
-        let (mut judges, mut own) = (Vec::from_iter(judge), Vec::new());
-        if spots.is_none() && !judges.is_empty() {
-            claim.grow(size_of_val(&extents[..]))?;
-            let mut ranges = Vec::from_iter(values.iter().flat_map(|(_, runs)| &extents[runs.clone()]).cloned());
-            sort_by(&mut ranges, |a, b| a.start.cmp(&b.start)).await;
-            coalesce(&mut ranges, 0);
-            own = spots::find(reader, &mut judges, (&ranges, true), &mut claim).await?;
-        }
-        let swept = spots.or(own.first()).zip(judges.first_mut());
-        values::decide(reader, &values, &extents, swept, trial, &mut states).await?;
-
-        let open = Vec::from_iter((0..owners.len()).filter(|&owner| states[owner] == State::Unread));
-        let whole =
-            Whole::for_only(reader, &Vec::from_iter(open.iter().map(|&owner| owners[owner])), &self.needed).await?;
-        let mut passing = Passing(trial, vec![false; open.len()]);
-        visit(reader, &whole, &self.inspection, &mut passing).await?;
-        open.into_iter()
-            .zip(passing.1)
-            .filter(|&(_, passes)| passes)
-            .for_each(|(owner, _)| states[owner] = State::Passes);
-        Ok(states)
+        Ok(Listed { states, values, extents, fields })
     }
+
+    /// The judge of some values, if they have one, and their spots if it `needs_spots`.
+    async fn judge<'a, R: Reader>(
+        &'a self,
+        reader: &'a R,
+        Listed { values, extents, .. }: &Listed,
+        needs_spots: bool,
+        claim: &mut Claim<'_, R::Io>,
+    ) -> Result<(Option<Judge<'a, R::Io>>, Option<Spots>)> {
+        let mut judge = self.swept_pattern().filter(|_| !values.is_empty()).and_then(|it| Judge::new(reader.io(), it));
+        let Some(own) = judge.as_mut().filter(|_| needs_spots) else { return Ok((judge, None)) };
+        claim.grow(size_of_val(&extents[..]))?;
+        let mut ranges = Vec::from_iter(values.iter().flat_map(|(_, runs)| &extents[runs.clone()]).cloned());
+        sort_by(&mut ranges, |a, b| a.start.cmp(&b.start)).await;
+        coalesce(&mut ranges, 0);
+        let spots = spots::find(reader, std::slice::from_mut(own), (&ranges, true), claim).await?.pop();
+        Ok((judge, spots))
+    }
+}
+
+/// What is known of some owners, and their values that are to be tried on pieces. Each is an owner's index and its runs among `extents`.
+struct Listed {
+    states: Vec<State>,
+    values: Vec<(usize, Range<usize>)>,
+    extents: Vec<Range<u32>>,
+    /// The field of each of those.
+    fields: Vec<u32>,
 }
 
 /// Whether it is a stretch of one text value, as that was sent.

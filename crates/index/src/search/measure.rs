@@ -14,7 +14,7 @@ use self::bounds::Bounds;
 use self::members::Members;
 use super::batches::{Batch, Batches, Digests, Input, Values};
 use super::by_field::Goal;
-use super::{Bits, Reader};
+use super::{Bits, Gate, Reader};
 use crate::budget::{Claim, Pace};
 use crate::column::Column;
 use crate::counts::Amount;
@@ -29,7 +29,7 @@ const OPEN_LISTS: Threshold = Threshold::new(1 << 20, 40);
 pub(super) async fn measure<R: Reader>(
     reader: &R,
     (asked, notes): (&Breakdown, &[Arc<NoteTable>]),
-    matches: Bits,
+    (gate, matches): (&Gate<'_>, Bits),
 ) -> Result<Vec<Groups>> {
     let mut inputs = Vec::new();
     let mut tallies = Vec::from_iter(asked.groups.iter().map(|(grouping, first)| {
@@ -40,6 +40,7 @@ pub(super) async fn measure<R: Reader>(
         )
     }));
     let (mut batches, mut pace) = (Batches::new(reader, &inputs, notes, matches).await?, Pace::default());
+    batches.begin_extractions(gate).await?;
     while let Some(batch) = batches.next().await? {
         for tally in &mut tallies {
             tally.add(reader, &batch, &mut pace).await?;

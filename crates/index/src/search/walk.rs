@@ -90,7 +90,7 @@ impl<'a, R: Reader> Walk<'a, R> {
         let Tally { search, mut found, lister, measured, .. } = self.tally;
         found.facets.notes = lister.map(NoteLister::finish).unwrap_or_default();
         if let Some(matches) = measured {
-            Box::pin(facets::add(self.reader, search, matches, &mut found.facets)).await?;
+            Box::pin(facets::add(self.reader, (search, self.gate), matches, &mut found.facets)).await?;
         }
         Ok(found)
     }

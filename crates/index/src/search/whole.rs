@@ -1,10 +1,11 @@
 //! Reads the values of spans and resources from their messages, for what their terms and pieces don't tell.
 
 use tidewrack_spans::otlp::{Origin, Span, Value};
-use tidewrack_spans::query::{Fields, Picked, Picker};
+use tidewrack_spans::query::{Extractor, Fields, Picked, Picker};
 
 use super::Reader;
 use super::fetch::messages;
+use super::inspect::Slices;
 use super::selection::Needed;
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
@@ -106,6 +107,8 @@ impl Whole {
         let (mut index, mut pace, mut lacking) = (0, Pace::default(), Vec::new());
         // Sizes are guessed from tokens, of which a large value may have few. A group that does not fit makes the rest smaller.
         let mut most = usize::MAX;
+        let mut extractors = Vec::from_iter(fields.iter().map(|it| it.pattern().map(Extractor::new)));
+        let (mut slices, mut decoding) = (Slices::new(reader.io()), Claim::empty(reader.io()));
         while let Some(((first, size), later)) = self.0[index..].split_first() {
             let mut bytes = *size;
             let fitting = later.iter().take(most - 1).take_while(|(_, size)| {
@@ -131,8 +134,19 @@ impl Whole {
                     Picker::of_origin(&origin, fields)
                 };
                 while let Some((mut nanos, picked)) = picker.step() {
-                    if let Some(picked) = picked {
-                        nanos += visitor.look(index, picked).await?;
+                    match picked.map(|picked| (picked, &mut extractors[picked.at])) {
+                        Some((picked, Some(extractor))) => {
+                            let len = if let Value::Text { text, .. } = picked.value { text.len() } else { 0 };
+                            decoding.cover(fields.len() * (extractor.memory() + 2 * len))?;
+                            extractor.begin(picked.value);
+                            while let Some(text) = extractor.next(&mut slices).await? {
+                                let value = Value::Text { text, at: 0 };
+                                pace.spent(visitor.look(index, Picked { value, ..picked }).await? + text.len()).await;
+                            }
+                            nanos += len;
+                        }
+                        Some((picked, None)) => nanos += visitor.look(index, picked).await?,
+                        None => {}
                     }
                     picking.cover(picker.memory())?;
                     pace.spent(nanos).await;

@@ -128,7 +128,7 @@ impl Copy {
     }
 
     /// Calls `each` with what some fields select of the whole span and its resource.
-    fn pick(&self, fields: &Fields, mut each: impl FnMut(&str, Value)) {
+    pub fn pick(&self, fields: &Fields, mut each: impl FnMut(&str, Value)) {
         let fields = [fields];
         for mut picker in [Picker::of_span(&self.span, &fields), Picker::of_origin(&self.span.origin, &fields)] {
             while let Some((_, picked)) = picker.step() {

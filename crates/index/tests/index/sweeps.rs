@@ -1,10 +1,15 @@
 //! Patterns that are tried on pieces: across seams, in both readings, and by the list of words.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use tidewrack_index::{Keep, Part, Search, Segment, Source, merge, with_shrunk_thresholds};
-use tidewrack_spans::otlp::Span;
-use tidewrack_spans::query::Query;
+use regex::Regex;
+use tidewrack_index::{
+    Breakdown, Dimension, Grouping, Keep, Part, Scalar, Search, Segment, Source, merge, with_shrunk_thresholds,
+};
+use tidewrack_spans::otlp::{self, Span};
+use tidewrack_spans::query::{Fields, Query};
 use tidewrack_spans::text::{Mode, Reading, Tokenizer, cut};
 
 use crate::corpus::{attribute, draft, json_array, prose, sealed, spans, tail_of, text, with_resource};
@@ -119,6 +124,95 @@ fn patterns_have_the_matches_of_a_scan_across_seams_and_in_both_readings() {
         });
     }
     assert!(listed > 3 && matched > 1000, "{listed} lists, {matched} searches with a match");
+}
+
+/// A pattern's values in a copy, by the `regex` crate.
+fn extracted(copy: &Copy, source: &Fields, regex: &Regex) -> Vec<String> {
+    let mut values = Vec::new();
+    copy.pick(source, |_, value| {
+        if let otlp::Value::Text { text, .. } = value {
+            let mut decoded = String::new();
+            Tokenizer::new().decode(text, Mode::of_whole(text), &mut decoded);
+            let found = regex.captures_iter(&decoded).filter_map(|it| it.get(regex.captures_len() - 1));
+            values.extend(found.filter(|it| !it.is_empty()).map(|it| it.as_str().to_owned()));
+        }
+    });
+    values
+}
+
+fn count_by(fields: &Fields) -> Search {
+    let facets = Some(Breakdown::of([Grouping::by([Dimension::Fields(fields.clone())])], 64 << 20));
+    Search { facets, ..Search::new(parsed(""), 0) }
+}
+
+/// How many spans have each key, and how many have none.
+fn counted(shelf: &Shelf, source: Source, fields: &Fields) -> BTreeMap<Option<String>, u64> {
+    let mut found = shelf.run(source.search(shelf, &count_by(fields), &everything())).unwrap().facets.groups;
+    let groups = found.pop().map(|groups| groups.into_groups().unwrap()).unwrap_or_default();
+    groups.into_iter().map(|(key, group)| (key.parts().next().flatten().map(Scalar::of_key), group.spans)).collect()
+}
+
+#[test]
+fn extracted_values_are_those_of_a_scan_across_seams() {
+    let (mut values_found, general) =
+        (0, [r"\d+ \w+", r"(\w+)@", r"(?s)a.{0,200}", r"(?s)ke(.*)Z", r"\b\w{4}\b", "^..", r"\d*", "true"]);
+    for seed in seeds(0, 24) {
+        with_shrunk_thresholds(seed, || {
+            let (shelf, rng) = (Shelf::default(), &mut Rng::with_seed(seed));
+            let values = any_values(rng);
+            let odd = vec![
+                attribute("note", Value::BoolValue(true)),
+                text("output.value", &values[1]),
+                text("output.value", &values[2]),
+            ];
+            let batches =
+                [spans_of(rng, &values), spans(vec![draft(9, 100, odd), draft(9, 101, vec![text("note", "true")])])];
+            let copies = Vec::from_iter(batches.iter().flatten().map(|span| Copy::new(span, 1)));
+            let keep = Keep { has_parts: seed % 4 != 3, ..Keep::default() };
+            let ((tail, _), segment) = (tail_of(&shelf, &batches), merged(&shelf, &batches, &keep));
+            for at in 0..60 {
+                let value = rng.choice(&values).unwrap();
+                let pattern = general.get(at).map_or_else(|| any_pattern(rng, value), |&it| it.into());
+                let fields =
+                    Fields::parse(&format!("{}~\"{pattern}\"", ["", "", "output", "note"][rng.usize(..4)])).unwrap();
+                assert!(fields.compile().all(|step| step.is_ok()));
+                let (regex, mut expected) = (Regex::new(&pattern).unwrap(), BTreeMap::new());
+                for copy in &copies {
+                    let own = BTreeSet::from_iter(extracted(copy, fields.source(), &regex));
+                    let shown = |text: &String| match Scalar::of(otlp::Value::Text { text, at: 0 }) {
+                        Scalar::Text(text) => Some(text),
+                        _ => None,
+                    };
+                    let keys = own.iter().map(shown).chain(own.is_empty().then_some(None));
+                    keys.for_each(|key| *expected.entry(key).or_default() += 1);
+                    values_found += own.len();
+                }
+                // Long texts that are cut alike are counted apart.
+                expected.retain(|key, _| key.as_ref().is_none_or(|key| key.len() <= 2000));
+                for source in [Source::Tail { tail: &tail, saved: &[1, 1] }, Source::Segment(&segment)] {
+                    let mut got = counted(&shelf, source, &fields);
+                    got.retain(|key, _| key.as_ref().is_none_or(|key| key.len() <= 2000));
+                    assert!(
+                        got == expected,
+                        "seed {seed}, {fields}: {:?}",
+                        got.iter().zip(&expected).find(|(a, b)| a != b)
+                    );
+                }
+            }
+        });
+    }
+    assert!(values_found > 10_000, "{values_found}");
+}
+
+#[test]
+fn counting_by_a_rare_pattern_reads_little_text() {
+    let shelf = Shelf::default();
+    let ((segment, _), fields) =
+        (haystack(&shelf, &Keep::default()), Fields::parse(r#"~"ConnectionReset([A-Z]\w+)""#).unwrap());
+    shelf.cache_essentials(&segment);
+    let cost = shelf.measure(Source::Segment(&segment).search(&shelf, &count_by(&fields), &everything())).1;
+    assert!(cost.bytes < text_bytes(&shelf, &segment) / 10, "{cost:?}");
+    assert_eq!(counted(&shelf, Source::Segment(&segment), &fields), [(None, 4999), (Some("Error".into()), 1)].into());
 }
 
 /// 10 MB of text in 5,000 spans, of which a few have something to find.

@@ -2,10 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::call;
 use super::computed::{CallField, Computed, SpanField};
+use super::extracted::Cached;
 use super::mixed::{ANSWER_KEYS, ENTITY_NAME, EVENT_KEYS, KIND_KEYS, RESULT_KEYS};
 use super::said::Messages;
+use super::{Pattern, call};
 
 /// Each alias with its keys. A key also covers the fields below it (`key.more`), which is how structured values and
 /// numbered messages are named. `*` stands for one part of a name.
@@ -115,7 +116,7 @@ const TOOL_NAMES: &[&str] = &[
 ];
 
 /// What `@name:` selects: the field of that name and, if it is an alias, that alias's keys and parts of some
-/// mixed fields. Or what is computed: from the span, or by a path from the JSON in other fields.
+/// mixed fields. Or what is computed: from the span, by a path from the JSON in other fields, or by a pattern from their text.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fields {
     name: String,
@@ -126,10 +127,12 @@ pub struct Fields {
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 struct Path {
-    /// What has the JSON. It has no path itself.
+    /// What has the JSON, and no path itself. Or what values are [extracted](Keys::Extracted) from.
     base: Fields,
-    /// At least one.
+    /// At least one. For extracted values it is the pattern, as it stood between the quotes.
     steps: Vec<String>,
+    #[serde(skip)]
+    pattern: Cached,
 }
 
 /// Sets of fields that a query can't name.
@@ -164,6 +167,8 @@ pub(super) enum Keys {
     UnderPath,
     /// Those that some messages may be read from.
     Messages(Messages),
+    /// None, since it has the matches of a pattern.
+    Extracted,
 }
 
 impl Keys {
@@ -179,7 +184,7 @@ impl Keys {
             Keys::Answers => ANSWER_KEYS.contains(&field) || RESULT_KEYS.contains(&field),
             Keys::ToolSpans => Keys::ToolSpanNames.contains(field) || is_input_or_output(field),
             Keys::ToolSpanNames => field == ENTITY_NAME || Keys::Answers.contains(field) || is_covered(EVENT_KEYS),
-            Keys::Computed(_) | Keys::UnderPath => false,
+            Keys::Computed(_) | Keys::UnderPath | Keys::Extracted => false,
             Keys::Messages(messages) => messages.may_be_in(field),
             Keys::NeededFor(part) => part.needs(field),
             Keys::NamesOfToolsRun => call::may_name_tool(field),
@@ -204,8 +209,29 @@ impl Fields {
         Fields {
             name: format!("{}->{}", self.name, steps.join(".")),
             keys: None,
-            path: Some(Path { base: self, steps }.into()),
+            path: Some(Path { base: self, steps, pattern: Cached::default() }.into()),
         }
+    }
+
+    /// The matches of a pattern in its values.
+    pub(super) fn with_pattern(self, typed: &str) -> Fields {
+        let name = format!("{}~\"{typed}\"", self.name);
+        Fields { name, keys: Some(Keys::Extracted), ..self.with_path(vec![typed.to_owned()]) }
+    }
+
+    fn extraction(&self) -> Option<&Path> {
+        self.path.as_deref().filter(|_| self.keys == Some(Keys::Extracted))
+    }
+
+    /// What its values are extracted from, or else itself.
+    pub fn source(&self) -> &Fields {
+        self.extraction().map_or(self, |path| &path.base)
+    }
+
+    /// What its values are extracted by.
+    pub fn pattern(&self) -> Option<&Pattern> {
+        let Path { steps, pattern, .. } = self.extraction()?;
+        Some(pattern.0.get_or_init(|| Pattern::to_extract(&steps.concat())))
     }
 
     /// The same where values are compared, counted or listed whole. Only `@tool` differs: it is then the name of each call.
@@ -227,18 +253,18 @@ impl Fields {
         &self.name
     }
 
-    /// What its path is followed in, or else itself.
+    /// What its path is followed in or its pattern is tried on, or else itself.
     pub fn base(&self) -> &Fields {
-        self.path.as_ref().map_or(self, |path| &path.base)
+        self.path.as_ref().map_or(self, |path| path.base.base())
     }
 
     pub(super) fn path(&self) -> Option<&[String]> {
-        Some(&self.path.as_ref()?.steps)
+        Some(&self.source().path.as_ref()?.steps)
     }
 
     /// The keys of its alias in which its path may also lead through key-value lists.
     pub(super) fn keys_of_lists(&self) -> impl Iterator<Item = &'static str> {
-        let own = ALIASES.iter().filter(|(alias, _)| self.path.is_some() && *alias == self.base().name);
+        let own = ALIASES.iter().filter(|(alias, _)| self.path().is_some() && *alias == self.base().name);
         // Below these are attributes of their own, and no entries.
         own.flat_map(|(_, keys)| keys.iter().copied()).filter(|key| !key.contains('*') && *key != "ai.prompt")
     }

@@ -86,7 +86,9 @@ impl Measure {
     pub fn parse(text: &str) -> Result<Option<Measure>, QueryError> {
         Ok(match Fields::applied(text)? {
             Some(("distinct", fields)) => Some(Measure::Distinct(Dimension::Fields(fields))),
-            Some((name, fields)) => Statistic::named(name).map(|statistic| Measure::Of(fields, statistic)),
+            Some((name, fields)) => Statistic::named(name)
+                .map(|statistic| fields.for_numbers().map(|it| Measure::Of(it, statistic)))
+                .transpose()?,
             None => WITHOUT_FIELDS.into_iter().find_map(|(name, measure)| (name == text).then_some(measure)),
         })
     }
@@ -109,8 +111,9 @@ impl Measure {
 impl Fields {
     /// The name and the fields of a text such as `sum(@tokens)`.
     pub fn applied(text: &str) -> Result<Option<(&str, Fields)>, QueryError> {
-        let parts = text.strip_suffix(')').and_then(|text| text.split_once("(@")).filter(|(_, it)| !it.is_empty());
-        parts.map(|(name, inner)| Ok((name, Fields::parse(inner)?))).transpose()
+        let Some((name, inner)) = text.strip_suffix(')').and_then(|text| text.split_once('(')) else { return Ok(None) };
+        let field = inner.strip_prefix('@').or(inner.starts_with("~\"").then_some(inner)).filter(|it| !it.is_empty());
+        field.map(|field| Ok((name, Fields::parse(field)?))).transpose()
     }
 }
 

@@ -5,6 +5,7 @@ mod calls;
 mod comparison;
 mod computed;
 mod equality;
+mod extracted;
 mod fields;
 mod foreign;
 mod guard;
@@ -44,7 +45,7 @@ pub use measures::{Dimension, Measure, Statistic};
 pub use models::is_same_model;
 pub use notes::OnNotes;
 pub use pacer::{Pacer, Unpaced, pause};
-pub use pattern::{Matcher, Pattern, Sweeper, Verdict, Words};
+pub use pattern::{Extractor, Matcher, Pattern, Sweeper, Verdict, Words};
 pub use picker::{Held, Picked, Picker};
 pub use roles::{Meaning, Members, Role, RoleReader, Roles};
 use serde::{Deserialize, Serialize};
@@ -161,6 +162,15 @@ pub enum QueryError {
         "a pattern in REGEX takes more than 10 MiB to compile; use smaller counts in {{}}, or [0-9A-Za-z_] for \\w"
     )]
     PatternTooLarge,
+    /// The pattern of some extracted values has several capturing groups.
+    #[error("a pattern after ~ has at most one capturing group, which is the value; write the others as (?:...)")]
+    TwoGroups,
+    /// `@span.team~"..."`.
+    #[error("nothing is extracted from @span.team; count by it as it is")]
+    ExtractedFromTeam,
+    /// A sum or the like of extracted values.
+    #[error("extracted values are texts and no numbers, so count by them, or use distinct")]
+    ExtractedAsNumbers,
     /// Reading the patterns would take too long.
     #[error("the patterns in REGEX have too many classes such as \\w; use fewer, or repeat one with {{n}}")]
     TooManyClasses,
@@ -221,7 +231,13 @@ impl Query {
             Query::Inspects(inspection) if let Test::Pattern(pattern) = &inspection.test => Some(pattern),
             _ => None,
         });
-        Vec::from_iter(patterns.map(Pattern::compile)).into_iter().flatten()
+        let extracted = Vec::from_iter(self.fields().into_iter().filter(|fields| fields.pattern().is_some()));
+        let too_many = (extracted.len() > MAX_PATTERNS).then_some(Err(QueryError::TooManyPatterns));
+        let own = Vec::from_iter(patterns.map(Pattern::compile)).into_iter().flatten();
+        too_many
+            .into_iter()
+            .chain(own)
+            .chain(Vec::from_iter(extracted.into_iter().map(Fields::compile)).into_iter().flatten())
     }
 
     /// The phrases outside any `NOT` or `TRACE`, which are the ones that snippets show.

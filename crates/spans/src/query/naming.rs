@@ -5,7 +5,7 @@ use std::fmt;
 use super::computed::Computed;
 use super::lex::{bare_name, quoted, unquoted};
 use super::said::Messages;
-use super::{Fields, MAX_STEPS, QueryError, write_quoted};
+use super::{Fields, MAX_STEPS, QueryError, extracted, write_quoted};
 
 const ARROW: &str = "->";
 
@@ -40,11 +40,16 @@ pub(super) fn split<'a>(text: &'a str, bare: fn(&str) -> &str) -> (Result<Fields
 
 impl Fields {
     /// The fields whose values are to be listed, counted or added up, as a request names them, less any `@`. Nothing follows such a
-    /// name, so it needs no quotes for its spaces or colons.
+    /// name, so it needs no quotes for its spaces or colons. A pattern in it must still be [compiled](Fields::compile).
     pub fn parse(text: &str) -> Result<Fields, QueryError> {
-        match split(text, |text| text) {
-            (fields, "") => fields.map(Fields::into_whole),
+        let named = |text| match split(text, |text| text) {
+            (fields, "") => fields,
             _ => Ok(Fields::new(text)),
+        };
+        match extracted::split(text) {
+            Some(("", typed)) => Ok(Fields::all().with_pattern(typed)),
+            Some((source, typed)) => Ok(named(source)?.with_pattern(typed)),
+            None => named(text).map(Fields::into_whole),
         }
     }
 }
@@ -60,6 +65,10 @@ impl fmt::Display for Fields {
                 f.write_str(part)
             }
         };
+        if self.pattern().is_some() {
+            let source = if *self.source() == Fields::all() { "@:".into() } else { self.source().to_string() };
+            return write!(f, "{}{}:", &source[..source.len() - 1], &self.name()[self.source().name().len()..]);
+        }
         let name = self.base().name();
         let is_reserved = Computed::named(name) != self.base().computed() || Messages::named(name) == Some(None);
         write(f, "@", name, name.contains(ARROW) || is_reserved)?;

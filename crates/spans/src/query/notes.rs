@@ -25,8 +25,8 @@ impl Fields {
     }
 
     /// Calls `each` with what it selects of that annotation's value, which is given as JSON.
-    pub fn pick_from_note(&self, json: &str, mut each: impl FnMut(Value)) {
-        let json = json.parse().unwrap_or_default();
+    pub fn pick_from_note(&self, json: &str, each: impl FnMut(Value)) {
+        let (json, mut each) = (json.parse().unwrap_or_default(), self.passing_on(each));
         match (note::value_of(&json), self.path()) {
             (Some(value), None) => each(value),
             (Some(Value::Text { text, .. }), Some(steps)) => {

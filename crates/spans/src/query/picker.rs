@@ -65,7 +65,7 @@ impl<'a> Held<'a> {
 
 /// A span can have millions of values, and a value millions of members, so it may stop between any two.
 ///
-/// It gives what is computed for the span after all that was sent with it.
+/// It gives what is computed for the span after all that was sent with it. For extracted values, it gives those of their [source](Fields::source).
 pub struct Picker<'a> {
     fields: &'a [&'a Fields],
     values: Values<'a>,

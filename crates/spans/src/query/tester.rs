@@ -115,9 +115,7 @@ impl<'a> Tester<'a> {
             pacer.spent(50 + text.len() / 8, 0).await?;
             return self.finder.look(&text, want, pacer).await;
         }
-        // A member reads as it does in its value, which is what the index has and the guard asks.
-        let is_inner = matches!(value, Value::Text { at: Value::UNESCAPED, .. });
-        let mode = if is_inner { Mode::of_inner(&text) } else { Mode::of_whole(&text) };
+        let mode = mode_of(value, &text);
         for reading in Reading::BOTH {
             self.decoded.clear();
             self.tokenizer.decode(&text, mode.read_as(reading), &mut self.decoded);
@@ -131,7 +129,12 @@ impl<'a> Tester<'a> {
     }
 }
 
-fn needs_decoding(text: &str) -> bool {
+/// A member reads as it does in its value, which is what the index has and the guard asks.
+pub(super) fn mode_of(value: Value, text: &str) -> Mode {
+    if matches!(value, Value::Text { at: Value::UNESCAPED, .. }) { Mode::of_inner(text) } else { Mode::of_whole(text) }
+}
+
+pub(super) fn needs_decoding(text: &str) -> bool {
     memchr::memchr2(b'\\', 0x1b, text.as_bytes()).is_some()
 }
 

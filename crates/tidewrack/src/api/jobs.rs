@@ -18,6 +18,7 @@ use super::{
     Api,
     error::{Error, Result},
     extract::{InPath, InUrl, Team, json_object, small_body},
+    extracted,
     follow::MAX_WAIT_MS,
     log::clipped,
     reply, search,
@@ -155,6 +156,7 @@ pub(super) async fn start(team: &Team, search: Search, id: Option<u64>) -> Resul
     let compiling =
         search::compiled(search.q.clone().unwrap_or_default(), team.node().engine().charge(Share::Search, 0));
     let (query, _patterns) = team.within(&work, work.run(compiling)).await?;
+    let _extractions = extracted::compile(team, &work, extracted::of(&request)).await?;
     team.clone().cover(&work, search.teams.as_deref()).await?;
     let words = serde_json::to_string(&(&search, query.to_string())).map_err(Error::unavailable)?;
     request.query = search::with_filters(query, &request.filter);

@@ -17,6 +17,7 @@ mod crowd;
 mod error;
 pub mod export;
 mod extract;
+mod extracted;
 mod follow;
 pub mod found;
 mod grpc;

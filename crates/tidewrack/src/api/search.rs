@@ -23,7 +23,7 @@ use super::{
     audit,
     error::{Error, Result},
     extract::{IsExport, Team, json_object, parse, small_body},
-    follow,
+    extracted, follow,
     hints::{Answered, uncompared_calls},
     log::clipped,
     reply::{self, JSON, Parts},
@@ -120,7 +120,8 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
     team.notes.edit().query = Some(clipped(search.q.as_deref().unwrap_or_default()));
     let (text, mut request) = (search.q.take().unwrap_or_default(), request(&search)?);
     // A query that is over the limit is refused without being read.
-    let costly = (SHORT_QUERY..=query::MAX_BYTES).contains(&text.len()) || text.contains("REGEX(");
+    let costly =
+        (SHORT_QUERY..=query::MAX_BYTES).contains(&text.len()) || text.contains("REGEX(") || text.contains("~\"");
     if !costly {
         request.query = Query::parse(&text).map_err(Error::invalid)?;
     }
@@ -136,9 +137,11 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
         (request.query, _patterns) =
             team.within(&work, compiling).await.map(|(query, charge)| (query, Some(charge)))?;
     }
+    let extractions = Box::pin(extracted::compile(team, &work, extracted::of(&request))).await?;
     let query = request.query.to_string();
     // A hint's searches are of all that the newest snapshot has.
-    let to_hint = [&search.cursor, &search.at, &search.after].iter().all(|it| it.is_none()).then(|| request.clone());
+    let is_newest = [&search.cursor, &search.at, &search.after].iter().all(|it| it.is_none());
+    let to_hint = (is_newest && extractions.is_none()).then(|| request.clone());
     request.query = with_filters(request.query, &request.filter);
     // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
     let (own, inner, is_light) = (team.clone(), work.clone(), request.is_light() && !team.caller.is_across());
@@ -218,6 +221,7 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         aggregate: search.aggregate.as_ref().map(Aggregate::parse).transpose()?,
         sums: fields("sum", summed.into_iter())?,
     };
+    count_by.sums.iter().try_for_each(|it| it.clone().for_numbers().map(drop)).map_err(Error::invalid)?;
     let start = search.start.as_deref().map_or(Ok(0), |start| time("start", start))?;
     let end = search.end.as_deref().map(|end| time("end", end)).transpose()?;
     // Spans have unsigned 64-bit times. An end past them all bounds nothing, and a start past them all leaves nothing.
@@ -249,7 +253,7 @@ pub fn request(search: &Search) -> Result<SearchRequest> {
         cursor: search.cursor.clone(),
         at: search.at.clone(),
         after: search.after.clone(),
-        largest: search.largest.as_deref().map(largest).transpose()?,
+        largest: search.largest.as_deref().map(|it| largest(it)?.for_numbers().map_err(Error::invalid)).transpose()?,
     })
 }
 

@@ -156,7 +156,8 @@ impl TryFrom<String> for Dimension {
     fn try_from(text: String) -> Result<Self, Self::Error> {
         let known =
             [Self::Service, Self::Name, Self::Status].into_iter().find(|known| String::from(known.clone()) == text);
-        let field = || text.strip_prefix('@').map(|name| Self::Field(name.into()));
+        let field =
+            || text.strip_prefix('@').or(text.starts_with("~\"").then_some(&text)).map(|name| Self::Field(name.into()));
         known.or_else(field).ok_or("expected `service`, `name`, `status`, or a field such as `@call.model`")
     }
 }
@@ -167,6 +168,7 @@ impl From<Dimension> for String {
             Dimension::Service => "service".into(),
             Dimension::Name => "name".into(),
             Dimension::Status => "status".into(),
+            Dimension::Field(name) if name.starts_with("~\"") => name,
             Dimension::Field(name) => format!("@{name}"),
         }
     }

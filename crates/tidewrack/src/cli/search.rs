@@ -10,6 +10,7 @@ use tidewrack_spans::{Status, query::Query, text::first_match};
 
 use super::{
     client::{AsTeam, Client, status_of},
+    lists::{self, Names},
     pages::Pages,
     printed::Printed,
     terminal::{self, Style, count, line, note, print},
@@ -44,17 +45,17 @@ pub struct Args {
     /// Count all matches
     #[arg(long, short)]
     count: bool,
-    /// Count matching spans by `service`, `name`, `status` or the values of a field, such as `@call.model` or `@call.tool`
-    #[arg(long, value_name = "WHAT", value_delimiter = ',', value_parser = super::word::<Dimension>)]
-    count_by: Vec<Dimension>,
+    /// Count matching spans by `service`, `name`, `status` or the values of a field, such as `@call.model`, or a pattern's matches in them, as in `'@output~"(\w+Error): "'`
+    #[arg(long, value_name = "WHAT", value_parser = lists::names)]
+    count_by: Vec<Names>,
     /// Add up the numbers of a field in all matching spans, such as `@call.input_tokens`
     #[arg(long, value_name = "@FIELD", value_delimiter = ',')]
     sum: Vec<String>,
     #[command(flatten)]
     table: Option<TableArgs>,
     /// Show each hit's values of these fields, such as `call.model` or `'input->amount'`
-    #[arg(long, value_name = "FIELD", value_delimiter = ',')]
-    fields: Vec<String>,
+    #[arg(long, value_name = "FIELD", value_parser = lists::names)]
+    fields: Vec<Names>,
     /// Count matching spans by start time, in intervals this long, such as 1h
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     histogram: Option<Duration>,
@@ -84,11 +85,11 @@ pub struct Args {
 #[derive(Debug, clap::Args)]
 struct TableArgs {
     /// Show a table with a row for each combination of these: `name`, `service`, a field such as `@call.model`, or `'TRACE(@field)'`
-    #[arg(long, value_name = "KEY", value_delimiter = ',')]
-    by: Option<Vec<String>>,
+    #[arg(long, value_name = "KEY", value_parser = lists::names)]
+    by: Option<Vec<Names>>,
     /// The table's columns, of which the first orders it: `spans`, `traces`, `duration_ms`, `first`, `last`, or distinct, sum, min, max, avg or a percentile of a field, as in `'p95(@span.duration_ms)'`
-    #[arg(long, value_name = "MEASURE", value_delimiter = ',')]
-    measure: Option<Vec<String>>,
+    #[arg(long, value_name = "MEASURE", value_parser = lists::names)]
+    measure: Option<Vec<Names>>,
     /// Give the table rows for each interval of start times this long, such as 1d
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     interval: Option<Duration>,
@@ -157,18 +158,20 @@ impl Filters {
 }
 
 /// The search that some options ask for, and the client for it.
-async fn prepared(mut args: Args) -> Result<(Client, Search)> {
+async fn prepared(args: Args) -> Result<(Client, Search)> {
     let aggregate = args.table.map(|TableArgs { by, measure, interval, rows, offset }| Aggregate {
-        by,
+        by: by.map(lists::joined),
         interval_ms: interval.map(milliseconds),
-        measures: measure,
+        measures: measure.map(lists::joined),
         limit: rows,
         offset,
     });
     let limit = args.limit.unwrap_or(if aggregate.is_some() { 0 } else { 20 });
     // The number that orders a hit is shown with it.
     let ordering = args.largest.as_deref().and_then(|field| field.strip_prefix('@')).map(String::from);
-    args.fields.extend(ordering.filter(|field| !args.json && !args.fields.contains(field)));
+    let mut fields = lists::joined(args.fields);
+    fields.extend(ordering.filter(|field| !args.json && !fields.contains(field)));
+    let count_by: Result<_, _> = lists::joined(args.count_by).into_iter().map(Dimension::try_from).collect();
     let search = Search {
         teams: args.teams,
         largest: args.largest.map(String::from),
@@ -178,9 +181,9 @@ async fn prepared(mut args: Args) -> Result<(Client, Search)> {
         snippets: Some(!args.no_snippets),
         group_by: args.by_trace.then_some(GroupBy::Trace),
         sum: Some(args.sum),
-        fields: Some(args.fields),
+        fields: Some(fields),
         hint: Some(true),
-        count_by: Some(args.count_by),
+        count_by: Some(count_by.map_err(|why| anyhow::anyhow!("--count-by: {why}"))?),
         histogram_interval_ms: args.histogram.map(milliseconds),
         aggregate,
         at: args.at,
@@ -388,7 +391,7 @@ fn summarise(page: &SearchResults, mut warnings: Warnings, shown: usize, noun: &
         let rows = counts.values.iter().map(|row| (row.count, row.traces, row.value.clone()));
         let rows = rows.chain((counts.other > 0).then(|| (counts.other, None, "(others)".to_owned())));
         let name = String::from(dimension.clone());
-        let heading = if name.starts_with('@') { line(&name) } else { name.to_uppercase() };
+        let heading = if name.starts_with(['@', '~']) { line(&name) } else { name.to_uppercase() };
         if counts.values.iter().any(|row| row.traces.is_some()) {
             let text = |traces: Option<u64>| traces.map(|traces| traces.to_string()).unwrap_or_default();
             let rows = rows.map(|(spans, traces, value)| [spans.to_string(), text(traces), value]);

@@ -17,6 +17,7 @@ mod computed;
 mod connections;
 mod conversations;
 mod encryption;
+mod extracted;
 mod following;
 mod giants;
 mod grpc;

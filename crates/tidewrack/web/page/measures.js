@@ -2,7 +2,7 @@
 
 import { clip, count, div, failure, instant, make, span } from "./dom.js";
 import { lineChart, SERIES } from "./lines.js";
-import { INEXACT, inQuery, LONGEST_VALUE, quoted } from "./query.js";
+import { EXTRACTED, INEXACT, inQuery, LONGEST_VALUE, quoted } from "./query.js";
 import { changes } from "./repeat.js";
 import { linkTo, searchWith } from "./route.js";
 
@@ -19,6 +19,7 @@ const MEASURES = [
   "sum(@call.input_tokens), sum(@call.output_tokens)",
   "p95(@span.duration_ms), p50(@span.duration_ms), max(@span.duration_ms)",
   "distinct(@session)",
+  'distinct(@output~"([A-Za-z]+Error): ")',
   "traces, first, last, duration_ms",
 ];
 
@@ -108,6 +109,7 @@ function narrowed(q, keys, values) {
   for (const [at, key] of keys.entries()) {
     const value = values[at] ?? null;
     const [, inTrace, field = inTrace] = key.match(/^TRACE\(\s*@(.*?)\s*\)$|^@(.*)$/s) ?? [];
+    if (EXTRACTED.test(key)) continue;
     if (value !== null && (value.length > LONGEST_VALUE || value === "NaN")) continue;
     const isNumber = value !== null && /^-?\d[-\d.e]*$/.test(value) && Number.isFinite(Number(value));
     if (value !== null && !isNumber && INEXACT.test(value)) continue;

@@ -110,3 +110,6 @@ export function inQuery(field) {
   const written = steps?.map((step) => (step.startsWith('"') || !/[\s"():]/.test(step) ? step : quoted(step)));
   return written ? `${/[\s"():]/.test(name) ? quoted(name) : name}->${written.join(".")}` : quoted(field);
 }
+
+/** Finds the pattern in a name of extracted values. No query asks for one of those, and they are no numbers. */
+export const EXTRACTED = /~".*"\)?$/s;

@@ -9,7 +9,7 @@ import { highlighted, highlighter } from "./highlight.js";
 import { histogram, intervalFor } from "./histogram.js";
 import { liveHits, liveSwitch } from "./live.js";
 import { measuresForm, measuresView } from "./measures.js";
-import { INEXACT, inQuery, LONGEST_VALUE, parse, quoted } from "./query.js";
+import { EXTRACTED, INEXACT, inQuery, LONGEST_VALUE, parse, quoted } from "./query.js";
 import { changes, repeat } from "./repeat.js";
 import { filtersOf, linkTo, rfc3339, searchWith, withClause } from "./route.js";
 
@@ -149,6 +149,9 @@ async function appendPage(list, page, request, cardsOf, signal) {
   list.append(more);
 }
 
+/** @type {(field: string) => string} as `count_by` names it */
+const keyOf = (field) => (field.startsWith('~"') ? field : `@${field}`);
+
 /** @param {Route} route */
 function requestOf(route) {
   const isByNumber = route.order.startsWith("@");
@@ -232,8 +235,9 @@ async function matchesNow(route, signal) {
  */
 async function countAll(route, matches) {
   const interval = await matches.interval();
-  const sum = route.field ? [`@${route.field}`] : [];
-  const count_by = [...(matches.top?.team ? ["@span.team"] : []), "service", "name", "status", ...sum];
+  const chosen = route.field ? [keyOf(route.field)] : [];
+  const sum = chosen.filter((field) => !EXTRACTED.test(field));
+  const count_by = [...(matches.top?.team ? ["@span.team"] : []), "service", "name", "status", ...chosen];
   const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum, hint: sum.length > 0 };
   return { ...(await matches.ask(counting)), interval };
 }
@@ -247,10 +251,11 @@ async function countAll(route, matches) {
 function facetsOf(counted, first, route) {
   const parts = counted.unknown_fields.includes(route.field) ? [unknownField(route.field)] : [];
   if (!counted.total) return parts;
-  const { [`@${route.field}`]: chosen, ...usual } = counted.counts ?? {};
-  if (chosen) parts.push(facet(`@${route.field}`, chosen, route));
+  const { [keyOf(route.field)]: chosen, ...usual } = counted.counts ?? {};
+  if (chosen) parts.push(facet(keyOf(route.field), chosen, route));
   const sum = String(counted.sums?.[`@${route.field}`] ?? 0);
-  if (sum !== "0" || chosen?.values.some(({ value }) => /^-?\d[\d.e+-]*$/.test(value))) {
+  const hasNumbers = chosen?.values.some(({ value }) => /^-?\d[\d.e+-]*$/.test(value));
+  if (sum !== "0" || (hasNumbers && !EXTRACTED.test(route.field))) {
     const doubt = counted.hint?.message !== first.hint?.message && hintView(counted.hint, route);
     parts.push(div("facet sum", make("h2", {}, `Sum of @${clip(route.field)}`), sum, doubt));
     const order = `@${route.field}`;
@@ -420,7 +425,7 @@ function facet(dimension, { values, other }, route) {
   /** @param {string} value */
   const narrowedTo = (value) => {
     if (dimension === "status") return { status: value };
-    if (!value || value.length > LONGEST_VALUE) return undefined;
+    if (!value || value.length > LONGEST_VALUE || EXTRACTED.test(dimension)) return undefined;
     if (!dimension.startsWith("@")) return { [dimension]: value };
     if (INEXACT.test(value)) return undefined;
     const clause = `@${inQuery(dimension.slice(1))}:=${quoted(value)}`;

@@ -5,7 +5,7 @@ use tidewrack_spans::query::Having;
 
 use crate::budget::Claim;
 use crate::search::measure::measure;
-use crate::search::{Bits, Reader};
+use crate::search::{Bits, Gate, Reader};
 use crate::threshold::Threshold;
 use crate::{Breakdown, Counts, GroupKey, Grouping, Judged, Measured, Result, Search};
 
@@ -17,7 +17,7 @@ pub(super) async fn judge(
     reader: &impl Reader,
     (search, having): (&Search, &Having),
     (first, room): (TraceId, usize),
-    matches: &Bits,
+    (gate, matches): (&Gate<'_>, &Bits),
 ) -> Result<Counts<TraceId>> {
     let (grouping, typed) = (Grouping::of_having(having), Measured::typed(&having.number));
     let (place, mut claim) = (grouping.place_of(&having.measure), Claim::empty(reader.io()));
@@ -25,7 +25,7 @@ pub(super) async fn judge(
     while let Some(first) = next {
         let groups = [(grouping.clone(), first)].into();
         let asked = Breakdown { groups, room: ROOM.get(), is_indivisible: true, ..Breakdown::default() };
-        let mut groups = measure(reader, (&asked, &search.notes), matches.clone()).await?.remove(0);
+        let mut groups = measure(reader, (&asked, &search.notes), (gate, matches.clone())).await?.remove(0);
         let _claim = Claim::new(reader.io(), groups.memory())?;
         claim.reserve(&mut judged, groups.keys())?;
         let note = |key: &[u8], group: &_| {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use tidewrack_spans::query::{Pacer, Pattern, Sweeper, Verdict};
 use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, strings};
 
+use super::keys::{Keys, Miner};
 use super::{Slices, is_text};
 use crate::budget::{Claim, Pace};
 use crate::codec::utf8;
@@ -27,6 +28,10 @@ pub(in crate::search) struct Spots {
     /// Whether one has no token. Only recipes say who holds such a piece.
     pub(super) has_blank: bool,
     grains: Bits,
+    /// If values are extracted: the numbers of the keys of all sure pieces, and where those of each end.
+    numbers: Vec<u32>,
+    ends: Vec<u32>,
+    pub(super) keys: Keys,
 }
 
 /// A piece that may have a part of a match.
@@ -50,6 +55,19 @@ impl Spots {
         self.sure.get(self.sure.partition_point(|&start| start < run.start)).is_some_and(|&start| start < run.end)
     }
 
+    /// The indexes of the sure pieces that start in a run.
+    fn sure_in(&self, run: &Range<u32>) -> Range<usize> {
+        let first = self.sure.partition_point(|&start| start < run.start);
+        first..first + self.sure[first..].iter().take_while(|&&start| start < run.end).count()
+    }
+
+    /// The numbers of their keys.
+    pub(super) fn keys_in(&self, run: &Range<u32>) -> &[u32] {
+        let Range { start, end } = if self.may_be_in(run) { self.sure_in(run) } else { 0..0 };
+        let [start, end] = [start, end].map(|at| at.checked_sub(1).map_or(0, |before| self.ends[before] as usize));
+        &self.numbers[start..end]
+    }
+
     pub(super) fn doubts_in(&self, run: &Range<u32>) -> impl Iterator<Item = &Doubt> {
         let first = self.doubts.partition_point(|doubt| doubt.extent.end <= run.start);
         self.doubts[first..].iter().take_while(|doubt| doubt.extent.start < run.end)
@@ -63,12 +81,15 @@ pub(super) struct Judge<'a, I: Io> {
     tokenizer: Tokenizer,
     decoded: String,
     claim: Claim<'a, I>,
+    /// Set if the pattern extracts values. Only the first reading then counts.
+    pub miner: Option<Box<Miner<'a, I>>>,
 }
 
 impl<'a, I: Io> Judge<'a, I> {
     pub fn new(io: &'a I, pattern: &'a Pattern) -> Option<Self> {
         let (slices, claim, (tokenizer, decoded)) = (Slices::new(io), Claim::empty(io), Default::default());
-        Some(Judge { sweeper: Sweeper::new(pattern)?, slices, tokenizer, decoded, claim })
+        let miner = pattern.extracts().then(|| Miner::new(io, pattern).into());
+        Some(Judge { sweeper: Sweeper::new(pattern)?, slices, tokenizer, decoded, claim, miner })
     }
 
     /// The verdict on neighbouring pieces of a value, which `is_cut` before them or after them.
@@ -78,6 +99,9 @@ impl<'a, I: Io> Judge<'a, I> {
             return Ok(Verdict::Maybe);
         }
         self.claim.cover(self.sweeper.memory() + 3 * len)?;
+        if let Some(miner) = &mut self.miner {
+            return miner.verdict((pieces, is_cut), (&mut self.sweeper, &mut self.tokenizer), &mut self.slices).await;
+        }
         let mut verdict = Verdict::No;
         for reading in Reading::BOTH {
             self.decoded.clear();
@@ -100,7 +124,8 @@ impl<'a, I: Io> Judge<'a, I> {
     /// The verdict on any piece by itself.
     async fn verdict_on(&mut self, piece: &PieceText<'_>) -> Result<Verdict> {
         if piece.form.mode() == Mode::NUMBERS {
-            for integer in Number::integers(utf8(&piece.text)?) {
+            let most = if self.miner.is_some() { 0 } else { usize::MAX };
+            for integer in Number::integers(utf8(&piece.text)?).take(most) {
                 if self.sweeper.verdict(integer, [false; 2], &mut self.slices).await? == Verdict::Sure {
                     return Ok(Verdict::Sure);
                 }
@@ -230,10 +255,16 @@ impl<I: Io> Sweep for Pass<'_, '_, '_, I> {
                     Verdict::Sure => {
                         claim.reserve(&mut spots.sure, 1)?;
                         spots.sure.push(piece.extent.start);
+                        if let Some(miner) = &judge.miner {
+                            claim.reserve(&mut spots.numbers, miner.last.len())?;
+                            claim.reserve(&mut spots.ends, 1)?;
+                            spots.numbers.extend(&miner.last);
+                            spots.ends.push(spots.numbers.len() as u32);
+                        }
                     }
                     Verdict::Maybe => {
                         let mut alone = None;
-                        if piece.text.len() <= SHORT {
+                        if piece.text.len() <= SHORT && judge.miner.is_none() {
                             let verdict = judge.verdict(&[piece], [false; 2]).await?;
                             alone = (verdict != Verdict::Maybe).then_some(verdict == Verdict::Sure);
                         }
@@ -252,6 +283,7 @@ impl<I: Io> Sweep for Pass<'_, '_, '_, I> {
 /// Each judge's spots among the pieces that overlap some positions. They are added to `claim`.
 ///
 /// Every piece is read both ways. So if the positions have `whole_values`, the twins in their second readings are passed over.
+/// They always are if values are extracted.
 pub(super) async fn find<'a, R: Reader>(
     reader: &'a R,
     judges: &mut [Judge<'a, R::Io>],
@@ -259,10 +291,15 @@ pub(super) async fn find<'a, R: Reader>(
     claim: &mut Claim<'_, R::Io>,
 ) -> Result<Vec<Spots>> {
     let (spots, (readings, pace)) = (judges.iter().map(|_| Spots::default()).collect(), Default::default());
-    let mut pass =
-        Pass { judges, spots, claim, skips_twins: whole_values, readings, scratch: Claim::empty(reader.io()), pace };
+    let skips_twins = whole_values || judges.iter().all(|judge| judge.miner.is_some());
+    let mut pass = Pass { judges, spots, claim, skips_twins, readings, scratch: Claim::empty(reader.io()), pace };
     reader.sweep(ranges, &mut pass).await?;
-    let Pass { mut spots, claim, mut pace, .. } = pass;
+    let Pass { judges, mut spots, claim, mut pace, .. } = pass;
+    for (spots, miner) in spots.iter_mut().zip(judges).filter_map(|(spots, it)| Some((spots, it.miner.as_mut()?))) {
+        claim.grow(miner.claim.bytes())?;
+        (spots.keys, miner.last) = (std::mem::take(&mut miner.keys), Vec::new());
+        miner.claim.clear();
+    }
     for Spots { sure, doubts, grains, .. } in &mut spots {
         let end = sure.last().map(|&start| start + 1).max(doubts.last().map(|doubt| doubt.extent.end)).unwrap_or(0);
         claim.grow((end / GRAIN / 8) as usize)?;

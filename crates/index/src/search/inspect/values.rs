@@ -13,14 +13,14 @@ use crate::budget::{Claim, Pace};
 use crate::codec::utf8;
 use crate::form::Joiner;
 use crate::search::groups::next_group;
-use crate::search::{PieceText, Reader};
+use crate::search::{PieceText, Pieces, Reader};
 use crate::threshold::Threshold;
 use crate::{Io, Result};
 
 /// A value takes about as much memory as so many more tokens.
 const VALUE_TOKENS: usize = 8;
 /// A doubt is read with so many tokens on each side, in up to so many more runs.
-const MARGIN: Threshold<u32> = Threshold::new(32, 1);
+pub(super) const MARGIN: Threshold<u32> = Threshold::new(32, 1);
 const MARGIN_RUNS: usize = 4;
 /// A value with more doubts is read whole.
 const MOST_DOUBTS: usize = 16;
@@ -35,18 +35,18 @@ pub(super) enum State {
 }
 
 /// Neighbouring pieces of a value, and whether that goes on before them and after them.
-type Stretch = (Vec<Range<u32>>, [bool; 2]);
+pub(super) type Stretch = (Vec<Range<u32>>, [bool; 2]);
 
 /// The stretches that are to be read. Values that share one are decided together.
 #[derive(Default)]
-struct Stretches {
+pub(super) struct Stretches {
     numbers: HashMap<Stretch, usize>,
     /// Each value's index, with the number of a stretch of it.
     uses: Vec<(usize, usize)>,
 }
 
 impl Stretches {
-    fn add(&mut self, value: usize, stretch: Stretch, claim: &mut Claim<impl Io>) -> Result<()> {
+    pub fn add(&mut self, value: usize, stretch: Stretch, claim: &mut Claim<impl Io>) -> Result<()> {
         let (next, bytes) = (self.numbers.len(), 160 + size_of_val(&stretch.0[..]));
         let number = *self.numbers.entry(stretch).or_insert(next);
         claim.grow(if number == next { bytes } else { 0 })?;
@@ -55,21 +55,34 @@ impl Stretches {
         Ok(())
     }
 
+    /// The stretches by their numbers, and their uses.
+    pub fn finish(self) -> (Vec<Stretch>, Vec<(usize, usize)>) {
+        let mut all = Vec::from_iter(self.numbers);
+        all.sort_unstable_by_key(|&(_, number)| number);
+        (all.into_iter().map(|(stretch, _)| stretch).collect(), self.uses)
+    }
+
+    /// Reads the text of the first few, and returns those too.
+    pub async fn read_first<'a, 's, R: Reader>(
+        reader: &'a R,
+        stretches: &'s [Stretch],
+    ) -> Result<(&'s [Stretch], Pieces<'a, R::Io>)> {
+        let (each, mut claim) = (stretches.iter().map(|(extents, _)| &extents[..]), Claim::empty(reader.io()));
+        let (count, ranges) = next_group(each, VALUE_TOKENS, &mut claim).await?;
+        Ok((&stretches[..count], reader.pieces(&ranges).await?))
+    }
+
     /// Each value's index, with the verdict on a stretch of it.
     async fn read<'a, R: Reader>(
         self,
         reader: &R,
         (mut judge, trial): (Option<&mut Judge<'a, R::Io>>, &mut Trial<'_, R::Io>),
     ) -> Result<impl Iterator<Item = (usize, Verdict)> + use<R>> {
-        let mut all = Vec::from_iter(self.numbers);
-        all.sort_unstable_by_key(|&(_, number)| number);
+        let (all, uses) = self.finish();
         let mut verdicts = Vec::with_capacity(all.len());
         while verdicts.len() < all.len() {
-            let (rest, mut claim) = (&all[verdicts.len()..], Claim::empty(reader.io()));
-            let each = rest.iter().map(|((extents, _), _)| &extents[..]);
-            let (count, ranges) = next_group(each, VALUE_TOKENS, &mut claim).await?;
-            let pieces = reader.pieces(&ranges).await?;
-            for ((extents, is_cut), _) in &rest[..count] {
+            let (group, pieces) = Self::read_first(reader, &all[verdicts.len()..]).await?;
+            for (extents, is_cut) in group {
                 let own = Vec::from_iter(extents.iter().flat_map(|extent| pieces.overlapping(extent.clone())));
                 verdicts.push(match judge.as_mut().filter(|_| is_cut.contains(&true)) {
                     Some(judge) => judge.verdict(&own, *is_cut).await?,
@@ -78,7 +91,7 @@ impl Stretches {
                 trial.slices.spent(300 + 30 * own.len(), 0).await?;
             }
         }
-        Ok(self.uses.into_iter().map(move |(value, number)| (value, verdicts[number])))
+        Ok(uses.into_iter().map(move |(value, number)| (value, verdicts[number])))
     }
 }
 

@@ -181,7 +181,7 @@ mod tests {
         for seed in 0..400 {
             let source =
                 ["", "(?i)"][seed as usize % 2].to_owned() + &any_class(&mut fastrand::Rng::with_seed(seed), 2);
-            let ours = super::super::syntax::parse(&source, &mut Effort::default()).unwrap();
+            let ours = super::super::syntax::parse(&source, &mut Effort::default()).unwrap().0;
             assert!(ours == regex_syntax::parse(&source).unwrap(), "{source}");
         }
     }

@@ -61,7 +61,7 @@ impl<'a> Matcher<'a> {
         from: usize,
         pacer: &mut P,
     ) -> Result<Option<Range<usize>>, P::Error> {
-        if !self.is_match_within(text, from..text.len(), pacer).await? {
+        if self.pattern.parsed().core.is_some() && !self.is_match_within(text, from..text.len(), pacer).await? {
             return Ok(None);
         }
         let runner = self.runner(false);

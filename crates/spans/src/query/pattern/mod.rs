@@ -2,6 +2,7 @@
 
 mod automaton;
 mod classes;
+mod extractor;
 mod matcher;
 mod outline;
 mod program;
@@ -18,6 +19,8 @@ use regex_syntax::hir::Hir;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::classes::Effort;
+pub use self::extractor::Extractor;
+use self::extractor::Group;
 pub use self::matcher::Matcher;
 use self::program::{Direction, Program};
 use self::shapes::Shapes;
@@ -31,6 +34,9 @@ pub struct Pattern {
     typed: String,
     #[serde(skip)]
     parsed: Arc<OnceLock<Parsed>>,
+    /// Whether it is that of some extracted values, for which all of a match matters. Such a one is never sent.
+    #[serde(skip)]
+    extracts: bool,
 }
 
 #[derive(Debug)]
@@ -39,24 +45,46 @@ struct Parsed {
     /// What decides whether there is a match at all, if that is less than the whole.
     core: Option<Program>,
     shapes: Shapes,
+    group: Group,
 }
 
 impl Parsed {
-    fn new(hir: Hir) -> Parsed {
-        let (shapes, whole) = (Shapes::of(&hir), Program::new(hir));
-        Parsed { core: whole.core(), whole, shapes }
+    fn new((hir, groups): (Hir, usize), extracts: bool) -> Parsed {
+        let (shapes, group, whole) = (Shapes::of(&hir), Group::of(&hir, extracts && groups > 0), Program::new(hir));
+        Parsed { core: whole.core(), whole, shapes, group }
     }
 }
 
 impl Pattern {
     pub(super) fn new(typed: &str, effort: &mut Effort) -> Result<Pattern, QueryError> {
-        Ok(Pattern { typed: typed.to_owned(), parsed: Arc::new(Parsed::new(syntax::parse(typed, effort)?).into()) })
+        let parsed = Arc::new(Parsed::new(syntax::parse(typed, effort)?, false).into());
+        Ok(Pattern { typed: typed.to_owned(), parsed, extracts: false })
+    }
+
+    /// That of some extracted values. It is not read yet.
+    pub(super) fn to_extract(typed: &str) -> Pattern {
+        Pattern { typed: typed.to_owned(), parsed: Arc::default(), extracts: true }
+    }
+
+    /// Whether it is that of some extracted values.
+    pub fn extracts(&self) -> bool {
+        self.extracts
+    }
+
+    /// The same as [`Self::compile`] for such a one, which it first reads. No step may follow one that has failed.
+    pub(super) fn compile_to_extract(&self) -> impl Iterator<Item = Result<usize, QueryError>> {
+        let read = || match syntax::parse(&self.typed, &mut Effort::default())? {
+            (_, 2..) => Err(QueryError::TwoGroups),
+            read => Ok(self.parsed.get_or_init(|| Parsed::new(read, true))).map(|_| self.typed.len()),
+        };
+        let group = || Ok(self.parsed().group.compile()?.map_or(0, |nfa| nfa.memory_usage()));
+        std::iter::once_with(read).chain(self.compile()).chain(std::iter::once_with(group))
     }
 
     fn parsed(&self) -> &Parsed {
         let parse =
             || syntax::parse(&self.typed, &mut Effort::default()).expect("it was valid on the node that sent it");
-        self.parsed.get_or_init(|| Parsed::new(parse()))
+        self.parsed.get_or_init(|| Parsed::new(parse(), self.extracts))
     }
 
     /// Each item is one step of compiling it, and gives the memory that it keeps from then on.

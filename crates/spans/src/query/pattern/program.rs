@@ -11,7 +11,7 @@ use super::sweeper::Sieves;
 use crate::query::QueryError;
 
 /// The most memory that compiling one automaton takes. The `regex` crate has the same limit.
-const MOST_BYTES: usize = 10 << 20;
+pub(super) const MOST_BYTES: usize = 10 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Direction {

@@ -59,7 +59,7 @@ impl Sieves {
 impl Pattern {
     fn sieves(&self) -> Option<&Sieves> {
         let parsed = self.parsed();
-        parsed.core.as_ref().unwrap_or(&parsed.whole).sieves()
+        parsed.core.as_ref().filter(|_| !self.extracts).unwrap_or(&parsed.whole).sieves()
     }
 
     /// Whether it has a [`Sweeper`]. One that is very long, or needs no character, has none.
@@ -104,6 +104,20 @@ impl<'a> Sweeper<'a> {
         self.anywhere.sift(texts, each)
     }
 
+    /// For each end of a text, whether a match may reach a cut there. It also returns about how many nanoseconds that took.
+    pub fn touches(&mut self, text: &str, is_cut: [bool; 2]) -> ([bool; 2], usize) {
+        let (mut touches, mut spent) = ([false; 2], 0);
+        for edge in (0..2).filter(|&edge| is_cut[edge]) {
+            let sieve = &mut self.at_edges[edge];
+            if sieve.is_none() {
+                *sieve = Sieve::new(&self.sieves.automata[1 + edge]);
+            }
+            let (passes, nanos) = sieve.as_mut().map_or((true, 0), |sieve| sieve.passes(text.as_bytes()));
+            (touches[edge], spent) = (passes, spent + nanos);
+        }
+        (touches, spent)
+    }
+
     /// The verdict on some neighbouring pieces. `is_cut` says whether their value may go on before them, and after them.
     pub async fn verdict<P: Pacer>(
         &mut self,
@@ -114,16 +128,8 @@ impl<'a> Sweeper<'a> {
         if !self.sieves.has_assertions && self.matcher.is_match(text, pacer).await? {
             return Ok(Verdict::Sure);
         }
-        let mut touches = [false; 2];
-        for edge in (0..2).filter(|&edge| is_cut[edge]) {
-            let sieve = &mut self.at_edges[edge];
-            if sieve.is_none() {
-                *sieve = Sieve::new(&self.sieves.automata[1 + edge]);
-            }
-            let (passes, nanos) = sieve.as_mut().map_or((true, 0), |sieve| sieve.passes(text.as_bytes()));
-            touches[edge] = passes;
-            pacer.spent(nanos, 0).await?;
-        }
+        let (touches, nanos) = self.touches(text, is_cut);
+        pacer.spent(nanos, 0).await?;
         if self.sieves.has_assertions {
             // An assertion at a cut would ask about a character of the next piece.
             let start = if touches[0] { text.ceil_char_boundary(1) } else { 0 };

@@ -8,10 +8,13 @@ use super::classes::{Classes, Effort};
 use crate::query::QueryError;
 
 /// Between the quotes, every quote has a backslash of its own before it.
-pub(super) fn parse(typed: &str, effort: &mut Effort) -> Result<Hir, QueryError> {
+///
+/// It also returns the number of capturing groups, since the `Hir` lacks any that can't take part in a match.
+pub(super) fn parse(typed: &str, effort: &mut Effort) -> Result<(Hir, usize), QueryError> {
     let source = &typed.replace("\\\"", "\"");
     let ast = ast::parse::Parser::new().parse(source).map_err(|error| invalid(error.kind()))?;
-    Reader { source, classes: Classes::new(source, effort) }.read(&ast, &mut Flags(vec![Flag::Unicode]))
+    let mut reader = Reader { source, classes: Classes::new(source, effort), groups: 0 };
+    Ok((reader.read(&ast, &mut Flags(vec![Flag::Unicode]))?, reader.groups))
 }
 
 fn invalid(cause: &impl ToString) -> QueryError {
@@ -50,6 +53,7 @@ impl Flags {
 struct Reader<'a> {
     source: &'a str,
     classes: Classes<'a>,
+    groups: usize,
 }
 
 impl Reader<'_> {
@@ -74,6 +78,7 @@ impl Reader<'_> {
     fn group(&mut self, group: &ast::Group, mut flags: Flags) -> Result<Hir, QueryError> {
         group.flags().into_iter().for_each(|changes| flags.change(changes));
         let inside = self.read(&group.ast, &mut flags)?;
+        self.groups += usize::from(group.is_capturing());
         Ok(match group.capture_index() {
             Some(index) => Hir::capture(Capture { index, name: None, sub: Box::new(inside) }),
             None => inside,

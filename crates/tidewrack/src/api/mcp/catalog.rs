@@ -83,6 +83,8 @@ pub fn tools() -> Vec<Tool> {
                  Each `count` is of spans; to count runs, pass group_by=trace and read `traces`. \
                  It also adds up numeric fields. For calls by model or tool, pass count_by=[\"@call.model\"] or [\"@call.tool\"]; \
                  for tokens, sum=[\"@call.input_tokens\", \"@call.output_tokens\"]. \
+                 @field~\"pattern\" stands for a pattern's matches in a field, or those of its one group, wherever a field is listed or counted: \
+                 count_by=[\"@said.tool_result~\\\"([A-Za-z]+Error): \\\"\"] counts errors by their kind. \
                  For a table, such as tokens or latency by model and day, pass aggregate={{\"by\": [\"@call.model\"], \
                  \"interval_ms\": 86400000, \"measures\": [\"sum(@call.input_tokens)\", \"p95(@span.duration_ms)\"]}}. \
                  For when each thing began, with a span to read, use the measures [\"traces\", \"first\", \"last\"]; for the longest runs, \

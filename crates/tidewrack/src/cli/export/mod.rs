@@ -43,8 +43,8 @@ pub struct Args {
     #[arg(long, value_name = "FORMAT", conflicts_with_all = ["unsealed", "annotations"])]
     table: Option<table::Format>,
     /// Give the table a column for each of these fields, such as `call.model`, `output` or `note.verdict`
-    #[arg(long, value_name = "FIELD", value_delimiter = ',', requires = "table")]
-    fields: Vec<String>,
+    #[arg(long, value_name = "FIELD", value_parser = super::lists::names, requires = "table")]
+    fields: Vec<super::lists::Names>,
     /// Write the traces' annotations too. Without a query, filter or limit, all of the team's
     #[arg(long)]
     annotations: bool,
@@ -79,7 +79,14 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (search, limit) = (Search { snippets: Some(false), ..args.filters.search() }, args.limit.unwrap_or(usize::MAX));
     if let Some(format) = args.table {
-        return table::export(&client, search, (args.fields, limit), format, args.concurrency.into()).await;
+        return table::export(
+            &client,
+            search,
+            (super::lists::joined(args.fields), limit),
+            format,
+            args.concurrency.into(),
+        )
+        .await;
     }
     let everything = Search { q: Some(String::new()), snippets: Some(false), ..Search::default() };
     let is_all = args.limit.is_none() && serde_json::to_value(&search)? == serde_json::to_value(everything)?;

@@ -138,14 +138,16 @@ impl Texts {
 /// All of a span's values in a field, in the order of a hit's.
 fn values_of(span: &Span, field: &Fields) -> Vec<Scalar> {
     let (mut values, fields) = (Vec::new(), [field]);
+    let mut take = field.passing_on(|value| match value {
+        otlp::Value::Text { text, .. } => values.push(Scalar::Text(text.to_owned())),
+        value => values.push(Scalar::of(value)),
+    });
     for mut picker in [Picker::of_span(span, &fields), Picker::of_origin(&span.origin, &fields)] {
         while let Some((_, picked)) = picker.step() {
-            values.extend(picked.map(|picked| match picked.value {
-                otlp::Value::Text { text, .. } => Scalar::Text(text.to_owned()),
-                value => Scalar::of(value),
-            }));
+            picked.into_iter().for_each(|picked| take(picked.value));
         }
     }
+    drop(take);
     values
 }
 
