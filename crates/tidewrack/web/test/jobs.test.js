@@ -11,7 +11,7 @@ const refuseSearches = (page) =>
 
 pageTest("a search that is refused for its length gets its hits from a job", async (page, open) => {
   await refuseSearches(page);
-  await open("#q=error");
+  await open("#q=the");
   await page.locator(".hits a").first().waitFor();
   await page.locator("#jobs:empty").waitFor({ state: "attached" });
 });
@@ -22,7 +22,7 @@ pageTest("a job shows its progress, and is deleted when it is cancelled", async 
     await new Promise((resume) => setTimeout(resume, 100));
     await route.fulfill({ json: { state: "running", progress: 0.25 } });
   });
-  await open("#q=error");
+  await open("#q=the");
   await page.locator("#jobs", { hasText: "25%" }).waitFor();
   const deleted = page.waitForResponse((response) => response.request().method() === "DELETE");
   await page.getByRole("button", { name: "Cancel" }).click();
