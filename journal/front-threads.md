@@ -45,7 +45,16 @@ These are three nodes of two cores with 40-50% taken away, 40 MB/s of ingest, an
 | Acknowledgments' p99 in each 10 s with a burst | 90-400 | 77-125 | **111-250** |
 | Cores of the median node in a burst | 0.50-0.65 | 0.49-0.58 | **0.68-0.72** |
 
-Handing every step of a write to another thread took more CPU than the model's long spins showed, and scans then queued behind those steps. So sparing was taken out again, and is [a patch](../experiments/scheduler/spared-loops.patch).
+So sparing was taken out again, and is [a patch](../experiments/scheduler/spared-loops.patch). I blamed it for the CPU too, but a later build without it took nearly as much.
+One build with a switch, with debug checks, then ran twice each way in turn.
+
+| | not spared | spared |
+|---|---|---|
+| Top 20s' p99, ms | 451; 236 | 270; 216 |
+| Counts' p99 | 733; 410 | **3,014; 1,479** |
+| Cores | 0.86; 0.70 | 0.83; 0.78 |
+
+So it helps pages and starves scans, which probably queue behind the writes' steps. A thread of full priority for the loop's steps might have both. It was tried only in the model.
 
 | Other designs | Why not |
 |---|---|
@@ -96,6 +105,21 @@ The ledger still follows what is committed, so a whole cluster that catches up g
 
 The window's start of 1 MiB for each core stays. On a hundred nodes that is about what twelve stores deliver in a round trip, so a count that reads 587 MB must read less.
 
+## At full size
+
+One run had all of this but the front's own spare and the rule at the end of this file. It had that day's other changes too, and its hosts took four times as much CPU. So no gain is one change's alone.
+
+| | before | now |
+|---|---|---|
+| Top 20s' p99 in three bursts, ms | 1,551, 1,156 and 736 | 732, 586 and 717 |
+| The slowest 3%: for the CPU | 135-564 | 32-54 |
+| In transit | 115-232 | 119-180 |
+| For hedges and retries | 72-425 | 18-174 |
+| Nodes that a page of the largest team calls for an absent word, without faults | 25 | 25, and 34 after the narrowed burst |
+
+Transit is what is left: a loop still waits for a core 0.6 times as long as it runs. The earlier hedges also cost second copies, since both are paid from one allowance: 500-2,700 reads of a burst went without, where none had.
+The first burst still made 3,424 dials, which were not looked into. Bursts of 1,800 and 3,600 fill the nodes, and took 6.6 and 12.7 s. No fault was run.
+
 ## The script of reloads
 
 The script that showed the [reloads](one-plan.md) was run on eight cores beside compilers, where it asks for fourteen.
@@ -109,4 +133,4 @@ The script that showed the [reloads](one-plan.md) was run on eight cores beside 
 The last had 19.9 TB for the script's 20. Nodes of 1 GiB take no segment for full, so they want volumes of 16, and the rig refuses a layout with that many single columns.
 
 Those nodes are overloaded, and six searches in seven are sent again. At half that size, a third of all bytes were of calls that had been dropped, and three tenths of tries that were refused, though later tries find some of those in the caches.
-There were 436 hedges, while the store had a queue for most reads. So no late call is hedged then any more.
+There were 436 hedges, while the store had a queue for most reads. So no late call is hedged then any more. **That did not mend it:** a build with debug checks then gave 1.55 and 1.54.

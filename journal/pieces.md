@@ -22,7 +22,7 @@ This is the rig's largest segment, of 14.1 GB in 310,000 spans. The packed sizes
 
 That is 0.089% of its input before, and 0.079% now. The plans had 0.110%. The difference is second owners, volumes' indexes (0.002%), guides and smaller segments. Those were not measured apart.
 
-**The aim of 0.075% is missed.** By arithmetic the plans now take 0.098%, or 3.9 GB a node.
+**The aim of 0.075% is missed.** At full size the median plan is now 3.9 GB, or 0.097%, and the largest 5.0.
 
 | Option | Why not, or why |
 |---|---|
@@ -44,7 +44,8 @@ Memory now holds each planned range in pieces of up to 8 MiB, so a map or a foot
 | What gives way first | What was fetched last, a page at a time | The least worthy: old segments' origins and slots |
 | How it comes back | By searches, a page at a time | Also from the disk, once reservations have left room for about a minute |
 
-The cache may borrow more because a piece that is dropped is memory that anything can use, which scattered pages are not. The figures are by arithmetic.
+The cache may borrow more because a piece that is dropped is memory that anything can use, which scattered pages are not. Those figures are by arithmetic. At full size the median node had all of its plan in memory before ingest, and 3.5-3.6 GB in the bursts.
+Those still read 0.1-0.4 million pages from the disk, where it was 0.5-1. The price is a peak of 5,494 MiB of 6,408, where it was 4,741.
 
 ## Wrong guesses
 
