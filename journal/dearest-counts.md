@@ -86,6 +86,21 @@ A path of links may spell a passage in a field that was not asked for. But if no
 Three nodes had 520 segments of real traces in volumes of 16, on four overloaded cores, before columns kept all ids. All 901 answers were right, and none failed, where [4 of 50 passages had](rig-volumes.md).
 A passage's count took 4.2 requests a segment, for 9. Its pages still took 396 requests at the mean, and the dearest read all segments. That led to keeping the ids.
 
+## At full size
+
+A run of `1d85b2c6` had all of this but the ids, on hosts that withheld a quarter of a core. **The aims were missed.**
+
+| The 60 counts of four plain bursts | Aim | Before | Now |
+|---|---|---|---|
+| CPU-s, by the nodes' counters of scans | 5 | 25-49 | 12-31 |
+| Thousand reads | 12 | 16-41 | 7-22 |
+| GB | 0.6 | 1.0-2.4 | 0.8-2.9 |
+| The dearest, by its answer: CPU-s; reads | 1.5 | 26; 28,700 | 5.7; 16,900 |
+| The slowest, s | 0.6 | 8.6 | 11 |
+
+The slowest spent 10 s being refused, and 0.5 s in its last try. The burst with 31 CPU-s and 2.9 GB had a page that was tried three times; by their answers, counts took 12-16 CPU-s and 0.8-1.2 GB in each burst.
+Those answers include their pages. A boolean took 280 µs a segment, where the index alone takes 80 here, and a stored count 80 µs. The two passages with 10,000 and 17,000 reads fit boilerplate with a seam, which is inferred from their 160-200 requests a volume.
+
 ## Tried, and not kept
 
 | Option | Why not |
@@ -98,7 +113,7 @@ A passage's count took 4.2 requests a segment, for 9. Its pages still took 396 r
 
 ## What is left
 
-- **Boilerplate with a seam is now the dearest plain count,** at up to 145 requests a volume. That is 11,000 for 54 TB, for one passage in 400.
+- **Boilerplate with a seam is now the dearest plain count,** at up to 145 requests a volume. That was one passage in 400 in the example, but two of 40 at full size.
 - A heavy key in a field that is no side goes to the segments, at 15 ms each. So does one in a boolean, unless its field is an alias.
 - A common phrase under a filter takes 23 µs, which is three times the plain one, since it opens the segment for its labels.
 - A word that only resources hold still costs a pass over a segment's rows.
