@@ -63,6 +63,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [trace-conditions](trace-conditions.md) | The coordinator replaces `TRACE(...)` by its traces | Current |
 | [inspections](inspections.md) | For patterns and mixed fields, let phrases narrow the spans down and read those | Current |
 | [sweeps](sweeps.md) | Try a pattern on each distinct piece once, and find substrings in a list of words | Current |
+| [extracted-values](extracted-values.md) | A pattern's matches as the values of a field | Current |
 | [said-and-seen](said-and-seen.md) | Read messages at search time, behind a guard of words | Current |
 | [search-jobs](search-jobs.md) | A job is a search that is not given up | Current |
 | [previews](previews.md) | A page reads lists first, and then only the hits that stay | Current |
@@ -113,6 +114,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait | Current |
 | [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Replaced by [traffic-of-writes](traffic-of-writes.md) |
 | [traffic-of-writes](traffic-of-writes.md) | Compress parts, relay records inside a zone, and ingest on all nodes | Current |
+| [calls-of-a-write](calls-of-a-write.md) | Where a write's calls and syncs come from, and the ledger at 400,000 spans a second | Current |
+| [excerpts](excerpts.md) | Bytes between zones by kind, and `--spare-zones` | Current |
 | [ingest-7](ingest-7.md) | In format 7 ingest takes 1.08-1.17 times the CPU of 0.4.0, against a goal of 0.85 | Current |
 | [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer | Current |
 | [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly | Partly replaced by [scheduler](scheduler.md) |

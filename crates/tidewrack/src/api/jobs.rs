@@ -159,7 +159,7 @@ pub(super) async fn start(team: &Team, search: Search, id: Option<u64>) -> Resul
     let _extractions = extracted::compile(team, &work, extracted::of(&request)).await?;
     team.clone().cover(&work, search.teams.as_deref()).await?;
     let words = serde_json::to_string(&(&search, query.to_string())).map_err(Error::unavailable)?;
-    request.query = search::with_filters(query, &request.filter);
+    request.query = request.filter.with_implied(query);
     match team.node().start_job(&team.caller, &work, id, (request, words)).await? {
         Some(status) => Ok(StartedJob { id: outline(&status).id, snapshot: status.snapshot }),
         None => Err(Error {

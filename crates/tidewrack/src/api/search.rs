@@ -13,7 +13,7 @@ use tidewrack_engine::{Charge, Share, Work};
 use tidewrack_index::{self as index, Filter, Scalar};
 use tidewrack_spans::{
     otlp,
-    query::{self, Equality, Fields, Query},
+    query::{self, Fields, Query},
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -139,10 +139,11 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
     }
     let extractions = Box::pin(extracted::compile(team, &work, extracted::of(&request))).await?;
     let query = request.query.to_string();
-    // A hint's searches are of all that the newest snapshot has.
-    let is_newest = [&search.cursor, &search.at, &search.after].iter().all(|it| it.is_none());
-    let to_hint = (is_newest && extractions.is_none()).then(|| request.clone());
-    request.query = with_filters(request.query, &request.filter);
+    // A hint's searches are of all that the snapshot has.
+    let is_first =
+        search.cursor.is_none() && search.after.is_none() && (search.at.is_none() || search.hint == Some(true));
+    let to_hint = (is_first && extractions.is_none()).then(|| request.clone());
+    request.query = request.filter.with_implied(request.query);
     // Planning and merging are most of a cheap search, so they too are charged to the team, and the door sees them.
     let (own, inner, is_light) = (team.clone(), work.clone(), request.is_light() && !team.caller.is_across());
     let answer = async move {
@@ -285,17 +286,6 @@ pub fn dimension(member: &str, named: &Dimension) -> Result<index::Dimension> {
         Dimension::Status => index::Dimension::status(),
         Dimension::Field(name) => index::Dimension::Fields(field(member, name)?),
     })
-}
-
-/// Adds what the filters by name and service imply, since only a query can rule segments out.
-pub fn with_filters(query: Query, filter: &Filter) -> Query {
-    let implied =
-        [("name", &filter.name), ("service.name", &filter.service)].into_iter().filter_map(|(field, text)| {
-            Equality { fields: Fields::new(field), text: text.clone()?, is_quoted: true }.phrase_of_text()
-        });
-    // Negated twice, it has no snippet.
-    let hidden = |phrase| Query::Not(Box::new(Query::Not(Box::new(Query::Phrase(phrase)))));
-    implied.fold(query, |query, phrase| Query::And(vec![query, hidden(phrase)]))
 }
 
 /// The day that some digits start with, if they are as many as a year, a month or a day has, or a time with a fraction of a second.

@@ -19,6 +19,7 @@ import { filtersOf, linkTo, rfc3339, searchWith, withClause } from "./route.js";
 /**
  * @typedef {object} Matches what counts, tables and charts are made of
  * @property {Hit | undefined} top the first hit
+ * @property {string} at the snapshot of the hits
  * @property {(more: object) => Promise<Results>} ask searches with further members
  * @property {() => Promise<number>} interval the charts', in milliseconds
  *
@@ -82,7 +83,7 @@ export function searchResults(route, signal) {
     const tally = (place, round) =>
       attempt(place, signal, () =>
         lastMatch
-          ? round(matchesOf(request, top, lastMatch, signal))
+          ? round(matchesOf(request, top, lastMatch, signal, first.snapshot))
           : repeat(place, COUNT_REST, signal, async (signal) => round(await matchesNow(route, signal))),
       );
     /** @param {Results} measured */
@@ -205,16 +206,17 @@ function findLast(request, signal) {
  * @param {Hit | undefined} top
  * @param {ReturnType<typeof findLast>} lastMatch
  * @param {AbortSignal} signal
+ * @param {string} at
  * @returns {Matches}
  */
-function matchesOf(request, top, lastMatch, signal) {
+function matchesOf(request, top, lastMatch, signal, at) {
   const interval = async () => {
     const bottom = (await lastMatch()) ?? top;
     const first = request.largest ? (await firstInTime(request, signal)).hits[0] : top;
     const [a, b] = [BigInt(first?.start_time_unix_nano ?? 0), BigInt(bottom?.start_time_unix_nano ?? 0)];
     return a < b ? intervalFor(a, b) : intervalFor(b, a);
   };
-  return { top, interval, ask: (more) => search({ ...request, ...more }, signal) };
+  return { top, at, interval, ask: (more) => search({ ...request, ...more }, signal) };
 }
 
 /**
@@ -226,7 +228,7 @@ async function matchesNow(route, signal) {
   const now = requestOf(route);
   const { hits, snapshot } = await search({ ...now, fields: [], limit: 1, snippets: false }, signal);
   const request = { ...now, at: snapshot };
-  return matchesOf(request, hits[0], findLast(request, signal), signal);
+  return matchesOf(request, hits[0], findLast(request, signal), signal, snapshot);
 }
 
 /**
@@ -239,7 +241,11 @@ async function countAll(route, matches) {
   const sum = chosen.filter((field) => !EXTRACTED.test(field));
   const count_by = [...(matches.top?.team ? ["@span.team"] : []), "service", "name", "status", ...chosen];
   const counting = { limit: 0, count: true, histogram_interval_ms: interval, count_by, sum, hint: sum.length > 0 };
-  return { ...(await matches.ask(counting)), interval };
+  const counted = await matches.ask({ ...counting, at: matches.at }).catch((error) => {
+    if (!(error instanceof Expired)) throw error;
+    return matches.ask(counting);
+  });
+  return { ...counted, interval };
 }
 
 /**

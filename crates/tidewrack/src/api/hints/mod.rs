@@ -28,7 +28,6 @@ use tokio::time::{Instant, timeout_at};
 pub use self::twice::uncompared_calls;
 use super::{
     extract::Team,
-    search::with_filters,
     types::{Hint, SearchResults},
 };
 
@@ -120,8 +119,8 @@ impl Answered<'_> {
 
     /// A search for the first match within a filter.
     fn trial(&self, query: Query, filter: &Filter) -> SearchRequest {
-        let query = with_filters(query, filter);
-        SearchRequest { query, limit: 1, count: false, ..SearchRequest::counting(filter.clone()) }
+        let (query, at) = (filter.with_implied(query), self.request.at.clone());
+        SearchRequest { query, at, limit: 1, count: false, ..SearchRequest::counting(filter.clone()) }
     }
 
     /// `None` if it fails.

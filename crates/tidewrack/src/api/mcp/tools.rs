@@ -163,8 +163,13 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
         limit = limit.min(room / SMALLEST_HIT);
     }
     loop {
-        let (work, mut results) =
-            search::run(team, Search { limit: Some(limit), hint: Some(true), ..search.clone() }).await?;
+        let page = Search {
+            limit: Some(limit),
+            hint: Some(true),
+            count: search.count.filter(|_| limit == 0),
+            ..search.clone()
+        };
+        let (work, mut results) = search::run(team, page).await?;
         let left = room.checked_sub(results.next_cursor.as_ref().map_or(0, String::len) + results.snapshot.len());
         let room = left.ok_or_else(|| {
             let ways = if may_grow(room) { "raise that, or name" } else { "name" };
@@ -178,6 +183,13 @@ async fn search(team: &Team, search: Search, room: usize) -> Result<Answer> {
         }
         if fitting(&results.hits, room) < results.hits.len() {
             return Err(Error::invalid("one hit doesn't fit max_bytes; ask for fewer fields"));
+        }
+        drop(work);
+        // The hits are a page, which waits for no scan, and their count is of the same snapshot.
+        if search.count == Some(true) && results.total.is_none() {
+            let (at, hint) = (Some(results.snapshot.clone()), Some(false));
+            let counting = Search { limit: Some(0), at, hint, cursor: None, fields: None, ..search.clone() };
+            results.total = search::run(team, counting).await?.1.total;
         }
         let next = results.next_cursor.as_ref().map(|_| "For more, repeat this call with cursor = next_cursor.".into());
         let mut about = about(&mut results, &search);
