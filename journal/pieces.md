@@ -9,7 +9,7 @@ The 25-33 million pages of a burst were mostly an artefact. A footer that was sh
 
 ## What the tables are
 
-This is the rig's largest segment, of 14.1 GB in 310,000 spans. The packed sizes are computed from its numbers.
+This is the rig's largest segment, of about 13 GB in 311,000 spans. The packed sizes are computed from its numbers.
 
 | MB | before | packed |
 |---|---|---|
@@ -20,7 +20,7 @@ This is the rig's largest segment, of 14.1 GB in 310,000 spans. The packed sizes
 | Labels | 0.31 | 0.31 |
 | **All** | **12.53** | **11.13** |
 
-That is 0.089% of its input before, and 0.079% now. The plans had 0.110%. The difference is second owners, volumes' indexes (0.002%), guides and smaller segments. Those were not measured apart.
+That was 0.095% of the input, and the plans had 0.110%. The difference is second owners, volumes' indexes (0.002%), guides and smaller segments. Those were not measured apart.
 
 **The aim of 0.075% is missed.** At full size the median plan is now 3.9 GB, or 0.097%, and the largest 5.0.
 

@@ -398,10 +398,9 @@ impl Flights {
         !self.is_limited(run) && !self.store.lacks_connections(run.id) && self.allowance.lock().hedge()
     }
 
-    /// The same for a call, which may lead to reads of any endpoint. Those of a cold node are megabytes, and would join the queue
-    /// that has made the call late.
+    /// The same for a call, which may lead to reads of any endpoint.
     pub fn may_hedge_call(&self) -> bool {
-        !self.store.throttle.limits_most() && !self.hedging.lock().is_queuing() && self.allowance.lock().hedge()
+        !self.store.throttle.limits_most() && self.allowance.lock().hedge()
     }
 
     pub fn are_slow(&self) -> bool {

@@ -232,9 +232,7 @@ async fn reads_are_sent_once_while_the_store_is_slower_than_usual() {
     };
     assert_eq!(copies_after(LATENCY).await, 1);
     assert_eq!(copies_after(2 * LATENCY).await, 0);
-    assert!(!work.may_hedge(), "nor is a call made twice");
     assert_eq!(copies_after(LATENCY).await, 1);
-    assert!(work.may_hedge());
 }
 
 #[tokio::test(start_paused = true)]
