@@ -37,4 +37,5 @@ A guard must hold for every span that matches, and two things have words that th
 - **A result that was sent in parts is joined,** so a phrase may cross from one part into the next. The member `text` or `content` stands right before each part, so the guard also takes spans in which one of those precedes a word of the phrase.
 - **A structure is read as JSON,** with its names, which are no words to the index. The writer marks such spans, and they are all read. A segment from before format 7 has no marks, so all its calls are read, and directories rule nothing out.
 
-One difference remains. If a later part of a joined result is JSON with escapes, the joined text has stray tokens, such as `nfoo` of `\nfoo`, which the index lacks. Only an older segment finds those.
+We first let one difference stand: JSON in a later part of a joined result keeps its escapes, and so has tokens such as `nfoo` that the index lacks. A model tester found it at once, and such spans are now marked too.
+That is one more quick pass over each string at ingest, which was not timed.

@@ -65,14 +65,16 @@ impl Node {
         let request = SearchRequest { at: Some(parts.reading.name_of_snapshot(caller.team, snapshot)), ..request };
         let request = tidewrack_format::encode(&request, Vec::new()).map_err(Fault::unavailable)?;
         let id = id.unwrap_or_else(|| parts.cx.random.number());
-        let job = SearchJob { id, snapshot, request, words, started: 0, ended: None, error: None };
+        let job = SearchJob { id, snapshot, request, words: words.clone(), started: 0, ended: None, error: None };
         let start = TeamCommand::Search(SearchCommand::Start(Box::new(job)));
         match work.within(parts.ledger.propose(caller.team, start)).await? {
             Err(Fault::Ledger(Refusal::Full)) => return Ok(None),
             Err(Fault::Ledger(Refusal::Gone)) => return Err(Error::CursorExpired),
             started => started?,
         };
-        let job = work.within(parts.listed_jobs(caller.team, Some(id))).await??.pop().ok_or_else(unknown)?;
+        let job = work.within(parts.listed_jobs(caller.team, Some(id))).await??.pop().filter(|job| job.words == words);
+        let taken = "that Idempotency-Key is of another search, or of a job that was just deleted; use a new one";
+        let job = job.ok_or_else(|| Error::Conflict(taken.into()))?;
         let status = parts.status_of(caller.team, &job, JobState::Running(0.0));
         // The leader would see to it within a round.
         if job.ended.is_none() {

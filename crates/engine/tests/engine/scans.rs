@@ -467,8 +467,8 @@ async fn pages_have_the_cpu_before_scans_until_they_flood_it() {
     }
 }
 
-#[tokio::test]
-async fn a_burst_of_pages_has_the_cpu_before_writes() {
+/// The steps that writes get while pages have so many after their `first`.
+async fn steps_of_writes_beside(first: u64, of_pages: u64) -> u64 {
     let (engine, [written, paged]) =
         (engine(Limits { inline: false, cores: 1, ..limits() }), <[Arc<AtomicU64>; 2]>::default());
     let (is_over, marks) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
@@ -478,15 +478,24 @@ async fn a_burst_of_pages_has_the_cpu_before_writes() {
     };
     let page = |_| {
         let (is_over, marks, written) = (is_over.clone(), marks.clone(), written.clone());
-        compute(&engine.work(OWN, Class::Search), &paged, move |step| {
-            marks.lock().extend([30, 330].contains(&step).then(|| written.load(Relaxed)));
-            is_over.store(step >= 330, Relaxed);
-            step >= 330
+        let (work, last) = (engine.work(OWN, Class::Search), first + of_pages);
+        compute(&work.clone(), &paged, move |step| {
+            work.delivered();
+            marks.lock().extend([first, last].contains(&step).then(|| written.load(Relaxed)));
+            is_over.store(step >= last, Relaxed);
+            step >= last
         })
     };
     join_all((0..4).map(write).chain((0..4).map(page))).await;
     let marks = marks.lock();
-    assert!(marks[1] - marks[0] < 30, "{marks:?} steps of writes beside 300 of pages");
+    marks[1] - marks[0]
+}
+
+#[tokio::test]
+async fn pages_have_the_cpu_before_writes_until_they_flood_it() {
+    let (in_burst, in_flood) = (steps_of_writes_beside(30, 300).await, steps_of_writes_beside(1_000, 500).await);
+    assert!(in_burst < 30, "{in_burst} steps of writes beside 300 of pages");
+    assert!(in_flood > 500, "{in_flood} steps of writes beside 500 of a flood");
 }
 
 async fn scripted() -> (Engine, Arc<Scripted>) {

@@ -146,6 +146,9 @@ pub struct Newer {
     /// Whether it also counts by [`EXTRACTED`].
     #[serde(default)]
     extracts: bool,
+    /// Whether it also asks the answers of its spans whether they are running.
+    #[serde(default)]
+    said: bool,
 }
 
 impl Newer {
@@ -156,6 +159,7 @@ impl Newer {
             largest: rng.chance(0.3).then(|| rng.below(SUMMED.len())),
             has_ends: rng.chance(0.3),
             extracts: rng.chance(0.3),
+            said: rng.chance(0.3),
         }
     }
 
@@ -251,6 +255,8 @@ impl Question {
         let mut search = Search { count: true, snippets: false, ..self.scope.search(self.limit) };
         search.q.extend(self.conditions.iter().map(|condition| format!(" {}", condition.query())));
         search.q.extend(self.newer.having.map(|at| format!(" TRACE({})", HAVINGS[at])));
+        let sign = self.scope.running.filter(|_| self.newer.said).map(|running| if running { "" } else { "NOT " });
+        search.q.extend(sign.map(|sign| format!(r#" {sign}@said.assistant:"still running""#)));
         search.largest = self.newer.largest.map(|at| SUMMED[at].0.into());
         search.group_by = self.by_trace.then_some("trace");
         if self.tallied {

@@ -19,11 +19,13 @@ impl Span {
         children(&self.body, 11).map(|event| (text(child(event, 2)), texts(event, 3)))
     }
 
-    /// The keys of its own attributes and its events' whose texts are not those of their values: all but strings, booleans and integers.
-    pub(crate) fn keys_of_structures(&self) -> impl Iterator<Item = &str> {
+    /// The key of each of its own attributes and its events', with the string if it is one. Booleans and integers are left out.
+    pub(crate) fn sent_strings(&self) -> impl Iterator<Item = (&str, Option<&[u8]>)> {
         let of_events = children(&self.body, 11).flat_map(|event| children(event, 3));
-        let all = children(&self.body, 9).chain(of_events).map(key_value);
-        all.filter(|(_, any)| Fields(any).next().is_none_or(|value| value.number > 3)).map(|(key, _)| key)
+        children(&self.body, 9).chain(of_events).map(key_value).filter_map(|(key, any)| match Fields(any).next() {
+            Some(value) if value.number <= 3 => (value.number == 1).then_some((key, Some(value.bytes))),
+            _ => Some((key, None)),
+        })
     }
 
     /// Its status message.

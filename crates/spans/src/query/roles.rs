@@ -34,7 +34,7 @@ pub enum Role {
     Tool = b't',
     /// `@tool`, as a whole value.
     ToolName = b'n',
-    /// `@said` and `@seen`. No value is added for them, and a span is unkept if it has structured messages.
+    /// `@said` and `@seen`. No value is added for them, and a span is unkept if it has [odd messages](Span::has_odd_messages).
     Messages = b'm',
 }
 

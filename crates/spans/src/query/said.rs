@@ -1,10 +1,12 @@
 //! `@said` and `@seen`: the [messages](crate::messages) of a model's call, as values. See `journal/said-and-seen.md`.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, Waker};
 use std::{future::Future, pin::Pin};
 
+use memchr::memmem::Finder;
+use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 
 use super::fields::Keys;
@@ -57,7 +59,7 @@ impl Messages {
     /// The guard of a test, from the query that a value which passes it satisfies in some fields.
     ///
     /// A structure is read as JSON, whose names and nulls the index lacks. So this is true of any span, and only a source that has
-    /// marked its structures may go by the [first branch](Inspection::guard_given_roles).
+    /// [marked such spans](Span::has_odd_messages) may go by the [first branch](Inspection::guard_given_roles).
     pub fn guard(self, implied: impl Fn(&Fields) -> Query) -> Query {
         let mut words = implied(&Fields::of_keys(Keys::Messages(self)));
         if self.kind.is_none_or(|kind| kind == Kind::ToolResult) {
@@ -94,10 +96,27 @@ impl Inspection {
 }
 
 impl Span {
-    /// Whether any of its messages may have been sent as something else than text, so that they have words which its values lack.
-    pub fn has_structured_messages(&self) -> bool {
-        self.keys_of_structures().any(|key| sides::may_be_in(key, 0) || sides::may_be_in(key, 1))
+    /// Whether its messages may have words that its values lack: in a structure, or in JSON that is joined to other text.
+    pub fn has_odd_messages(&self) -> bool {
+        let mut odd = self.sent_strings().filter(|(_, text)| text.is_none_or(has_later_part_in_json));
+        odd.any(|(key, _)| sides::may_be_in(key, 0) || sides::may_be_in(key, 1))
     }
+}
+
+/// Whether a list has a part after its first that starts like JSON and has escapes. The index has those decoded, and a joined result does not.
+fn has_later_part_in_json(value: &[u8]) -> bool {
+    static PART: LazyLock<Regex> = LazyLock::new(|| {
+        let others = r#"(\s*"type"\s*:\s*"\w+"\s*,|\s*"\w+"\s*:\s*(null|\[\]|\{\}|"")\s*,)*"#;
+        let text = r#"\s*"(text|content)"\s*:\s*"(\s|\\[nrt])*(\\"|[\[{])([^"\\]|\\[^\\])*\\\\"#;
+        Regex::new(&format!(r"(?-u)\}}\s*,\s*\{{{others}{text}")).expect("the pattern is valid")
+    });
+    static NAME_END: LazyLock<Finder> = LazyLock::new(|| Finder::new(b"t\":"));
+    // Few values have a text that starts so, and looking for one is far quicker than the pattern.
+    let may_start_like_json = |at: usize| match value[at + 3..].trim_ascii_start() {
+        [b'"', first, ..] => matches!(first, b'[' | b'{' | b'\\' | b' '),
+        _ => false,
+    };
+    NAME_END.find_iter(value).any(may_start_like_json) && PART.is_match(value)
 }
 
 type Reading<'a> = Pin<Box<dyn Future<Output = Option<[Version; 2]>> + Send + 'a>>;

@@ -89,6 +89,9 @@ fn mistakes_are_refused_at_once_and_a_second_try_starts_nothing() {
     let send =
         || team.call(Method::POST, "/v1/jobs", |it| it.header("idempotency-key", "one").body(r#"{"search":{}}"#));
     assert_eq!(send().ok(), send().ok());
+    let other = r#"{"search":{"q":"other"}}"#;
+    team.call(Method::POST, "/v1/jobs", |it| it.header("idempotency-key", "one").body(other))
+        .refused(409, "another search");
     assert_eq!(team.get("/v1/jobs").ok()["jobs"].as_array().unwrap().len(), 1);
 }
 

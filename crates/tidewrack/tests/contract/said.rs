@@ -84,6 +84,14 @@ fn the_names_in_a_structure_are_words_of_its_message() {
 }
 
 #[test]
+fn json_in_a_later_part_of_a_result_keeps_its_escapes() {
+    let parts = ["Result:", r#"{"log": "failed\nretry"}"#].map(|text| json!({"type": "text", "text": text}));
+    let team = SHARED.team();
+    team.save([chat(1, 1, &[message("tool", json!(parts))], &message("assistant", "Done"))]);
+    SHARED.fresh_and_sealed(|| assert_eq!(["@said.tool_result:nretry", "nretry"].map(|q| team.count(q)), [1, 0]));
+}
+
+#[test]
 fn a_call_that_is_too_large_for_a_transcript_has_its_messages() {
     let team = SHARED.team();
     let input = [message("user", "long ".repeat(1_800_000)), message("user", "needle")];

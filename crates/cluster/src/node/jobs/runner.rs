@@ -44,6 +44,8 @@ const FRESH: Duration = Duration::from_secs(5);
 pub struct Runs(Mutex<BTreeMap<JobName, Run>>);
 
 struct Run {
+    /// Its job's start and snapshot, since a later job may have the same id.
+    of: (u64, u64),
     /// It is closed once the task has ended.
     answer: watch::Receiver<Option<Arc<Answer>>>,
     _task: JoinSet<()>,
@@ -126,14 +128,14 @@ impl Run {
 impl Parts {
     /// Starts a job here, unless it is running or has its answer.
     fn run_job(self: &Arc<Self>, team: TeamId, job: &Arc<SearchJob>) -> watch::Receiver<Option<Arc<Answer>>> {
-        let mut runs = self.runs.0.lock();
-        if let Some(run) = runs.get(&(team, job.id)).filter(|run| run.is_alive()) {
+        let (mut runs, of) = (self.runs.0.lock(), (job.started, job.snapshot));
+        if let Some(run) = runs.get(&(team, job.id)).filter(|run| run.of == of && run.is_alive()) {
             return run.answer.clone();
         }
         let ((sender, answer), mut task) = (watch::channel(None), JoinSet::new());
         let (parts, job, id, course) = (self.clone(), job.clone(), job.id, self.reading.kept.course((team, job.id)));
         task.spawn(async move { _ = sender.send_replace(parts.until_ended(team, &job, &course).await.map(Arc::new)) });
-        runs.insert((team, id), Run { answer: answer.clone(), _task: task });
+        runs.insert((team, id), Run { of, answer: answer.clone(), _task: task });
         answer
     }
 

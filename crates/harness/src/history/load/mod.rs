@@ -48,6 +48,8 @@ pub struct Load {
     stopping: AtomicBool,
     /// The cluster's, as far as any node has told it.
     format: AtomicU64,
+    /// When that last rose.
+    raised: Mutex<Instant>,
 }
 
 impl Load {
@@ -70,6 +72,7 @@ impl Load {
             began,
             stopping: AtomicBool::new(false),
             format: AtomicU64::new(0),
+            raised: Mutex::new(began),
         };
         load.set_retention().await?;
         Ok(Arc::new(load))
@@ -127,12 +130,20 @@ impl Load {
         self.format.load(Relaxed) >= format
     }
 
+    /// Whether a node may not have heard of it, such as one that was cut off just then.
+    fn was_just_raised(&self) -> bool {
+        self.raised.lock().elapsed() < Duration::from_secs(30)
+    }
+
     async fn watch_format_forever(self: Arc<Self>, mut rng: Rng) {
         while self.is_running() {
             let call = Call::get("/v1/admin/status", &self.admin_token);
             let (_, body) = self.attempt(rng.below(self.nodes()), &call, Duration::from_secs(3)).await;
             let status = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-            self.format.fetch_max(status["format"].as_u64().unwrap_or(0), Relaxed);
+            let format = status["format"].as_u64().unwrap_or(0);
+            if self.format.fetch_max(format, Relaxed) < format {
+                *self.raised.lock() = Instant::now();
+            }
             nap(&mut rng, 4_000).await;
         }
     }

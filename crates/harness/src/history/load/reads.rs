@@ -262,7 +262,7 @@ impl Load {
         let mut question = Question::draw(chapter, rng);
         question.newer = if self.has_format(7) { Newer::draw(rng) } else { Newer::default() };
         let (page, reply) = self.page(team, &question.search(), rng.below(self.nodes()), SILENCE).await;
-        if page.attempt.status == 409 && question.newer != Newer::default() {
+        if page.attempt.status == 409 && question.newer != Newer::default() && self.was_just_raised() {
             return;
         }
         self.history.lock().inquiries.push(Inquiry { team, question, page, tallies: Tallies::of(&reply) });

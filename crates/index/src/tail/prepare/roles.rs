@@ -47,7 +47,7 @@ pub(super) struct Giving<'a> {
 impl<'a> Giving<'a> {
     pub fn new(span: &'a Span) -> Self {
         let room = MOST_VALUES.0 + span.body.len() / MOST_VALUES.1;
-        let unkept = Roles::default().with(span.has_structured_messages().then_some(Role::Messages));
+        let unkept = Roles::default().with(span.has_odd_messages().then_some(Role::Messages));
         Giving { reader: RoleReader::new(span), meaning: Meaning::default(), room, unkept }
     }
 
