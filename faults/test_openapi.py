@@ -67,7 +67,8 @@ class Checker:
         assert status in (None, reply.status), (route, reply.status, data)
         self.statuses[method, path].add(reply.status)
         described = operation["responses"].get(str(reply.status)) or operation["responses"]["default"]
-        self.compare(f"the {reply.status} of {route}", described.get("content", {}), kind, data)
+        if data or "content" in described:
+            self.compare(f"the {reply.status} of {route}", described.get("content", {}), kind, data)
         return json.loads(data) if kind == JSON else None
 
 
@@ -100,6 +101,11 @@ def use_a_team(check, key):
     ]:
         check.ask(key, "POST /v1/search", search)
     check.ask(key, "POST /v1/search", {"q": "(unclosed"}, status=400)
+    measures = {"by": ['@input~"H.l"'], "measures": ["spans", "first", "last", "duration_ms"], "offset": 0}
+    job = check.ask(key, "POST /v1/jobs", {"search": {"q": "@said:hello", "count": True, "aggregate": measures}})["id"]
+    assert check.ask(key, "GET /v1/jobs/{id}?wait_ms=30000", id=job)["state"] == "done"
+    check.ask(key, "GET /v1/jobs")
+    check.ask(key, "DELETE /v1/jobs/{id}", status=204, id=job)
     trace, span = "/v1/traces/{trace_id}", "/v1/traces/{trace_id}/spans/{span_id}"
     for path in [
         *(trace + it for it in ["", "?view=outline", "?view=outline&limit=1", "/transcript", "/annotations"]),
@@ -150,7 +156,7 @@ def test_the_description_is_valid_and_every_route_keeps_to_it(rig):
     administer(check)
     check.ask(key, "DELETE /v1/traces/{trace_id}")
     check.ask(ADMIN, "DELETE /v1/admin/teams/{team}")
-    unused = [route for route, seen in check.statuses.items() if 200 not in seen]
+    unused = [route for route, seen in check.statuses.items() if not seen & {200, 204}]
     assert {path.removeprefix("/v1/admin/") for _, path in unused} == ONLY_REFUSED
     for method, path in check.statuses:
         check.ask("wrong", f"{method} {path}", status=401 if path.startswith("/v1/") else 200, id="0")

@@ -28,7 +28,7 @@ async def investigate(url: str, key: str, marker: str, mode: str) -> None:
     ):
         tools = {tool.name for tool in (await client.list_tools()).tools}
         reading = {"search", "count", "transcript", "outline", "list_values", "read_value", "list_fields"}
-        assert tools == reading | {"list_annotations", "annotate"}
+        assert tools == reading | {"list_annotations", "annotate", "start_job", "get_job"}
 
         assert (await call(client, "count", q=marker))["total"] == 2
         (hit,) = (await call(client, "search", q=f"@output:{marker}"))[DATA]["hits"]

@@ -159,7 +159,7 @@ impl Parts {
         JobStatus { id: job.id, snapshot, words: job.words.clone(), state }
     }
 
-    async fn listed_jobs(&self, team: TeamId, only: Option<u64>) -> Outcome<Vec<Arc<SearchJob>>> {
+    pub(super) async fn listed_jobs(&self, team: TeamId, only: Option<u64>) -> Outcome<Vec<Arc<SearchJob>>> {
         if tidewrack_format::current() < 7 {
             return Ok(Vec::new());
         }

@@ -22,15 +22,19 @@ pub(super) const DEFAULT_ROWS: usize = 100;
 pub struct Aggregate {
     /// Up to 4 keys: `name`, `service`, a field such as `@call.model`, or `TRACE(@field)` for its values on any span of the same trace.
     #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub by: Option<Vec<String>>,
     /// Also groups by start time, in buckets of this many milliseconds.
     #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub interval_ms: Option<u64>,
     /// 1 to 16 of `spans` (the default), `traces`, `distinct(@field)`, `sum(@field)`, `min(@field)`, `max(@field)`, `avg(@field)`, percentiles such as `p95(@span.duration_ms)`, `duration_ms` from the earliest start to the latest end, and `first` and `last`, which name a span. The first measure orders the rows, and must be a number.
     #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub measures: Option<Vec<String>>,
     /// The most rows to return, up to 10,000. The default is 100.
     #[schema(nullable = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
     /// How many rows to skip before those. With `at`, that pages through one table.
     #[schema(nullable = false)]

@@ -163,7 +163,7 @@ pub async fn run_once(team: &Team, mut search: Search) -> Result<(Work, SearchRe
                 results: &results,
             };
             results.hint = answered.hint().await;
-            results.stats.took_ms = arrived.elapsed().as_millis() as u64;
+            stats::prolong(&mut results.stats, arrived.elapsed());
         }
         // A turn is charged when it ends, which may be after the caller has its result.
         index::pause().await;

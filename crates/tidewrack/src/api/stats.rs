@@ -50,6 +50,16 @@ pub fn of(cost: &Stats, path: &Path, (segments, read): (u64, u64), took: Duratio
     }
 }
 
+/// Adds the time since the search itself ended, as for a hint, so that the stages and the waits still add up.
+pub fn prolong(stats: &mut SearchStats, took: Duration) {
+    let (ms, SearchWaits { store, transit, retries, cpu }) = (took.as_micros() as f64 / 1e3, &mut stats.waits_ms);
+    let more = (ms - (*store + *transit + *retries + *cpu)).max(0.0);
+    for part in [cpu, &mut stats.stages_ms.other] {
+        *part = ((*part + more) * 1e3).round() / 1e3;
+    }
+    stats.took_ms = took.as_millis() as u64;
+}
+
 /// Adds what its work has cost since the search itself ended, as for a hint. It returns the whole CPU time.
 pub fn complete(stats: &mut SearchStats, searched: Duration, (before, after): (&Stats, &Stats)) -> Duration {
     let cpu = searched + after.cpu.saturating_sub(before.cpu);

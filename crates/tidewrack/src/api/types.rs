@@ -62,40 +62,54 @@ pub struct ErrorBody {
 #[serde(deny_unknown_fields)]
 pub struct Search {
     /// Words, "quoted phrases", AND, OR, NOT, brackets, prefix*, @field:word, @field:=value, @field:>number, REGEX("pattern"), TRACE(query), TRACE(query THEN query) and TRACE(query BY key HAVING measure > number). Empty matches every span.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub q: Option<String>,
     /// With a key across teams: only these teams. The default is all that it covers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub teams: Option<Vec<String>>,
     /// The most hits to return, up to 10,000. The default is 20.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
     /// The order of hits.
     #[schema(schema_with = order_schema, required = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub order: Option<Order>,
     /// Orders the hits by their greatest number in this field, such as `@span.duration_ms` or `@call.input_tokens`, falling, and only ties by `order`. Spans without a number there don't match.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub largest: Option<String>,
     /// Whether to count all matches.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub count: Option<bool>,
     /// Whether hits get snippets. The default is true.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub snippets: Option<bool>,
     /// The earliest start time of a span: RFC 3339, or Unix nanoseconds as a string.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub start: Option<String>,
     /// Spans must start before this time: RFC 3339, or Unix nanoseconds as a string.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub end: Option<String>,
     /// Only spans of this trace (32 hex digits).
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub trace_id: Option<String>,
     /// Only spans with this id (16 hex digits).
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub span_id: Option<String>,
     /// Only spans with this status.
     #[schema(schema_with = status_schema, required = false)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<Status>,
     /// Only spans with exactly this name.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
     /// Only spans of exactly this service.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub service: Option<String>,
     /// Only spans that lasted at least this many milliseconds.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub min_duration_ms: Option<f64>,
     /// The previous page's `next_cursor`. Only `limit` and what is counted may change.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
     /// An earlier reply's `snapshot`, to search in place of the newest. It lasts ten minutes.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -108,23 +122,29 @@ pub struct Search {
     pub wait_ms: Option<u64>,
     /// `trace` gives one hit for each trace, makes `total` count traces, and adds `traces` to each value under `counts`.
     #[schema(inline)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub group_by: Option<GroupBy>,
     /// Counts matching spans by start time, in buckets of this many milliseconds.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub histogram_interval_ms: Option<u64>,
     /// Counts matching spans by each of these: `service`, `name`, `status`, or the values of a field, as in `@call.model`.
     #[schema(value_type = Option<Vec<String>>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub count_by: Option<Vec<Dimension>>,
     /// Adds up the numbers that matching spans have in each of these fields, as in `@call.input_tokens`.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub sum: Option<Vec<String>>,
     /// Groups matching spans, and gives a row of exact measures for each group.
     #[schema(inline)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub aggregate: Option<Aggregate>,
     /// Adds the values of these fields to each hit. Their names have no `@`, as in `call.tool` or `input->amount`.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub fields: Option<Vec<String>>,
     // It is off because most programs have no use for it, and would wait up to 2 s. Turn it on where a person or a model
     // wrote the query. See `journal/hints.md`.
     /// Whether to try further searches for a hint. By default only sums and counts by a field do, briefly.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub hint: Option<bool>,
 }
 

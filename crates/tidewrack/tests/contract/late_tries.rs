@@ -5,8 +5,10 @@ use serde_json::{Value, json};
 
 use crate::{client::*, cluster::Cluster};
 
-/// These only read.
-const READS: [&str; 6] = [
+/// These only read, or start or end a read.
+const READS: [&str; 8] = [
+    "POST /v1/jobs",
+    "DELETE /v1/jobs/{id}",
     "POST /v1/search",
     "POST /v1/fields",
     "POST /v1/export",

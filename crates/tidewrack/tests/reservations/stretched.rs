@@ -76,6 +76,8 @@ fn reads() -> Vec<(&'static str, Value)> {
         ),
         ("POST /v1/search", table("name")),
         ("POST /v1/search", table("TRACE(@service.name)")),
+        ("POST /v1/jobs", json!({"body": {"search": {"q": q, "limit": 10, "count_by": ["name"]}}})),
+        ("GET /v1/jobs", json!({})),
         ("GET /v1/fields", json!({})),
         ("GET /v1/unsealed", json!({})),
         ("GET /v1/traces/{trace_id}", json!({})),
@@ -109,6 +111,8 @@ fn writes() -> Vec<(&'static str, Value)> {
     ]
 }
 
+const OF_A_JOB: [&str; 2] = ["GET /v1/jobs/{id}", "DELETE /v1/jobs/{id}"];
+
 /// A key's requests to one node.
 #[derive(Clone)]
 struct Caller {
@@ -138,8 +142,19 @@ impl Caller {
         (reply.status().as_u16(), reply.bytes().await.unwrap())
     }
 
-    /// The same, after any retries.
+    /// The same, after any retries. A job is then read and deleted, since a team may keep only so many.
     async fn send(&self, route: &str, request: &Value) -> (u16, bytes::Bytes) {
+        let (status, body) = self.until_taken(route, request).await;
+        if (route, status) == ("POST /v1/jobs", 200) {
+            let started: Value = serde_json::from_slice(&body).unwrap();
+            let [read, delete] = OF_A_JOB.map(|route| route.replace("{id}", started["id"].as_str().unwrap()));
+            assert_eq!(self.until_taken(&read, &json!({"url": {"wait_ms": 30_000}})).await.0, 200);
+            assert_eq!(self.until_taken(&delete, &json!({})).await.0, 204);
+        }
+        (status, body)
+    }
+
+    async fn until_taken(&self, route: &str, request: &Value) -> (u16, bytes::Bytes) {
         let tries = async {
             loop {
                 match self.try_once(route, request).await {
@@ -166,7 +181,7 @@ impl Caller {
 fn each_length_and_count_of_each_request() {
     trial(101, async |trial| {
         let (caller, requests) = (Caller::of_new_team(trial).await, [reads(), writes()].concat());
-        let routes = BTreeSet::from_iter(requests.iter().map(|(route, _)| *route));
+        let routes = BTreeSet::from_iter(requests.iter().map(|(route, _)| *route).chain(OF_A_JOB));
         for (path, methods) in caller.json("GET /openapi.json", json!({})).await["paths"].as_object().unwrap() {
             for route in methods.as_object().unwrap().keys().map(|method| format!("{} {path}", method.to_uppercase())) {
                 let is_of_team = path.starts_with("/v1/") && !path.starts_with("/v1/admin/");

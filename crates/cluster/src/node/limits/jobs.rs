@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tidewrack_engine::Work;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Rate, millis, tokens::Spending};
 use crate::{
@@ -15,8 +15,10 @@ use crate::{
 };
 
 const INSTALMENT: Duration = Duration::from_millis(100);
-/// A job takes at most this share of the limit, so that searches find some of it left.
+/// A team's jobs together take at most this share of the limit, so that searches find some of it left.
 const SHARE: f64 = 0.8;
+/// They are counted anew after so long.
+const RECOUNT: Duration = Duration::from_secs(1);
 
 impl Parts {
     /// Runs beside a try of a job. What it still owes at the end is paid at once.
@@ -32,11 +34,17 @@ impl Parts {
                 runtime.spawn(async move { parts.spend(rate, Spending::Rest(owed)).await });
             }
         });
+        let (mut running, mut recount) = (1, Instant::now());
         loop {
             self.views.controls.until_current().await;
             let (cost, mut leave) = (millis(work.total().cpu), Leave::Any);
             if let Some(rate) = rate() {
-                let most = SHARE * rate.per_second as f64 * INSTALMENT.as_secs_f64();
+                if Instant::now() >= recount {
+                    let jobs = timeout(RECOUNT, self.listed_jobs(team, None)).await.ok().and_then(Result::ok);
+                    running = jobs.map_or(running, |jobs| jobs.iter().filter(|job| job.ended.is_none()).count().max(1));
+                    recount = Instant::now() + RECOUNT;
+                }
+                let most = SHARE / running as f64 * rate.per_second as f64 * INSTALMENT.as_secs_f64();
                 let amount = (cost - *paid).min(most);
                 let is_taken = self.spend(rate, Spending::Whole(amount)).await.is_ok();
                 *paid += if is_taken { amount } else { 0.0 };
