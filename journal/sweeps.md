@@ -50,3 +50,8 @@ exact automaton, which asks about assertions at each byte.
 - **One segment on several cores** was not built. A search has many segments, and a job runs them side by side.
 - A page of a rare pattern takes 14 to 21 rounds of reads, and a page with a count sweeps twice.
 - What the list costs a merge was lost in the noise: 5.3 s against 5.5 in one pair of runs, and 6.4 against 5.2 in another.
+
+## Wide patterns
+
+CI found that `[a-m][a-z ]{40}[n-z]{14}[a-z ]{40}[a-m]` took 2.9 times the CPU that it did without sweeps. It reaches a cut from nearly every piece, so it was tried on the pieces and again on their values.
+A pattern that needs 32 characters in a row of a class with the space is now tried on whole values, as before, unless it also has a word.

@@ -168,3 +168,12 @@ fn a_pattern_is_refused_before_it_is_dear_to_read_or_to_compile() {
     assert_eq!([1, 2].map(|times| Query::parse(&each.repeat(times)).err()), [None, Some(QueryError::TooManyClasses)]);
     assert_eq!(compiled(r"(?:a{1000}){1000}").err(), Some(QueryError::PatternTooLarge));
 }
+
+#[test]
+fn a_wide_pattern_is_swept_only_if_it_has_a_word() {
+    let is_swept = |pattern| match Query::parse(&format!("REGEX(\"{pattern}\")")).unwrap() {
+        Query::Inspects(inspection) => matches!(&inspection.test, Test::Pattern(pattern) if pattern.is_swept()),
+        _ => unreachable!(),
+    };
+    assert_eq!(["[a-z ]{40}[0-9]", "key[a-z ]{40}", "[a-z]{40}[0-9]"].map(is_swept), [false, true, true]);
+}

@@ -247,11 +247,11 @@ pageTest("a table measures groups, and a chart has its first measure over time",
 });
 
 pageTest("a table leads to each group's first span, and to its later rows", async (page, open) => {
-  await demo.send(spans(101, 71, (i) => `sanderling ${100 + i}`));
-  await open("#q=sanderling&by=name&measures=spans,first");
+  await demo.send(spans(101, 71, (i) => `pratincole ${100 + i}`));
+  await open("#q=pratincole&by=name&measures=spans,first");
   await page.getByRole("link", { name: "More rows" }).click();
   await page.getByText("1 after the first 100 of 101 groups").waitFor();
-  assert.equal((await texts(page, ".table td"))[0], "sanderling 200");
+  assert.equal((await texts(page, ".table td"))[0], "pratincole 200");
   await page.locator(".table td a").click();
   await page.waitForFunction(() => document.title.startsWith("Trace"));
   assert.match(page.url(), /skip=100.*span=/);

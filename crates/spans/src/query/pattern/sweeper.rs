@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use regex::bytes;
 use regex_automata::hybrid::dfa::DFA;
-use regex_syntax::hir::{Hir, Look};
+use regex_syntax::hir::{Class, Hir, HirKind, Look};
 
 use super::outline::Outline;
 use super::sieve::{Sieve, compile};
 use super::{Matcher, Pattern};
 use crate::query::Pacer;
+
+/// A pattern is *wide* if it needs so many characters in a row of a class that has the space.
+const WIDE: u32 = 32;
 
 /// What a stretch of decoded text says of the values that have it. A value with a match has a piece that doesn't say no.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,8 +48,26 @@ impl Words {
     }
 }
 
+fn has_part(hir: &Hir, is_wanted: &impl Fn(&HirKind) -> bool) -> bool {
+    is_wanted(hir.kind()) || hir.kind().subs().iter().any(|part| has_part(part, is_wanted))
+}
+
+fn is_wide(part: &HirKind) -> bool {
+    let HirKind::Repetition(repeated) = part else { return false };
+    let HirKind::Class(Class::Unicode(class)) = repeated.sub.kind() else { return false };
+    repeated.min >= WIDE && class.iter().any(|range| (range.start()..=range.end()).contains(&' '))
+}
+
+fn is_word(part: &HirKind) -> bool {
+    matches!(part, HirKind::Literal(literal) if literal.0.len() >= 3)
+}
+
 impl Sieves {
     pub fn of(pattern: &Hir) -> Option<Sieves> {
+        // Such a pattern reaches a cut from nearly every piece, so it would be tried on the pieces and again on their values.
+        if has_part(pattern, &is_wide) && !has_part(pattern, &is_word) {
+            return None;
+        }
         let Outline { hir, words, has_token, .. } = Outline::of(pattern)?;
         let at_start = compile(&Hir::concat(vec![Hir::look(Look::Start), hir.clone()]))?;
         let at_end = compile(&Hir::concat(vec![hir.clone(), Hir::look(Look::End)]))?;
@@ -62,7 +83,7 @@ impl Pattern {
         parsed.core.as_ref().filter(|_| !self.extracts).unwrap_or(&parsed.whole).sieves()
     }
 
-    /// Whether it has a [`Sweeper`]. One that is very long, or needs no character, has none.
+    /// Whether it has a [`Sweeper`]. One that is very long, is wide and has no word, or needs no character, has none.
     pub fn is_swept(&self) -> bool {
         self.sieves().is_some()
     }
