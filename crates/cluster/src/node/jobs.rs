@@ -9,7 +9,7 @@ mod runner;
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use tidewrack_engine::Work;
+use tidewrack_engine::{Charge, Share, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -94,7 +94,8 @@ impl Node {
             if let Some(error) = job.error.clone() {
                 return Ok(parts.status_of(caller.team, &job, JobState::Failed(error)));
             }
-            let (progress, reply) = parts.look_at(caller.team, &job, arrived, end).await;
+            let memory = parts.cx.engine.charge(Share::Search, 0);
+            let (progress, reply) = parts.look_at(caller.team, &job, (arrived, end), &memory).await;
             let is_last = reply.is_some() || Instant::now() >= end;
             // Its key may have been revoked meanwhile, and the job forgotten.
             let again = parts.cx.engine.work(caller.team, tidewrack_engine::Class::Search);
@@ -180,7 +181,7 @@ impl Parts {
     }
 
     async fn tend(&self, node: &Addr, job: JobName, step: Step) -> Option<Standing> {
-        timeout(PATIENCE, self.cx.call(node, &Tend { job, step })).await.ok()?.ok()
+        timeout(PATIENCE, self.cx.call(node, &Tend { job, step })).await.ok()?.ok().map(|reply| reply.0)
     }
 
     /// The candidate that runs a job or should. Any other that does is stopped.
@@ -205,8 +206,8 @@ impl Parts {
         &self,
         team: TeamId,
         job: &Arc<SearchJob>,
-        arrived: Instant,
-        end: Instant,
+        (arrived, end): (Instant, Instant),
+        memory: &Charge,
     ) -> (f32, Option<Box<SearchReply>>) {
         let runner = self.runner_of((team, job.id)).await;
         let look = async {
@@ -215,7 +216,8 @@ impl Parts {
                 Tend { job: (team, job.id), step: Step::Wait { job: job.clone(), age: arrived.elapsed(), wait } };
             let sent = self.cx.send::<Tend>(&runner.as_ref()?.0, frame(&call, Vec::new()));
             let (standing, reply) = timeout(wait + LOOK, sent).await.ok()?.ok()?;
-            Some((standing.progress, runner::decoded(&reply)))
+            memory.set(2 * reply.len());
+            Some((standing.0.progress, runner::decoded(&reply)))
         };
         match look.await {
             Some(looked) => looked,

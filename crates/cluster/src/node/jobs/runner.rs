@@ -22,7 +22,7 @@ use crate::{
     Error, SearchReply, SearchRequest,
     base::{
         fault::{Fault, Outcome},
-        peer::{Call, Service},
+        peer::{Call, Reserved, Service},
     },
     ledger::{
         Refusal, TeamCommand, TeamId,
@@ -92,7 +92,7 @@ pub struct Standing {
 impl Call for Tend {
     const SERVICE: Service = Service::TendJob;
     type Server = Parts;
-    type Reply = Standing;
+    type Reply = Reserved<Standing>;
 
     async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (name, mut payload) = (self.job, Vec::new());
@@ -108,7 +108,8 @@ impl Call for Tend {
         }
         let (held, progress) = parts.reading.kept.known_course(name).map_or((0, 0.0), |it| (it.held(), it.progress()));
         let is_runner = parts.runs.0.lock().get(&name).is_some_and(Run::is_alive);
-        Ok((Standing { is_runner, held, progress }, payload))
+        let (work, standing) = (parts.cx.engine.work(name.0, Cause::Scan), Standing { is_runner, held, progress });
+        Ok((Reserved::new(&work, (Share::Replies, None), standing, &payload).await?, payload))
     }
 }
 
@@ -251,9 +252,16 @@ impl Parts {
             never = self.pace_job(&work, course) => never,
             reply = self.reading.try_job(&work, request.clone()) => reply?,
         };
-        let encode = async move { tidewrack_format::encode(&(&reply, reply.stats.reused), Vec::new()) };
-        let encoded = work.run(encode).await.map_err(Fault::unavailable)?;
-        let charge = self.cx.engine.charge(Share::Kept, encoded.capacity());
+        let charge = self.cx.engine.charge(Share::Kept, 0);
+        let encode = async move {
+            let whole = (&reply, reply.stats.reused);
+            let len = postcard::serialize_with_flavor(&whole, postcard::ser_flavors::Size::default()).unwrap_or(0);
+            charge.set(2 * len);
+            (tidewrack_format::encode(&whole, Vec::with_capacity(len + 1)), charge)
+        };
+        let (encoded, charge) = work.run(encode).await;
+        let encoded = encoded.map_err(Fault::unavailable)?;
+        charge.set(encoded.capacity());
         Ok(Answer { encoded, snapshot: job.snapshot, began, hidden, ended: Instant::now(), _charge: charge })
     }
 }
