@@ -173,11 +173,9 @@ impl<'a> Once<'a> {
             Earlier::UnderWay(_, news, other) => (news, other),
         };
         let step = self.work.trail().step();
-        // That the other came later is no progress.
-        let unearned = other.arrived().saturating_duration_since(self.work.earned_until());
         loop {
             let heard = timeout(KEEP_UP_EVERY, async { news.wait_for(Option::is_some).await.ok()?.clone() }).await;
-            self.work.extend_to(other.earned_until() - unearned);
+            self.work.extend_to(other.earned_until());
             if let Ok(finished) = heard {
                 step.waited_for(Wait::Store);
                 return finished;
