@@ -74,6 +74,8 @@ pub struct Bucket {
     further: Arc<Mutex<Vec<Bucket>>>,
 }
 
+const USUAL_DELAY_MS: Range<u64> = 30..100;
+
 struct Weather {
     rng: Rng,
     /// What its clock said at an instant.
@@ -94,6 +96,8 @@ struct Weather {
     reads: [u64; 2],
     /// When it last refused one.
     refused_at: Option<Instant>,
+    /// When the last read ends that it took while a fault made it slower than usual.
+    slow_until: Option<Instant>,
     hold: Option<Filter>,
     held: u64,
     panic_on: Option<&'static str>,
@@ -122,7 +126,7 @@ impl Bucket {
         let weather = Weather {
             rng,
             clock: (UNIX_EPOCH + Duration::from_nanos(EPOCH), Instant::now()),
-            delay_ms: 30..100,
+            delay_ms: USUAL_DELAY_MS,
             trouble: 0.0,
             outages: 0,
             corruption: 0.0,
@@ -131,6 +135,7 @@ impl Bucket {
             throttle: None,
             reads: [0; 2],
             refused_at: None,
+            slow_until: None,
             hold: None,
             held: 0,
             panic_on: None,
@@ -255,6 +260,10 @@ impl Bucket {
         std::mem::take(&mut weather.reads)
     }
 
+    pub fn has_been_slow_since(&self, time: Instant) -> bool {
+        self.weather.lock().slow_until >= Some(time)
+    }
+
     pub fn has_throttled_since(&self, time: Instant) -> bool {
         self.weather.lock().refused_at >= Some(time)
     }
@@ -361,10 +370,14 @@ impl Bucket {
 
     async fn serve<T>(self, verb: Verb, path: Path, act: impl Future<Output = Result<T>>) -> Result<T> {
         let (delay, lost, reply_lost) = {
-            let Weather { rng, delay_ms, trouble, outages, listing, .. } = &mut *self.weather.lock();
+            let Weather { rng, delay_ms, trouble, outages, listing, slow_until, .. } = &mut *self.weather.lock();
             let stall = if rng.chance(*trouble) { rng.millis(0..8_000) } else { Duration::ZERO };
             let stall = stall + *listing * u32::from(verb == Verb::List);
-            (rng.millis(delay_ms.clone()) + stall, *outages > 0 || rng.chance(*trouble), rng.chance(*trouble))
+            let delay = rng.millis(delay_ms.clone()) + stall;
+            if verb == Verb::Get && delay_ms.end > USUAL_DELAY_MS.end {
+                *slow_until = (*slow_until).max(Some(Instant::now() + delay));
+            }
+            (delay, *outages > 0 || rng.chance(*trouble), rng.chance(*trouble))
         };
         sleep(delay / 2).await;
         if verb == Verb::Get && self.refuses_read() {

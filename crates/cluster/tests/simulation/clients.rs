@@ -24,6 +24,8 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
 /// A search whose reads keep landing is not refused (promise 5). So while the store throttles, it may be answered as late as
 /// its own work has earned, up to this.
 const WHILE_THROTTLED: Duration = Duration::from_secs(8);
+/// Nor is one refused whose work has earned it more than this, while a slow store still delivers. It has the same limit.
+const EARNED_A_LATE_ANSWER: Duration = Duration::from_millis(4_700);
 
 #[derive(Default)]
 pub struct Clients {
@@ -159,9 +161,16 @@ impl World {
         let outcome = via.ask(request).await?;
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
-        let earned = earned.get().filter(|_| self.bucket.has_throttled_since(began));
-        let limit = earned.map_or(ANSWER_WITHIN, |&earned| earned.clamp(ANSWER_WITHIN, WHILE_THROTTLED));
-        assert!(took <= limit || paused, "{} took {took:?} over a request of {class:?}: {error:?}", via.addr);
+        let limit = match earned.get() {
+            Some(&earned) if self.bucket.has_throttled_since(began) => earned.clamp(ANSWER_WITHIN, WHILE_THROTTLED),
+            Some(&earned) if earned > EARNED_A_LATE_ANSWER && self.bucket.has_been_slow_since(began) => WHILE_THROTTLED,
+            _ => ANSWER_WITHIN,
+        };
+        assert!(
+            took <= limit || paused,
+            "{} took {took:?} over a request of {class:?}: {error:?}, {earned:?}",
+            via.addr
+        );
         let is_final = matches!(error, Some(Error::Damaged(_)));
         assert!(!is_final || self.bucket.may_be_damaged(), "a passing failure got no retry hint: {error:?}");
         match outcome {
