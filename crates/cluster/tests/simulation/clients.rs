@@ -10,7 +10,7 @@ use tidewrack_cluster::{Caller, Codec, Error, Node, Packed, Result, Scope, Searc
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Filter;
 use tidewrack_spans::{TraceId, otlp::Span, query::Query};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     check,
@@ -24,8 +24,26 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
 /// A search whose reads keep landing is not refused (promise 5). So while the store throttles, it may be answered as late as
 /// its own work has earned, up to this.
 const WHILE_THROTTLED: Duration = Duration::from_secs(8);
-/// Nor is one refused whose work has earned it more than this, while a slow store still delivers. It has the same limit.
-const EARNED_A_LATE_ANSWER: Duration = Duration::from_millis(4_700);
+/// Nor is one whose work has earned it more than this from a slow store, if it never then goes 3 s without a read of its own.
+const USUAL: Duration = Duration::from_millis(4_700);
+
+/// What a search had done for its time when it was answered.
+#[derive(Debug, Clone, Copy)]
+struct Progress {
+    earned: Duration,
+    never_stalled: bool,
+}
+
+/// Returns once a search has let a deadline pass: the later of what it has earned, and 3 s after its last read.
+async fn stall(work: &Work) {
+    loop {
+        let due = work.deadline();
+        sleep_until(due + (ANSWER_WITHIN - USUAL)).await;
+        if work.deadline() <= due {
+            return;
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Clients {
@@ -140,7 +158,16 @@ impl World {
                 _ => node.admit_write(&caller).await?,
             };
             let search = (class == Class::Search).then(|| work.clone());
-            serve(node, caller, work).await.inspect(|_| _ = search.map(|work| noted.set(work.past().earned)))
+            let mut serving = Box::pin(serve(node, caller, work));
+            let Some(work) = search else { return serving.await };
+            let prompt = tokio::select! {
+                biased;
+                outcome = &mut serving => Some(outcome),
+                () = stall(&work) => None,
+            };
+            let never_stalled = prompt.is_some();
+            let outcome = if let Some(outcome) = prompt { outcome } else { serving.await };
+            outcome.inspect(|_| _ = noted.set(Progress { earned: work.past().earned, never_stalled }))
         };
         self.in_time(via, class, &earned, request).await
     }
@@ -150,7 +177,7 @@ impl World {
         &self,
         via: &Machine,
         class: Class,
-        earned: &OnceLock<Duration>,
+        earned: &OnceLock<Progress>,
         request: impl FnOnce(Node) -> F,
     ) -> Option<Result<T>>
     where
@@ -162,8 +189,13 @@ impl World {
         let (took, error) = (began.elapsed(), outcome.as_ref().err());
         let paused = pauses % 2 == 1 || pauses != via.pauses.get();
         let limit = match earned.get() {
-            Some(&earned) if self.bucket.has_throttled_since(began) => earned.clamp(ANSWER_WITHIN, WHILE_THROTTLED),
-            Some(&earned) if earned > EARNED_A_LATE_ANSWER && self.bucket.has_been_slow_since(began) => WHILE_THROTTLED,
+            Some(it) if self.bucket.has_throttled_since(began) => it.earned.clamp(ANSWER_WITHIN, WHILE_THROTTLED),
+            Some(it) if it.earned > USUAL && it.never_stalled && self.bucket.has_been_slow_since(began) => {
+                if took > ANSWER_WITHIN {
+                    tracing::info!("a slow store made a search take {took:?}: {it:?}");
+                }
+                WHILE_THROTTLED
+            }
             _ => ANSWER_WITHIN,
         };
         assert!(
