@@ -62,6 +62,10 @@ The limit stands for every refusal, every write and all other searches.
 A second model found that looser than it had to be. One throttled read of anybody's excused any search, even one that had waited 8 s for a majority. Now a search may be only as late as its own work has earned,
 and still only while the bucket throttles, up to 8 s. One that only waited has the old limit. That limit can't return for the rest, since the product rightly answers them.
 
+Two searches were later answered after 5.4 and 6.1 s, in the upgrade from 0.4.0 and with seed 161, while nothing throttled. The product lets a search that has earned over 4.7 s go on while its reads land, from a slow store too.
+A first change gave such a search a flat 8 s. A second model rejected it, since a search could earn its time, stall, and still pass. Now it must also never let a deadline lapse, and a fault must have made the store slow meanwhile.
+That follows the model's proposal, but reads the deadline from the product, and is looser than before for these searches.
+
 ## Whole values after reading ahead
 
 `48e944d` gave `whole_values_are_compared_together_after_reading_ahead` other data. A model that did not write it found it as strict. Its assertion and its check by brute force are the same, it passes by

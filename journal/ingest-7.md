@@ -51,3 +51,17 @@ What limits the comparison:
 - **The least disturbed runs are about level.** Run 2 of `0bfabf69` took 1.03, 0.98, 1.06 and 0.95 times the mean of 0.4.0's runs 1 and 3, in the table's order. Its one team with agents ended with four segments and not three, as all other one-team runs did, and merged less, which flatters the 0.95.
 - **The p99 includes the shared disk,** since twenty nodes and four stores wrote to it. It can't be held against the goal of 150 ms. Leaving out each commit's most disturbed run, it was 300-750 ms in 0.4.0 and 550-850 in `0bfabf69`. Run the shapes in turn to judge that.
 - **Not measured:** bytes between zones (the nodes had none), separate machines, spans of 4 KB, and the `dist` profile. Runs were 200 s and not the default 240, and small teams skip a merge in runs this short.
+
+## A second comparison
+
+`d3748317` against 0.4.0, three runs of each in turn. The four shapes ran side by side on one disk, at 75 MB/s for 200 s. All 5,340 searches were right, and no span was lost. These are medians, with 0.4.0's first.
+
+| | 45 teams: collectors | agents | one team: collectors | agents |
+|---|---|---|---|---|
+| CPU-ms a MB | 29.5, 35.4 | 29.9, 34.6 | 46.8, 53.3 | 42.3, 47.2 |
+| KB between nodes a MB | 724, 617 | 527, 535 | 1,220, 724 | 612, 630 |
+| acknowledgments' p99, s | 2.2, 7.8 | 2.0, 7.1 | 2.9, 7.7 | 1.9, 6.6 |
+
+Cores waited for the host 45-172 s in 0.4.0's runs, and 121-1,054 s in the others, which probably inflates the ratios. The least disturbed run still took 1.04-1.20 times the CPU.
+
+**The p99 may be a regression.** In each shape every new run was worse than every old one, and the least disturbed was the worst. The disk's waits were not measured. Run the shapes one at a time to find the cause.
