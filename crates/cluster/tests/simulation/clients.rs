@@ -24,7 +24,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(5_050);
 /// A search whose reads keep landing is not refused (promise 5). So while the store throttles, it may be answered as late as
 /// its own work has earned, up to this.
 const WHILE_THROTTLED: Duration = Duration::from_secs(8);
-/// Nor is one whose work has earned it more than this from a slow store, if it never then goes 3 s without a read of its own.
+/// Nor is one whose work has earned it more than this from a slow store, if it never then goes 3 s without progress.
 const USUAL: Duration = Duration::from_millis(4_700);
 
 /// What a search had done for its time when it was answered.
