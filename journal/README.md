@@ -193,6 +193,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do | Current |
 | [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents | Current |
 | [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags | Current |
+| [failing-checks](failing-checks.md) | Two checks that fail, and what was tried | Current |
 | [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again | Current |
 | [check-of-full-size](check-of-full-size.md) | A model tester found no wrong answer from kept results, but tests that had lost their trigger, and three costs | Current |
 | [check-of-format-7](check-of-format-7.md) | Model testers found no loss or leak in format 7, and wrong answers only for two kinds of odd span | Current |
