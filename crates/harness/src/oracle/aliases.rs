@@ -6,16 +6,15 @@ use std::sync::LazyLock;
 use super::computed::Name;
 
 /// A link to the page in `docs/`, so that a package of this crate has it.
-const MANUAL: &str = include_str!("query-language.md");
+const MANUAL: &str = include_str!("conventions.md");
 
 /// For each row of the tables about aliases and computed fields, its first cell and what stands in backquotes in its last.
 static LISTS: LazyLock<BTreeMap<&str, Vec<&str>>> = LazyLock::new(|| {
-    let (_, section) = MANUAL.split_once("\n## Aliases").expect("the manual has a section on aliases");
     let row = |line: &'static str| {
         let (label, rest) = line.strip_prefix("| ")?.split_once(" | ")?;
         Some((label.trim_matches(['`', '*']), rest.rsplit(" | ").next()?.split('`').skip(1).step_by(2).collect()))
     };
-    section.lines().take_while(|line| !line.starts_with("## Refused")).filter_map(row).collect()
+    MANUAL.lines().filter_map(row).collect()
 });
 
 /// The list with this label.
