@@ -1,6 +1,6 @@
 """Promised (docs/promises.md): after a power cut to all, a group needs its voters, and a drained node "can be switched
-off" for good. A store may carry out a write that it never answered. ARCHITECTURE.md says of the bucket's records of
-voters that "a late writer loses".
+off" for good. A store may carry out a write that it never answered. docs/internals/safety.md says of the bucket's
+records of voters that "a late writer loses".
 
 Three nodes. For some seconds a gateway in front of the bucket answers puts of those records with 504, and delivers
 them afterwards. Meanwhile a fourth node is started, drained again and switched off. The bucket is then well for 15 s.

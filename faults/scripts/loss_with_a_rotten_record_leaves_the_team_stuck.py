@@ -1,4 +1,5 @@
-"""Promised (ARCHITECTURE.md): `accept-loss` "ends in a cluster that works". docs/recovery.md: of a batch that is
+"""Promised (docs/internals/safety.md): `accept-loss` "ends in a cluster that works".
+docs/internals/recovery-cases.md: of a batch that is
 damaged on every remaining holder, "what can be read of it is kept raw, and the list names that object", also "if a
 remaining log has its commit". Three nodes. 5 spans are flushed, and 20 more requests are acknowledged. One bit of
 request 3 rots in the journal of a node that runs on. The other two are lost, and `accept-loss` is run, twice.
