@@ -62,7 +62,7 @@ One run each of `scale/upkeep.py --segments 36000 --teams 900 --backups`. The ma
 | Copies inside the store, and more reads at once (a debug build) | 6.2 | 74 | 166 | 32 |
 | The recheck bounded by objects, and the bucket listed in sixteen ranges at once | 1.0 | 62 | 17 | 19 |
 
-The listing was the only step of the cluster's own upkeep whose time grew much with the segments. Starts, deletions and retention [hardly do](../docs/scale.md#upkeep). By the CPU that a status takes, a plan of
+The listing was the only step of the cluster's own upkeep whose time grew much with the segments. Starts, deletions and retention [hardly do](figures-to-0.4.md#upkeep). By the CPU that a status takes, a plan of
 merges for 4,900 segments is about 10 ms, so that moved from the leader's event loop to the pool. A status still makes its plans on the loop, and each group's sweep still lists the whole bucket, page by page.
 
 ## The three ways in 0.3.0

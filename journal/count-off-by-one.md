@@ -7,7 +7,7 @@ That run and its seed were lost. **The oracle was wrong.**
 |---|---|
 | The faster measures of `c4b743f1`. This was the first guess, since an earlier commit had passed | Release 0.2.0 lacks them, and gives the same hits and counts on twelve fixed corpora of 1,000 spans |
 | A race with retention or a fault | Four of those corpora are off by one with neither, before and after sealing |
-| The oracle | Each extra span is a tool's span with a call in a message of `gen_ai.choice`. The [query language](../docs/query-language.md#mixed-fields) counts those, and the oracle was older than that rule |
+| The oracle | Each extra span is a tool's span with a call in a message of `gen_ai.choice`. The [query language](../docs/conventions.md#mixed-fields) counts those, and the oracle was older than that rule |
 
 An oracle that follows the docs agreed on all of 1,539 searches for `@tool:=`, over twelve seeds with 110 kills, 68 pauses and 68 changes of retention.
 About one span in 3,000 tells the two oracles apart for that query, which would explain the earlier pass.

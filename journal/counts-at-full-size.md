@@ -82,7 +82,7 @@ Such searches stay dear where footers are not cached. With caches of 0.03% on st
 
 ## On an idle machine
 
-`013c79de` has those two changes among many others, and `4701e789` has neither. Each ran once at each size, the newer first. [Scale](../docs/scale.md#the-full-size-addressed) has the setting.
+`013c79de` has those two changes among many others, and `4701e789` has neither. Each ran once at each size, the newer first. [The manual of that time](figures-to-0.4.md#the-full-size-addressed) has the setting.
 That rig was built anew, so it has other searches, and may lack the two kinds above.
 
 | older, newer | 0.5 TB | 5 TB | 54 TB |

@@ -35,7 +35,7 @@ Messages, bytes and fsyncs are counted in the nodes. Counting from outside would
 
 ## What the first runs showed
 
-[Performance](../docs/performance.md#the-four-shapes) has the figures.
+[The manual of that time](figures-to-0.4.md#the-four-shapes) has the figures.
 
 - Counted to the end, small teams cost the 31 CPU-ms that arithmetic had given, though a run that stops with its sending shows only 24. A wide team costs 50, not the 45 that was expected: the last merges add 3-5.
 - Agents are no cheaper than collectors for small teams, whose requests have one part anyway. For the wide team they save 11, where the prototype, with its larger requests, had saved 9 before the acknowledgment.

@@ -57,7 +57,7 @@ The second column has the first two of those changes, and the later columns add 
   I had expected the page faults' 8% to go. In one run the faults fell from 474,000 to 98,000 and user time by 6%, but system time rose by 56%.
   The likely cause is that this machine hands free huge pages back to its host, so that touching one takes milliseconds. That would also stall an event loop. They may gain on a machine that keeps its memory, which was not tried.
 - **Purging only whole huge pages** gave 28.8 in the third row and 53.9 in the last. But mimalloc's forced purge skips an arena in which nothing was freed since, so a shortage might not get the smaller ranges back.
-- **A tick of 60 ms** gained 3-4%. It adds up to 20 ms to acknowledgments whose p99 is already [near or over 150](../docs/performance.md#the-four-shapes).
+- **A tick of 60 ms** gained 3-4%. It adds up to 20 ms to acknowledgments whose p99 is already [near or over 150](figures-to-0.4.md#the-four-shapes).
 - **Separate loops for looking up and for storing,** in a filter's recent hashes and in the marks of sets, took about a quarter more samples.
 
 The largest gains that are known and not built are a profile-guided build and [a merge fewer](indexer.md#not-built).
@@ -69,5 +69,5 @@ Six nodes with two cores each took 188-192 MB/s from one team in every 10 s of 1
 
 ## The release against 0.2.0
 
-In [three runs in turn](../docs/performance.md#the-four-shapes), the medians of the four shapes were 0.84, 0.86, 0.81 and 0.90 of 0.2.0's CPU. **That misses 0.7, and is worse than the 0.70-0.84 of an earlier build.**
+In [three runs in turn](figures-to-0.4.md#the-four-shapes), the medians of the four shapes were 0.84, 0.86, 0.81 and 0.90 of 0.2.0's CPU. **That misses 0.7, and is worse than the 0.70-0.84 of an earlier build.**
 Most of the difference is in seals and merges, which took 0.7-0.8 of 0.2.0's then and take 0.9-1.0 now. The columns came in between, but a profile gives them only 0.2%. The cause is not known, and no commits were bisected.

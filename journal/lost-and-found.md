@@ -8,7 +8,7 @@ journals, and gave each a verdict: save it, or drop it. The verdict took a *miss
 a version that had got a 412 replaced the acknowledged one in 3 of 4 runs, though four voters' logs said which was committed.
 
 **The design.** A wrong verdict hurt because it destroyed the other copy. Now the verdict only chooses between *saved* and *listed* (`found/sift.rs`), and both are in the bucket before any holder lets go.
-[ARCHITECTURE.md](../ARCHITECTURE.md#old-disks-and-lost-majorities) has the argument, and [When things fail](../docs/recovery.md#the-lost-and-found) the rules.
+[Safety](../docs/internals/safety.md#old-disks-and-lost-majorities) has the argument, and [When things fail](../docs/recovery.md#the-lost-and-found) the rules.
 
 ## Options
 

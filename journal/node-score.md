@@ -251,7 +251,7 @@ The changes were measured only together. The load is that of the tables above, o
 | with a fifth | 163; 504 | 190; 335 | 0 |
 | killed, beside the first row and the third | 113; 161 and 45; 89 | 439; 555 and 216; 230 | 0 |
 
-The machine was slower for the first row. [The manual's table](../docs/overload.md#slow-nodes-and-backlogs) is of the build with a fifth.
+The machine was slower for the first row. [The manual of that time](figures-to-0.4.md#slow-nodes-and-backlogs) is of the build with a fifth.
 
 With a third, a node lost its weight while its cluster started on crowded cores, in two runs of two. With a fifth, the simulation's node at an eighth was missed, since the timer's own waits count as time that it had. So the
 threshold is a quarter, which was not timed on real nodes.

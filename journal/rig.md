@@ -58,7 +58,7 @@ The worst single figure was the bytes of passages in the first pair: 27% more, a
 
 ## What it found
 
-`6c6ebde` is the build before any work on large teams, and `ec95bc28` the one after. Both ran on one rig, in turn, once each. [Scale](../docs/scale.md#the-full-size-addressed) has the setting and the later build's other figures.
+`6c6ebde` is the build before any work on large teams, and `ec95bc28` the one after. Both ran on one rig, in turn, once each. [The manual of that time](figures-to-0.4.md#the-full-size-addressed) has the setting and the later build's other figures.
 
 | | `6c6ebde`: 0.5 TB | 5 TB | 54 TB | `ec95bc28`: 0.5 TB | 5 TB | 54 TB |
 |---|---|---|---|---|---|---|

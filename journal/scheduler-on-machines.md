@@ -42,7 +42,7 @@ One machine left two more questions.
 3. [Standby tails](warm-second.md) cut what a failure costs on six fast nodes, but may have slowed bursts near saturation. What do they do on the thirty, where a rebuild took 1.2 s?
 4. A surge no longer widens a team as far. Only a hundred nodes had the fan-out that this should cure, so do their bursts come nearer the goal?
 
-The same two runs with `5544f678`, on other machines. [Scale](../docs/scale.md#separate-machines) has their figures. Many changes lie between the builds, and each ran once, so none of these gains is one change's alone.
+The same two runs with `5544f678`, on other machines. [The manual of that time](figures-to-0.4.md#separate-machines) has their figures. Many changes lie between the builds, and each ran once, so none of these gains is one change's alone.
 
 | | thirty: before | after | a hundred: before | after |
 |---|---|---|---|---|
@@ -62,7 +62,7 @@ The same two runs with `5544f678`, on other machines. [Scale](../docs/scale.md#s
 
 5. No fault has ever been run on a hundred machines. There the largest team has twenty writers, so a frozen zone takes seven of them at once, and 1.5 GB/s must move to the rest. Thirty-two cores can't ingest that. What do a lost node and a lost zone cost, and does ingest keep its rate?
 
-One run of `0aff76ba` for 150 s, with the figures in [Scale](../docs/scale.md#separate-machines). A node was killed at 91 s, and a zone frozen from 119 to 134 s, each one second into a burst.
+One run of `0aff76ba` for 150 s, with the figures in [The manual of that time](figures-to-0.4.md#separate-machines). A node was killed at 91 s, and a zone frozen from 119 to 134 s, each one second into a burst.
 
 - **Tails no longer bind when a zone is lost.** Searches sent to live nodes took 789 ms. All searches together took 1,416, since clients wait a second on a frozen node. The slowest spent 11 ms in tails, where on thirty machines they had spent 1,585. [Standbys for every searched team](warm-second.md) are the likely cause, but the two runs differ in size too. Earlier bursts had already started those standbys.
 - **Ingest fell to 1,267 MB/s for ten seconds,** while senders waited on frozen nodes, and made that up in the next ten.

@@ -288,7 +288,7 @@ Such a search now goes to the door at once. That took the long way's share of th
 ## What is left
 
 - **On the slow fleet the product met the bursts' goals in [one run of three](against-0.2.0.md#slow-cores).** An earlier run, before teams had homes, was beside compilers, which took ingest to 39 CPU-ms a MB. Small bursts took 5,758 ms and the large one 16,666. Acknowledgments took 400 before it, 800 in it and 189 at the end. No search failed.
-- Spans of 20 MB took other teams to 2.2x, and ten times capacity for 4 s left 72% of the answers ([figures](../docs/overload.md#floods)). Some searches wait out their 1.9 s there, so not all admitted work is finished. The rule for the oldest was not tried against that.
+- Spans of 20 MB took other teams to 2.2x, and ten times capacity for 4 s left 72% of the answers ([figures](figures-to-0.4.md#floods)). Some searches wait out their 1.9 s there, so not all admitted work is finished. The rule for the oldest was not tried against that.
 - In a profile of a burst the loops did 69% of the work. Waking a thread once the loop's next job has waited a slice might spread it, and was not measured.
 - Upkeep in full debt now gets as much as searches, where it got half as much. What that costs a large burst was not measured.
 - A coordinator has a door of its own, so on more than six nodes a search can be refused after a call. A client's second try shares nothing with its first.

@@ -24,7 +24,7 @@ As processes under a light load, 1,000 nodes of 0.2.0 took 15 cores where 100 to
 | No lease for other nodes, since every answer passes a leader | A group's leader need not be a root voter, and `accept-loss` must still find every node |
 | All nodes look, but rarely | A roll call would stand for minutes |
 | A node looks only when it hears no leader | Wrong: `accept-loss` excuses the nodes that it reaches. One that it can't reach may still hear the excused leader |
-| **Replies carry the age of the leader's last round that found no call** | Chosen. [The argument](../ARCHITECTURE.md#the-buckets-records) is short |
+| **Replies carry the age of the leader's last round that found no call** | Chosen. [The argument](../docs/internals/safety.md#the-buckets-records) is short |
 
 News of a round takes up to 4.2 s through a deputy. Keeping the roll call at 6 s would have left a node 1 s to answer, where it had 4. So the call stands for 9 s.
 In an outage of the bucket nobody is relieved, and all nodes ask the root voters what they see, as before. Passing on a leader's tries in vain was rejected: another node may reach the bucket.
@@ -36,7 +36,7 @@ So a node leaves its list, and has the answer in its next round.
 
 ## Measured
 
-[The docs](../docs/scale.md#a-thousand-processes) have today's figures. These are from before the work on handshakes, without TLS. On the same machine, one run each; the host was busier during today's runs.
+[The manual of that time](figures-to-0.4.md#a-thousand-processes) had later figures. These are from before the work on handshakes, without TLS. On the same machine, one run each; the host was busier during today's runs.
 
 | 100 nodes | 0.2.0 | now |
 |---|---|---|

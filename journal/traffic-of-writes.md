@@ -111,7 +111,7 @@ In the first 40 s after a start at full rate they took 5-14 s. The root leader d
 It now proposes the plan again (`members/leader.rs`). That cause was found by reading, and was not reproduced.
 At full size the parts then reached their steady number within 6 s, and refusals ended after 10 s. In those seconds the nodes also dial each other 6,500 times.
 
-**The goal of 150 ms is missed.** The median is 97 ms, and about a sixth take over 150 ms at their gateway. `slow_writes_total` says [which stage](../docs/monitoring.md#slow-writes) took longest: `commit` in 46% of those, `transit` in 23%, `holders` in 16% and `lane` in 9%.
+**The goal of 150 ms is missed.** The median is 97 ms, and about a sixth take over 150 ms at their gateway. `slow_writes_total` says [which stage](../docs/internals/writes.md#slow-writes) took longest: `commit` in 46% of those, `transit` in 23%, `holders` in 16% and `lane` in 9%.
 No one leader or disk stands out. Event loops were ready without a core for 0.4 s in each second that they ran, hosts took up to 1.2 of a node's two cores, and a request passes through some ten nodes.
 Beside the heaviest burst, loops waited so long that peers took them for silent, which fails their calls.
 

@@ -64,7 +64,7 @@ It had gained 3-5% before the acknowledgment. Its last step has one thread, and 
 ## All together
 
 The goal was half of release 0.2.0's CPU, and 0.7 was required. **Both are missed.** These are `shapes` with 60 s of sending, in three alternating pairs of runs, with the first steps of the faster indexer too.
-[Performance](../docs/performance.md#the-four-shapes) has the rest of the figures.
+[The manual of that time](figures-to-0.4.md#the-four-shapes) has the rest of the figures.
 
 | CPU against 0.2.0 | collectors | agents |
 |---|---|---|
