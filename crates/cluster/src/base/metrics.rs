@@ -39,6 +39,7 @@ pub struct Metrics {
     pub seals: Counter,
     pub merges: Counter,
     pub merged_bytes: Counter,
+    made: Family<[(&'static str, &'static str); 1], Counter>,
     pub failed_jobs: Counter,
     pub deleted_objects: Counter,
     pub damage_found: Counter,
@@ -68,6 +69,10 @@ impl Metrics {
 
     pub fn count_rejected(&self, kind: Rejection, spans: u64) {
         self.rejected_spans.add(kind.name(), spans);
+    }
+
+    pub fn count_made(&self, kind: &'static str) {
+        self.made.get_or_create(&[("kind", kind)]).inc();
     }
 
     pub fn register(&self, registry: &mut Registry) {
@@ -117,6 +122,8 @@ impl Metrics {
             "Writes that had passed the door, and failed",
             self.refused_writes.0.clone(),
         );
+        let about = "What this node's seals and merges made, by kind: ways of merging, and segments with each part";
+        registry.register("made", about, self.made.clone());
         self.calls.register(registry);
         registry.register("nodes", "The cluster's members, as this node last heard", self.nodes.clone());
         registry.register("nodes_up", "Those of them that are up", self.nodes_up.clone());

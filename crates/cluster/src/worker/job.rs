@@ -9,7 +9,7 @@ use futures::{FutureExt, future::Either};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Cause, Charge, Permit, Share, Work};
-use tidewrack_index::{self as index, Keep, Mark, Source, Written, directory::Directory};
+use tidewrack_index::{self as index, Keep, Mark, Part, Source, Written, directory::Directory};
 use tokio::time::{Instant, sleep};
 
 use super::Worker;
@@ -42,6 +42,14 @@ const SPARE_POLL: Duration = Duration::from_millis(50);
 const HEAVY_BYTES: u64 = 16 << 20;
 /// For a batch of deleted ids and one leaf, with their copies.
 const ARCHIVE_MEMORY: usize = 10 << 20;
+/// Their names in metrics.
+const PARTS: [(Part, &str); 5] = [
+    (Part::Slots, "slots"),
+    (Part::Sheet, "sheet"),
+    (Part::Roles, "roles"),
+    (Part::Words, "words"),
+    (Part::Noise, "noise"),
+];
 
 /// How segments are written again.
 #[derive(Clone, Copy, PartialEq)]
@@ -222,6 +230,7 @@ impl RunningJob {
         } else {
             worker.cx.metrics.merges.inc();
         }
+        self.count_made(&outputs);
         if let Outputs::Segments { segments, .. } = outputs {
             if !matches!(self.inputs, Inputs::Extent(_)) {
                 worker.cx.metrics.merged_bytes.inc_by(segments.iter().map(|(segment, _)| segment.object.len).sum());
@@ -229,6 +238,21 @@ impl RunningJob {
             worker.checkers.refresh(self.team);
         }
         Ok(())
+    }
+
+    fn count_made(&self, outputs: &Outputs) {
+        let count = |kind| self.worker.cx.metrics.count_made(kind);
+        match (&self.inputs, outputs) {
+            (Inputs::Segments(ids), Outputs::Segments { .. }) if ids.len() == 1 => count("rewrite"),
+            (Inputs::Column(_), Outputs::Volume(Some(_))) => count("column"),
+            (_, Outputs::Volume(Some(_))) => count("volume"),
+            _ => {}
+        }
+        if let Outputs::Segments { segments, .. } = outputs {
+            for (segment, _) in segments {
+                PARTS.into_iter().filter(|&(part, _)| segment.parts.has(part)).for_each(|(_, kind)| count(kind));
+            }
+        }
     }
 
     /// Runs beside a job. A seal gives way to other work only while writes have room to go on without it.
@@ -441,7 +465,11 @@ impl RunningJob {
             }
         };
         let (written, marked_through) = self.merge(memory + 3 * marks * size_of::<Mark>(), stored, merge).await?;
-        Ok(outputs(written.ok_or_else(unfit)?, marked_through, view))
+        let written = written.ok_or_else(unfit)?;
+        if way == Way::Stack {
+            self.worker.cx.metrics.count_made("stack");
+        }
+        Ok(outputs(written, marked_through, view))
     }
 
     /// Lists a segment whose directory was lost. If it is also due to be rewritten, that is another job.
