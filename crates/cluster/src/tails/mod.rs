@@ -7,6 +7,7 @@ mod copy;
 mod giants;
 mod growth;
 mod pinned;
+mod recent;
 mod replays;
 mod replica;
 mod sealing;
@@ -28,6 +29,7 @@ pub use growth::{NAMES_PER_BYTE, Turn};
 use parking_lot::Mutex;
 pub use pinned::{InUse, Lender, Pinned};
 use prometheus_client::metrics::gauge::Gauge;
+pub use recent::Recent;
 use replays::Replays;
 pub use replica::Replica;
 use standby::Standbys;
@@ -118,7 +120,7 @@ impl Tails {
             released: Arc::default(),
             replays: Replays::new(budget),
             growth: Growth::new(engine),
-            standbys: Standbys::default(),
+            standbys: Standbys::new(budget),
         }
     }
 

@@ -126,9 +126,18 @@ impl Replica {
     /// Reads at least one. Each is charged for as long as it is held.
     async fn read_records(&self, stream: u128, from: u32) -> Outcome<Vec<Bytes>> {
         let charge = |bytes| self.cx.engine.charge(Share::Calls, bytes);
-        let first = self.journal.record_lengths(stream, from).first().copied().unwrap_or(0);
-        let _being_read = charge(first + REPLAY_BYTES);
-        let records = self.journal.read(stream, from, REPLAY_BYTES).await?;
+        let lengths = self.journal.record_lengths(stream, from);
+        let _being_read = charge(lengths.first().unwrap_or(&0) + REPLAY_BYTES);
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        for (len, batch) in lengths.into_iter().zip(from..) {
+            bytes += len;
+            let fits = bytes <= REPLAY_BYTES;
+            let Some(record) = fits.then(|| self.tails.standbys.records.take((stream, batch))).flatten() else { break };
+            records.push(record);
+        }
+        if records.is_empty() {
+            records = self.journal.read(stream, from, REPLAY_BYTES).await?;
+        }
         if records.is_empty() {
             return Err(Fault::elsewhere("the extent has left the journal"));
         }

@@ -11,12 +11,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewrack_engine::Work;
 use tidewrack_mesh::Addr;
 use tokio::{sync::Notify, time::Instant};
 
-use super::{Pinned, Replica, stream, team_of};
+use super::{Pinned, Recent, Replica, stream, team_of};
 use crate::{
     base::fault::{Fault, Outcome},
     ledger::TeamId,
@@ -33,6 +34,8 @@ const WIDE: u32 = 6;
 
 /// A standby is begun once its extent has the first so many bytes of records, and then falls behind by the second at most.
 const LAG: (usize, usize) = (1 << 20, 256 << 10);
+/// Marked records wait in memory for their round for so long, in so small a part of the memory for tails. Others are read from the journal.
+const WAITING: (Duration, usize) = (Duration::from_secs(8), 64);
 
 /// The order in which an extent's other holders stand in for its writer, who is the first. Records, the standby, searches and the seal
 /// all follow it, so the first has every batch, and is the only one to rebuild the tail.
@@ -43,16 +46,22 @@ pub fn succession(placement: &Placement, (extent, holders): (u64, &[Addr]), hold
     (placement.zone(holder) == placement.zone(&holders[0]), is_later, Placement::succession(holder, extent))
 }
 
-#[derive(Default)]
 pub struct Standbys {
     /// On a writer: until when each team's next search earns standbys, and when those end.
     searched: Mutex<BTreeMap<TeamId, [Instant; 2]>>,
     /// On a holder: the extents that may have a round to replay, each with its last marked batch.
     due: Mutex<BTreeMap<u128, u32>>,
     marked: Notify,
+    pub records: Recent,
 }
 
 impl Standbys {
+    /// For tails that may take so much memory.
+    pub fn new(budget: usize) -> Self {
+        let (searched, due, marked) = Default::default();
+        Self { searched, due, marked, records: Recent::new((WAITING.0, budget / WAITING.1)) }
+    }
+
     pub(super) fn note_search(&self, team: TeamId) {
         let (mut searched, now) = (self.searched.lock(), Instant::now());
         let [earns, wanted] = searched.entry(team).or_insert([now; 2]);
@@ -73,7 +82,11 @@ impl Standbys {
         self.searched.lock().get(&team).is_some_and(|&[_, wanted]| wanted > Instant::now())
     }
 
-    pub fn note_marked(&self, stream: u128, batch: u32) {
+    pub fn note_marked(&self, stream: u128, batch: u32, record: &[u8]) {
+        if record.len() <= LAG.0 {
+            // A slice would keep all of its call in memory.
+            self.records.keep((stream, batch), Bytes::copy_from_slice(record));
+        }
         self.due.lock().insert(stream, batch);
         self.marked.notify_one();
     }
@@ -137,7 +150,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_very_wide_team_has_standbys_without_a_search() {
-        let standbys = Standbys::default();
+        let standbys = Standbys::new(0);
         standbys.note_width(1, WIDE - 1);
         standbys.note_width(2, WIDE);
         assert_eq!([1, 2].map(|team| standbys.are_wanted_by(team)), [false, true]);
@@ -145,7 +158,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn two_searches_earn_standbys_for_a_minute_and_lone_ones_none() {
-        let standbys = Standbys::default();
+        let standbys = Standbys::new(0);
         (0..2).for_each(|_| standbys.note_search(1));
         let mut seconds = [0; 2];
         for second in 0..100 {

@@ -221,7 +221,7 @@ impl Writing {
         self.cx.config.spares_zones
             && (SHORTEST..=LONGEST_PASSED).contains(&bytes)
             && tidewrack_format::current() >= 7
-            && self.members.placement().zone(node) != Some(&self.cx.config.zone)
+            && !self.is_near(node)
     }
 
     /// `None` if the part must go whole.

@@ -43,7 +43,7 @@ use crate::{
     ledger::TeamId,
     ledger_client::LedgerClient,
     members::Members,
-    tails::{Holds, HoldsSound, Replica, Tails},
+    tails::{Holds, HoldsSound, Recent, Replica, Tails},
     views::Views,
     worker::Worker,
 };
@@ -74,7 +74,9 @@ pub struct Writing {
     rooms: room::Rooms,
     standstills: standstill::Standstills,
     timelines: timeline::Timelines,
-    relayable: relay::Relayable,
+    /// The records that it may be asked to pass on.
+    relayable: Recent,
+    plain: wire::PlainBudget,
     chunks: excerpt::Chunks,
     /// The waits of the parts that this node wrote, and of those that it had written as a gateway.
     at_all_writers: pressure::Pressure,
@@ -110,7 +112,8 @@ impl Writing {
             rooms: Default::default(),
             standstills: standstill::Standstills::new(cx),
             timelines: Default::default(),
-            relayable: Default::default(),
+            relayable: Recent::new(relay::KEPT),
+            plain: wire::PlainBudget::new(cx.config.cores),
             chunks: excerpt::Chunks::new(&cx.engine),
             at_all_writers: Default::default(),
         }

@@ -61,10 +61,10 @@ impl Call for Append {
     async fn serve(self, writing: Arc<Writing>, mut payload: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let (journal, mut appends, mut next) = (&writing.replica.journal, Vec::new(), BTreeMap::new());
         for (stream, batch, len, is_for_standby) in self.records {
-            if is_for_standby {
-                writing.tails.standbys.note_marked(stream, batch);
-            }
             let record = (len <= payload.len()).then(|| payload.split_to(len)).ok_or_else(Fault::garbled)?;
+            if is_for_standby {
+                writing.tails.standbys.note_marked(stream, batch, &record);
+            }
             // The journal would wait for the missing record, and keep the other extents of the call waiting too.
             let next = next.entry(stream).or_insert_with(|| journal.len(stream));
             let follows = self.may_overtake || batch <= *next;
@@ -188,6 +188,7 @@ impl Writing {
     pub fn tidy(&self) {
         self.batchers.lock().retain(|_, batcher| Arc::strong_count(batcher) > 1);
         self.relayable.trim();
+        self.tails.standbys.records.trim();
         self.chunks.trim();
         self.tails.trim();
         self.views.forget_idle();

@@ -131,7 +131,7 @@ impl Writing {
                     return self.cx.serve_delegated(delegation, &work, self.write(write, &spans, &work)).await;
                 }
                 Content::Spans(spans) => {
-                    let (compress, large) = (wire::is_remote(node), write.bytes > LARGE_PART);
+                    let (compress, large) = (!self.plain.take(node, self.is_near(node), bytes), bytes > LARGE_PART);
                     let pack = async move {
                         wire::pack(&spans, compress)
                             .map(|(form, payload)| frame(&Forward(write, form, delegation), payload))

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, IoSlice, Read, Seek, SeekFrom, Write};
+use std::io::{self, IoSlice, Write};
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rustix::{
     fs::{FallocateFlags, Mode},
-    io::Errno,
+    io::{Errno, pread, retry_on_intr},
 };
 
 use super::custody::{Custody, Left};
@@ -224,12 +224,20 @@ impl Disk for LocalDisk {
 
     fn read(&self, name: &str, range: Range<u64>) -> DiskFuture<Bytes> {
         self.blocking(name, move |_, path| {
-            let mut file = File::open(path)?;
+            let file = File::open(path)?;
+            // The kernel would read up to 8 MiB ahead, of other streams' records and of zeros that are about to be written over.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
             let end = range.end.min(file.metadata()?.len());
             let start = range.start.min(end);
-            let mut bytes = Vec::with_capacity((end - start) as usize);
-            file.seek(SeekFrom::Start(start))?;
-            file.take(end - start).read_to_end(&mut bytes)?;
+            let (mut bytes, mut filled) = (vec![0; (end - start) as usize], 0);
+            while filled < bytes.len() {
+                match retry_on_intr(|| pread(&file, &mut bytes[filled..], start + filled as u64))? {
+                    // It has been cut short meanwhile.
+                    0 => bytes.truncate(filled),
+                    more => filled += more,
+                }
+            }
             Ok(bytes.into())
         })
     }
