@@ -21,7 +21,7 @@ use tokio::task::{JoinSet, block_in_place};
 use tokio::time::{Instant, sleep, timeout};
 
 use faults::{Kind, Saboteur, Stage, watch_lags};
-use load::Load;
+use load::{COUNTED_IN_VOLUMES, Load};
 use record::History;
 use report::Report;
 
@@ -62,7 +62,7 @@ pub struct Options {
     // It is off because the usual sizes must be checked too. Turn it on after a change to volumes, stacks or any other path
     // that only large teams take. See `journal/rig-volumes.md`.
     /// Shrink the sizes that choose between the index's paths, by the seed, so that small teams get stacks and volumes. It needs
-    /// nodes with debug assertions, and fails if no segment gets a column.
+    /// nodes with debug assertions, and fails if no volume counts a segment.
     #[arg(long, conflicts_with_all = ["attach", "urls"])]
     pub shrink: bool,
     /// Print late refusals, but don't fail for them. It is for a busy machine, whose lags can't all be measured.
@@ -110,7 +110,7 @@ pub async fn run(options: &Options) -> anyhow::Result<()> {
 /// Loads a cluster that something else makes fail.
 async fn watch(options: &Options) -> anyhow::Result<History> {
     let cluster = Cluster::open(&options.setup).await?;
-    let load = Load::new(&cluster, options.teams.into()).await?;
+    let load = Load::new(&cluster, options.teams.into(), false).await?;
     let clients = load.start(options.seed, options.rate.into());
     sleep(Duration::from_secs(options.seconds)).await;
     Ok(finish(&cluster, &load, clients).await)
@@ -129,8 +129,8 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
         setup.up_arg.push(SHRUNK_SHELVING.into());
         setup.up_env.push(("TIDEWRACK_TEST_SHRINK".into(), options.seed.to_string()));
     }
-    let (mut stage, mut in_volumes) = (Stage::open(&setup, &dir, kinds).await?, 0);
-    let load = Load::new(&stage.cluster, options.teams.into()).await?;
+    let mut stage = Stage::open(&setup, &dir, kinds).await?;
+    let load = Load::new(&stage.cluster, options.teams.into(), options.shrink).await?;
     let stop_watching = watch_lags(&stage, load.clone(), &dir)?;
     let clients = load.start(options.seed, options.rate.into());
 
@@ -155,17 +155,11 @@ async fn sabotage(options: &Options) -> anyhow::Result<History> {
             load.history.lock().breakdowns.push(format!("{kind:?}: {error:#}"));
             break;
         }
-        if options.shrink
-            && let Ok(Ok(status)) = timeout(Duration::from_secs(2), saboteur.stage.cluster.status()).await
-        {
-            in_volumes = in_volumes.max(status.sum().segments_in_volumes);
-        }
-    }
-    if options.shrink {
-        println!("between the faults, up to {in_volumes} segments were in volumes");
-        load.history.lock().breakdowns.extend((in_volumes == 0).then(|| "no segment got a column".into()));
     }
     let mut history = finish(&stage.cluster, &load, clients).await;
+    if options.shrink && history.reached.get(COUNTED_IN_VOLUMES).is_none_or(|&count| count == 0) {
+        history.breakdowns.push("no volume has counted a segment".into());
+    }
     block_in_place(stop_watching);
     history.lags.append(&mut load.history.lock().lags);
     Ok(history)

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::spans::{Draft, Identity, LOTS, Scope, TRACES, WHILE_RUNNING};
+use super::spans::{Draft, Filter, Identity, LOTS, MESSAGES_WHILE_RUNNING, Scope, TRACES, WHILE_RUNNING};
 use crate::client::{Reply, Search};
 use crate::oracle::Key;
 use crate::rng::Rng;
@@ -28,8 +28,11 @@ const COUNTED: [Field<String>; 4] = [
     ("status", |draft| draft.status().into()),
 ];
 
-const EXTRACTED: Field<String> =
-    (r#"@call.model~"a(\w+)ed""#, |draft| draft.model()[1..].trim_end_matches("ed").into());
+const EXTRACTED: [Field<String>; 3] = [
+    (r#"@call.model~"a(\w+)ed""#, |draft| draft.model()[1..].trim_end_matches("ed").into()),
+    (r#"@output~"tidemark c\d+ (\w+)""#, |draft| if draft.stage == 0 { "still" } else { "running" }.into()),
+    (r#"@said.tool_result~"(\w+)Error: ""#, |draft| if draft.stage == 0 { "Keel" } else { "Mast" }.into()),
+];
 
 /// What a run's spans may be asked to meet.
 const HAVINGS: [&str; 5] = [
@@ -143,12 +146,10 @@ pub struct Newer {
     largest: Option<usize>,
     /// Whether its table skips a row, and says when each group begins and ends.
     has_ends: bool,
-    /// Whether it also counts by [`EXTRACTED`].
-    #[serde(default)]
-    extracts: bool,
-    /// Whether it also asks the answers of its spans whether they are running.
-    #[serde(default)]
-    said: bool,
+    /// The one of [`EXTRACTED`] that it also counts by.
+    extracted: Option<usize>,
+    /// The one of [`MESSAGES_WHILE_RUNNING`] that its spans must match, or must not.
+    message: Option<(usize, bool)>,
 }
 
 impl Newer {
@@ -158,13 +159,13 @@ impl Newer {
             having: rng.chance(0.3).then(|| rng.below(HAVINGS.len())),
             largest: rng.chance(0.3).then(|| rng.below(SUMMED.len())),
             has_ends: rng.chance(0.3),
-            extracts: rng.chance(0.3),
-            said: rng.chance(0.3),
+            extracted: rng.chance(0.3).then(|| rng.below(EXTRACTED.len())),
+            message: rng.chance(0.3).then(|| (rng.below(MESSAGES_WHILE_RUNNING.len()), rng.chance(0.6))),
         }
     }
 
     fn counted(self) -> impl Iterator<Item = Field<String>> {
-        COUNTED.into_iter().chain(self.extracts.then_some(EXTRACTED))
+        COUNTED.into_iter().chain(self.extracted.map(|at| EXTRACTED[at]))
     }
 
     fn holds(self, trace: &[&Draft]) -> bool {
@@ -236,6 +237,7 @@ impl Question {
             chapters: Some((chapter, chapter)),
             running: *rng.pick(&[None, None, Some(true), Some(false)]),
             wording: rng.below(WHILE_RUNNING.len()),
+            filter: Filter::draw(rng),
             oldest_first: rng.chance(0.5),
             ..Scope::default()
         };
@@ -255,8 +257,9 @@ impl Question {
         let mut search = Search { count: true, snippets: false, ..self.scope.search(self.limit) };
         search.q.extend(self.conditions.iter().map(|condition| format!(" {}", condition.query())));
         search.q.extend(self.newer.having.map(|at| format!(" TRACE({})", HAVINGS[at])));
-        let sign = self.scope.running.filter(|_| self.newer.said).map(|running| if running { "" } else { "NOT " });
-        search.q.extend(sign.map(|sign| format!(r#" {sign}@said.assistant:"still running""#)));
+        if let Some((at, running)) = self.newer.message {
+            search.q += &format!(" {}{}", if running { "" } else { "NOT " }, MESSAGES_WHILE_RUNNING[at]);
+        }
         search.largest = self.newer.largest.map(|at| SUMMED[at].0.into());
         search.group_by = self.by_trace.then_some("trace");
         if self.tallied {
@@ -267,13 +270,30 @@ impl Question {
         search
     }
 
+    /// The forms of format 7 that its answer rests on.
+    pub fn newer_forms(&self) -> impl Iterator<Item = &'static str> {
+        let Newer { having, largest, has_ends, extracted, message } = self.newer;
+        let forms = [
+            ("HAVING", having.is_some()),
+            ("largest", largest.is_some() && self.limit > 0),
+            ("first, last and offset", has_ends && self.tallied),
+            ("extracted values", extracted.is_some() && self.tallied),
+            ("@said or @seen", message.is_some()),
+        ];
+        forms.into_iter().filter_map(|(name, has)| has.then_some(name))
+    }
+
     /// The right answer, given the chapter's spans, oldest first.
     pub fn answer(&self, spans: &[Draft]) -> Answer {
         let qualifies = Vec::from_iter((0..TRACES).map(|trace| {
             let trace = Vec::from_iter(spans.iter().filter(|draft| draft.id.trace == trace));
             self.conditions.iter().all(|condition| condition.holds(&trace)) && self.newer.holds(&trace)
         }));
-        let is_match = |draft: &&Draft| qualifies[usize::from(draft.id.trace)] && self.scope.matches(draft);
+        let is_match = |draft: &&Draft| {
+            qualifies[usize::from(draft.id.trace)]
+                && self.scope.matches(draft)
+                && self.newer.message.is_none_or(|(_, running)| running == (draft.stage == 0))
+        };
         let mut matches = Vec::from_iter(spans.iter().filter(is_match));
         let tallies = if self.tallied { self.tally(&matches, spans) } else { Tallies::default() };
         if !self.scope.oldest_first {

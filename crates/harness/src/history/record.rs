@@ -3,6 +3,7 @@
 //! A record is saved as one zstd-compressed JSON document. Times are microseconds from the start of the run, on the
 //! one clock of the machine that made the requests. A span in a reply is recorded as the copy that it equals.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
 use std::path::Path;
@@ -113,6 +114,8 @@ pub struct Read {
     /// Whether it is one team's part of a search with a key across teams.
     #[serde(default)]
     pub is_across: bool,
+    /// The job whose result is its first page.
+    pub job: Option<usize>,
 }
 
 /// What an annotation is on: a trace of its chapter, and perhaps a span id.
@@ -168,11 +171,13 @@ pub struct Listing {
     pub notes: Option<Vec<(Option<u64>, u64)>>,
 }
 
-/// A count of all of a team's spans.
+/// A count of all of a team's spans, or of all that are running or finished.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Count {
     /// Whose key asked.
     pub team: usize,
+    /// Which of them.
+    pub running: Option<bool>,
     /// The request.
     pub attempt: Attempt,
     /// The answer, if there was one.
@@ -190,6 +195,21 @@ pub struct Inquiry {
     pub page: Page,
     /// The rest of the answer.
     pub tallies: Tallies,
+    /// The job whose result it is.
+    pub job: Option<usize>,
+}
+
+/// A job from its start on. Its results are among the reads and the inquiries.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Job {
+    /// Requests to start it, all with one `Idempotency-Key`.
+    pub starts: Vec<Attempt>,
+    /// Requests for it or for its team's list, and whether the reply knew of it.
+    pub looks: Vec<(Attempt, bool)>,
+    /// Requests to forget it.
+    pub deletions: Vec<Attempt>,
+    /// What no order of requests explains, such as a failure or another snapshot.
+    pub flaws: Vec<String>,
 }
 
 /// A retention that was in force for the whole run.
@@ -301,6 +321,12 @@ pub struct History {
     /// Questions.
     #[serde(default)]
     pub inquiries: Vec<Inquiry>,
+    /// Jobs.
+    #[serde(default)]
+    pub jobs: Vec<Job>,
+    /// How often the nodes' own figures say that they took some paths. What a node did just before a crash is missing.
+    #[serde(default)]
+    pub reached: BTreeMap<String, u64>,
     /// Annotations.
     #[serde(default)]
     pub annotated: Vec<Annotated>,
@@ -325,6 +351,12 @@ impl History {
     /// The span that a copy is.
     pub fn draft(&self, copy: CopyId) -> &Draft {
         &self.batches[copy.0].drafts[copy.1]
+    }
+
+    /// When the snapshot of an answer was taken: as its job started, or else during its own request.
+    pub fn taken(&self, job: Option<usize>, attempt: &Attempt) -> (Time, Time) {
+        let starts = job.map(|job| &self.jobs[job].starts);
+        starts.map_or((attempt.start, attempt.end), |starts| (first_sent(starts), acknowledged(starts)))
     }
 
     /// A team's spans that start at this or later can't have expired by then.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::check::{Violation, attempts, small_attempts};
 use super::faults::Kind;
 use super::record::{Attempt, Fault, History, NEVER, Probe, SECOND, Time, Wait, acknowledged};
+use super::spans::{Scope, WHILE_RUNNING};
 use crate::figures::percentile;
 
 const SEARCH_GOAL: f64 = 1.5;
@@ -87,6 +88,31 @@ impl Sickness {
     }
 }
 
+/// The forms of each search that was answered, as far as they have paths of their own in format 7.
+fn forms(history: &History) -> impl Iterator<Item = &'static str> {
+    let of_search = |scope: &Scope, job: Option<usize>| {
+        let wording = scope.running.filter(|_| scope.filter.is_none()).map_or("", |_| WHILE_RUNNING[scope.wording]);
+        let forms = [
+            ("a pattern", wording.contains("REGEX")),
+            ("an alias", wording.starts_with("@tool") || wording.starts_with("@output")),
+            ("a filter", scope.filter.is_some()),
+            ("a lot", scope.lot.is_some()),
+            ("a time range", scope.during.is_some()),
+            ("a job", job.is_some()),
+        ];
+        forms.into_iter().filter_map(|(name, has)| has.then_some(name))
+    };
+    let reads = history.reads.iter().filter(|read| read.pages.iter().any(|page| page.attempt.succeeded()));
+    let inquiries = history.inquiries.iter().filter(|inquiry| inquiry.page.attempt.succeeded());
+    let inquiries =
+        inquiries.flat_map(move |it| of_search(&it.question.scope, it.job).chain(it.question.newer_forms()));
+    reads.flat_map(move |read| of_search(&read.scope, read.job)).chain(inquiries)
+}
+
+fn listed(counts: &BTreeMap<String, u64>) -> String {
+    Vec::from_iter(counts.iter().map(|(name, count)| format!("{name} {count}"))).join("; ")
+}
+
 /// The sums over some runs.
 #[derive(Default)]
 pub struct Report {
@@ -101,6 +127,9 @@ pub struct Report {
     keys: usize,
     /// Reads with `after`, with `at`, across teams, and of annotations.
     special: [usize; 4],
+    /// Answers by their forms, and paths by the nodes' own figures.
+    forms: BTreeMap<String, u64>,
+    reached: BTreeMap<String, u64>,
     /// By kind, and by whether exactly one node failed: each fault's outage and its time to recover.
     outages: BTreeMap<(Kind, bool), Vec<(Outage, f64)>>,
     /// How long each small request to a node without a majority was kept waiting.
@@ -132,6 +161,8 @@ impl Report {
             self.special.iter_mut().zip(kinds).for_each(|(count, is)| *count += usize::from(is));
         }
         self.special[3] += history.annotated.iter().map(|of| of.searches.len()).sum::<usize>();
+        forms(history).for_each(|form| *self.forms.entry(form.into()).or_default() += 1);
+        history.reached.iter().for_each(|(path, count)| *self.reached.entry(path.clone()).or_default() += count);
         self.lags.0 += history.lags.iter().map(|lag| lag.length).sum::<Time>();
         self.lags.1 += history.lags.last().map_or(0, |lag| lag.end);
         let mut previous_end = 0;
@@ -180,6 +211,8 @@ impl Report {
         println!("and {inquiries} answers with TRACE, sums or counts; {unjudged} more had too many possible snapshots");
         let [after, at, across, annotated] = self.special;
         println!("of the reads, {after} had after, {at} at, {across} a key across teams, and {annotated} annotations");
+        println!("answers with: {}", listed(&self.forms));
+        println!("by the nodes' own figures, at least: {}", listed(&self.reached));
         if faults == 0 {
             return;
         }

@@ -30,7 +30,7 @@ pub const ALWAYS: [&str; 7] = [
     r#"@phase:REGEX("(^| )open$")"#,
 ];
 /// Queries that only a span which is still running matches. A finished one has a near miss of each.
-pub const WHILE_RUNNING: [&str; 17] = [
+pub const WHILE_RUNNING: [&str; 22] = [
     "\"still running\"",
     "\"midst of the work\"",
     "\"in the midst of the work\"",
@@ -48,6 +48,32 @@ pub const WHILE_RUNNING: [&str; 17] = [
     "@call.input_tokens:<1",
     "@arguments->steps.left:>0",
     "@arguments->steps.state:busy",
+    r#"REGEX("nfinis")"#,
+    r#"REGEX("\d-\d{2}-\d{4}")"#,
+    "@output:\"still running\"",
+    "@tool:=sound",
+    "@tool:shoal",
+];
+/// So many of the first of those read no span's text in any format.
+pub const INDEXED_WORDINGS: usize = 8;
+/// More of them, which ask who said what.
+pub const MESSAGES_WHILE_RUNNING: [&str; 6] = [
+    "@said.assistant:\"still running\"",
+    "@said.tool_result:aground",
+    "@said:\"keelerror aground\"",
+    r#"@said.tool_result:REGEX("Keel\w+: ")"#,
+    "@seen.user:ebbing",
+    "@seen.tool_call:fathoms",
+];
+/// The input of a span that is running, and of one that has finished.
+const CONVERSATIONS: [&str; 2] = [
+    r#"[{"role": "user", "parts": [{"type": "text", "content": "It is ebbing"}]},
+        {"role": "assistant", "parts": [{"type": "tool_call", "id": "1", "name": "lead", "arguments": {"in": "fathoms"}}]},
+        {"role": "tool", "parts": [{"type": "tool_call_response", "id": "1", "response": "KeelError: aground"}]}]"#,
+    r#"[{"role": "system", "parts": [{"type": "text", "content": "It is ebbing, in fathoms"}]},
+        {"role": "tool", "parts": [{"type": "tool_call_response", "id": "1", "response": "KeelError: aground"}]},
+        {"role": "assistant", "parts": [{"type": "tool_call", "id": "2", "name": "lead", "arguments": {"in": "feet"}}]},
+        {"role": "tool", "parts": [{"type": "tool_call_response", "id": "2", "response": "MastError: afloat"}]}]"#,
 ];
 /// The text that each of those matches, if it gives a snippet.
 const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
@@ -68,6 +94,11 @@ const SHOWN_WHILE_RUNNING: [Option<&str>; WHILE_RUNNING.len()] = [
     None,
     None,
     Some("busy"),
+    Some("nfinis"),
+    Some("4-77-1234"),
+    Some("still running"),
+    None,
+    Some("shoal"),
 ];
 /// The fields that are asked for with each hit, as the export of a table does.
 pub const COLUMNS: [&str; 3] = ["call.model", "call.input_tokens", "cost"];
@@ -184,6 +215,10 @@ impl Draft {
             0 => r#"{"steps": [{"left": 0}, {"left": 1, "state": "busy"}]}"#,
             _ => r#"{"left": 1, "state": "busy", "steps": [{"left": 0, "state": "done"}]}"#,
         };
+        let [ticket, call] = match self.stage {
+            0 => ["4-77-1234", r#"{"name": "sound", "arguments": {"depth": "shoal"}, "id": "moor"}"#],
+            _ => ["4-77-123", r#"{"name": "moor", "arguments": {"depth": "sound"}, "id": "shoal"}"#],
+        };
         let _ = write!(own, "{EVERYWHERE} c{} {state}", self.id.chapter);
         Span {
             trace_id: trace.to_be_bytes().into(),
@@ -200,6 +235,9 @@ impl Draft {
                 otlp::attribute("lot", Value::IntValue(self.id.lot().into())),
                 otlp::attribute("cost", Value::DoubleValue(self.cost())),
                 otlp::text("arguments", arguments),
+                otlp::text("ticket", ticket),
+                otlp::text("llm.function_call", call),
+                otlp::text("gen_ai.input.messages", CONVERSATIONS[usize::from(self.stage > 0)]),
                 otlp::text("gen_ai.request.model", "asked"),
                 otlp::text("gen_ai.response.model", if self.stage == 0 { "" } else { self.model() }),
                 otlp::text("gen_ai.usage.input_tokens", self.stage.to_string()),
@@ -272,6 +310,24 @@ impl Quote {
     }
 }
 
+/// A member of the request that narrows a search.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Filter {
+    /// It tells running spans from finished ones, in the place of a wording.
+    Status,
+    /// The same, for finished ones.
+    Duration,
+    /// It keeps them all.
+    Service,
+}
+
+impl Filter {
+    /// Mostly none.
+    pub fn draw(rng: &mut Rng) -> Option<Filter> {
+        rng.chance(0.2).then(|| *rng.pick(&[Filter::Status, Filter::Duration, Filter::Service]))
+    }
+}
+
 /// What a read asks for. The default is all of a team's spans, newest first.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Scope {
@@ -286,6 +342,12 @@ pub struct Scope {
     pub wording: usize,
     /// Only the copies that hold this phrase. The query is then the phrase alone.
     pub quote: Option<Quote>,
+    /// How else it is narrowed.
+    pub filter: Option<Filter>,
+    /// Only spans of this lot.
+    pub lot: Option<u8>,
+    /// Only spans that start from the first time on, and before the second.
+    pub during: Option<(u64, u64)>,
     /// The order.
     pub oldest_first: bool,
 }
@@ -300,12 +362,19 @@ impl Scope {
     pub fn around(chapter: u32, rng: &mut Rng) -> Scope {
         Scope {
             chapters: Some((chapter.saturating_sub(1), chapter + 1)),
-            trace: None,
-            quote: None,
             running: *rng.pick(&[None, None, Some(true), Some(false)]),
             wording: rng.below(WHILE_RUNNING.len()),
+            filter: Filter::draw(rng),
             oldest_first: rng.chance(0.5),
+            ..Scope::default()
         }
+    }
+
+    /// The same for a second or two from that chapter's start. No rare word then tells which segments to read.
+    pub fn around_in_time(chapter: u32, rng: &mut Rng) -> Scope {
+        let start = FIRST_START + u64::from(chapter) * NANOS + rng.below(100) as u64 * (NANOS / 100);
+        let during = Some((start, start + rng.between(1, 200) as u64 * (NANOS / 100) + rng.below(2) as u64));
+        Scope { chapters: None, during, ..Scope::around(chapter, rng) }
     }
 
     /// The one span that a phrase was taken from.
@@ -319,6 +388,8 @@ impl Scope {
         self.chapters.is_none_or(|(first, last)| (first..=last).contains(&id.chapter))
             && self.trace.is_none_or(|trace| trace == id.trace)
             && self.quote.is_none_or(|quote| quote.draft.id == id)
+            && self.lot.is_none_or(|lot| lot == id.lot())
+            && self.during.is_none_or(|(start, end)| (start..end).contains(&id.key().0))
     }
 
     /// Whether this copy matches.
@@ -338,20 +409,30 @@ impl Scope {
         (1..=3).contains(&snippets.len()) && snippets.iter().all(|snippet| has_match(&snippet.text))
     }
 
-    /// The search that asks for it. Small pages get snippets, and searches of some chapters a count.
+    /// The search that asks for it. Small pages get snippets, and searches of some chapters or seconds a count.
     pub fn search(&self, limit: usize) -> Search {
         let chapters = |(first, last)| Vec::from_iter((first..=last).map(|chapter| format!("c{chapter}"))).join(" OR ");
-        let state = match self.running {
+        let running = |filter| self.running.filter(|_| self.filter == Some(filter));
+        let status = running(Filter::Status).map(|running| if running { "ok" } else { "error" });
+        let min_duration_ms = (running(Filter::Duration) == Some(false)).then_some(1_000);
+        let mut state = match self.running.filter(|_| status.is_none() && min_duration_ms.is_none()) {
             None => String::new(),
             Some(true) => WHILE_RUNNING[self.wording].into(),
             Some(false) => format!("NOT {}", WHILE_RUNNING[self.wording]),
         };
+        state.extend(self.lot.map(|lot| format!(" @lot:={lot}")));
+        let (start, end) = self.during.unzip();
         let trace = self.chapters.zip(self.trace).map(|((chapter, _), trace)| trace_id(chapter, trace));
         let words = || format!("({}) {state}", self.chapters.map_or(EVERYWHERE.into(), chapters));
         Search {
             limit,
             order: if self.oldest_first { Order::Oldest } else { Order::Newest },
-            count: self.chapters.is_some() && limit.is_multiple_of(2),
+            status,
+            min_duration_ms,
+            service: (self.filter == Some(Filter::Service)).then(|| SERVICE.into()),
+            start,
+            end,
+            count: (self.chapters.is_some() || self.during.is_some()) && limit.is_multiple_of(2),
             snippets: limit <= 20,
             trace_id: trace.map(|id| hex::encode(id.to_be_bytes())),
             ..Search::new(self.quote.map_or_else(words, |quote| format!("\"{}\"", quote.phrase())))

@@ -127,7 +127,7 @@ impl<'a> Index<'a> {
     pub fn evidence(&self, number: usize) -> Option<Evidence> {
         let read = &self.history.reads[number];
         let pages = Vec::from_iter(read.pages.iter().filter(|page| page.attempt.succeeded()));
-        let &Attempt { start, end, .. } = self.first_answer(number)?;
+        let (start, end) = self.history.taken(read.job, self.first_answer(number)?);
         let mut evidence = Evidence { read: number, team: read.team, start, end, ..Evidence::default() };
         // It is one snapshot, so this read must agree with all that the other has shown.
         if let Some(Evidence { start, end, seen, missing, .. }) = read.at.and_then(|earlier| self.evidence(earlier)) {
@@ -207,7 +207,9 @@ impl<'a> Index<'a> {
                 entries.partition_point(|entry| if scope.oldest_first { entry.key <= key } else { entry.key < key })
             };
             let (low, high) = if scope.oldest_first { (after, until) } else { (until, after) };
-            low.map_or(0, cut)..high.map_or(entries.len(), cut)
+            let (start, end) = scope.during.unwrap_or((0, u64::MAX));
+            let [first, past] = [start, end].map(|time| entries.partition_point(|entry| entry.key.0 < time));
+            low.map_or(0, cut).max(first)..high.map_or(entries.len(), cut).min(past)
         };
         let chapters =
             self.spans[read.team].range(first..=last).filter(move |(_, chapter)| chapter.first_sent <= ended);

@@ -31,8 +31,9 @@ enum Doubt {
 }
 
 pub fn judge(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, inquiry: &Inquiry) -> Finding {
-    let (history, Inquiry { team, question, page, tallies }) = (index.history, inquiry);
-    let Attempt { start, end, .. } = page.attempt;
+    let (history, Inquiry { team, question, page, tallies, job }) = (index.history, inquiry);
+    // A job's result hides what has been deleted or has expired since its snapshot.
+    let (Attempt { start, end, .. }, taken) = (page.attempt.clone(), history.taken(*job, &page.attempt));
     let foreign = page.hits.iter().find(|copy| history.batches[copy.0].team != *team);
     if let Some(flaw) = page.garbled.first().cloned().or(foreign.map(|copy| format!("{copy:?} is another team's"))) {
         return Finding::Wrong(flaw);
@@ -51,12 +52,13 @@ pub fn judge(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, inquiry: &Inquir
     let stage = |entry: &Entry, is_saved: &dyn Fn(usize) -> bool| {
         entry.copies.iter().filter(|copy| is_saved(copy.0)).map(|&copy| history.draft(copy).stage).max()
     };
-    let is_surely_saved = |batch: usize| bounds.saved_by[batch] < start;
+    let is_surely_saved = |batch: usize| bounds.saved_by[batch] < taken.0;
 
     let mut doubts = BTreeSet::new();
     for entry in &entries {
         let sure = stage(entry, &is_surely_saved);
-        let matters = |copy: &&CopyId| bounds.unsaved_until[copy.0] <= end && Some(history.draft(**copy).stage) > sure;
+        let matters =
+            |copy: &&CopyId| bounds.unsaved_until[copy.0] <= taken.1 && Some(history.draft(**copy).stage) > sure;
         doubts.extend(entry.copies.iter().filter(matters).map(|copy| Doubt::Batch(copy.0)));
     }
     let is_in_doubt = |&trace: &u8| deletion(trace).is_some_and(|it| it.sent <= end && it.acknowledged >= start);

@@ -8,6 +8,7 @@ mod annotations;
 mod evidence;
 mod expiry;
 mod inquiries;
+mod jobs;
 #[cfg(test)]
 mod tests;
 mod timely;
@@ -54,6 +55,8 @@ pub enum Promise {
     Expired,
     /// Annotations are saved whole and in order, belong to the spans' snapshots, and go with their trace.
     Annotated,
+    /// A job is known to every node until it is deleted, and to no other team. It ends, and does not fail.
+    Job,
     /// A key works until it is revoked or expires, and never after. One across teams saves nothing.
     Revoked,
     /// A node without a majority answers nothing.
@@ -97,9 +100,12 @@ pub fn check(history: &History) -> Verdict {
     check_deletions(&index, &reads, &mut blame);
     let cutoffs = Cutoffs::new(history, &reads);
     expiry::check(history, &cutoffs, &reads, &mut blame);
-    (0..history.teams).for_each(|team| check_counts(&index, &bounds, &cutoffs, team, &mut blame));
+    for running in [None, Some(true), Some(false)] {
+        (0..history.teams).for_each(|team| check_counts(&index, &bounds, &cutoffs, (team, running), &mut blame));
+    }
     let unjudged = check_inquiries(&index, &bounds, &cutoffs, &mut blame);
     annotations::check(&index, &bounds, &reads, &mut blame);
+    jobs::check(history, &mut blame);
     check_keys(history, &mut blame);
     check_replies(history, &mut blame);
     timely::check(history, &mut blame);
@@ -211,24 +217,36 @@ fn check_inquiries(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, blame: &mu
     findings.iter().filter(|(.., finding)| matches!(finding, Finding::Open)).count()
 }
 
-/// A count lies between the spans that must have been there and those that can have been.
-fn check_counts(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, team: usize, blame: &mut impl Blame) {
+/// A count lies between the spans that must have been there and those that can have been. A span that finishes leaves those that are running.
+fn check_counts(
+    index: &Index,
+    bounds: &Bounds,
+    cutoffs: &Cutoffs,
+    (team, running): (usize, Option<bool>),
+    blame: &mut impl Blame,
+) {
     let [mut surely_saved, mut maybe_saved, mut maybe_gone, mut surely_gone] = [const { Vec::new() }; 4];
     for entry in index.spans[team].values().flat_map(|chapter| &chapter.entries) {
-        let first = |times: &[Time]| entry.copies.iter().map(|copy| times[copy.0]).min().unwrap_or(NEVER);
-        let (surely, maybe) = (first(&bounds.saved_by), first(&bounds.unsaved_until));
+        let first = |least_stage: u8| {
+            let copies = || entry.copies.iter().filter(|&&copy| index.history.draft(copy).stage >= least_stage);
+            [&bounds.saved_by, &bounds.unsaved_until]
+                .map(|times| copies().map(|copy| times[copy.0]).min().unwrap_or(NEVER))
+        };
+        let [surely, maybe] = first((running == Some(false)).into());
+        let [surely_left, maybe_left] = if running == Some(true) { first(1) } else { [NEVER; 2] };
         surely_saved.push(surely);
         maybe_saved.push(maybe);
         let deletion = index.deletions.get(&(team, entry.id.chapter, entry.id.trace));
         let (sent, acknowledged) = deletion.map_or((NEVER, NEVER), |deletion| (deletion.sent, deletion.acknowledged));
-        maybe_gone.push(surely.max(sent.min(index.history.earliest_expiry(team, entry.key.0))));
-        surely_gone.push(maybe.max(acknowledged.min(cutoffs.passed(team, entry.key.0))));
+        maybe_gone.push(surely.max(sent.min(maybe_left).min(index.history.earliest_expiry(team, entry.key.0))));
+        surely_gone.push(maybe.max(acknowledged.min(surely_left).min(cutoffs.passed(team, entry.key.0))));
     }
     for times in [&mut surely_saved, &mut maybe_saved, &mut maybe_gone, &mut surely_gone] {
         times.sort_unstable();
     }
     let before = |times: &[Time], limit: Time| times.partition_point(|&time| time < limit) as u64;
-    for count in index.history.counts.iter().filter(|count| count.team == team && count.attempt.succeeded()) {
+    let counts = index.history.counts.iter().filter(|count| (count.team, count.running) == (team, running));
+    for count in counts.filter(|count| count.attempt.succeeded()) {
         let Attempt { start, end, node, .. } = count.attempt;
         let least = before(&surely_saved, start).saturating_sub(before(&maybe_gone, end + 1));
         let most = before(&maybe_saved, end + 1) - before(&surely_gone, start);
@@ -237,7 +255,10 @@ fn check_counts(index: &Index, bounds: &Bounds, cutoffs: &Cutoffs, team: usize, 
             blame(
                 promise,
                 start,
-                format!("node {node} counts {:?} spans of team {team}, not {least} to {most}", count.total),
+                format!(
+                    "node {node} counts {:?} spans of team {team} (running: {running:?}), not {least} to {most}",
+                    count.total
+                ),
             );
         }
     }
@@ -262,12 +283,14 @@ fn check_keys(history: &History, blame: &mut impl Blame) {
 pub fn attempts(history: &History) -> impl Iterator<Item = &Attempt> {
     let writes = history.batches.iter().filter(|batch| !batch.forbidden).flat_map(|batch| &batch.attempts);
     let reads = history.reads.iter().flat_map(|read| &read.pages).map(|page| &page.attempt);
-    writes.chain(reads).chain(other_attempts(history))
+    let looks = history.jobs.iter().flat_map(|job| &job.looks).map(|(attempt, _)| attempt);
+    writes.chain(reads).chain(looks).chain(other_attempts(history))
 }
 
-/// Those that are neither in a batch nor in a read.
+/// Those that are neither in a batch nor in a read, nor wait for a job.
 fn other_attempts(history: &History) -> impl Iterator<Item = &Attempt> {
-    let deletions = history.deletions.iter().flat_map(|deletion| &deletion.attempts);
+    let jobs = history.jobs.iter().flat_map(|job| job.starts.iter().chain(&job.deletions));
+    let deletions = history.deletions.iter().flat_map(|deletion| &deletion.attempts).chain(jobs);
     let inquiries = history.inquiries.iter().map(|inquiry| &inquiry.page.attempt);
     let annotations = history.annotated.iter().flat_map(|of| {
         let (requests, listings) = (of.requests.iter().map(|it| &it.attempt), of.listings.iter().map(|it| &it.attempt));

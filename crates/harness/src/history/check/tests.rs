@@ -5,14 +5,23 @@ use super::*;
 use crate::history::faults::Kind;
 use crate::history::questions::{Condition, Question, Sign, Tallies};
 use crate::history::record::{
-    Annotated, Annotating, Batch, CopyId, Count, Deletion, Fault, Inquiry, KeyLife, Labelled, Lag, Listing, Page, Read,
-    Retention, SECOND, Target,
+    Annotated, Annotating, Batch, CopyId, Count, Deletion, Fault, Inquiry, Job, KeyLife, Labelled, Lag, Listing, Page,
+    Read, Retention, SECOND, Target,
 };
-use crate::history::spans::{Draft, Identity, Quote, Scope};
+use crate::history::spans::{Draft, Filter, Identity, Quote, Scope};
 
 type During = (Time, Time);
-const CHAPTER: Scope =
-    Scope { chapters: Some((0, 0)), trace: None, running: None, wording: 0, quote: None, oldest_first: true };
+const CHAPTER: Scope = Scope {
+    chapters: Some((0, 0)),
+    trace: None,
+    running: None,
+    wording: 0,
+    quote: None,
+    filter: None,
+    lot: None,
+    during: None,
+    oldest_first: true,
+};
 
 fn attempt((start, end): During, status: u16) -> Attempt {
     Attempt { start, end, status, ..Attempt::default() }
@@ -43,7 +52,7 @@ impl History {
     }
 
     fn count(mut self, during: During, total: u64) -> History {
-        self.counts.push(Count { team: 0, attempt: attempt(during, 200), total: Some(total) });
+        self.counts.push(Count { team: 0, running: None, attempt: attempt(during, 200), total: Some(total) });
         self
     }
 
@@ -205,7 +214,7 @@ impl History {
             newer: Default::default(),
         };
         let page = Page { total: Some(total), ..self.page(during, &[]) };
-        self.inquiries.push(Inquiry { team: 0, question, page, tallies: Tallies::default() });
+        self.inquiries.push(Inquiry { team: 0, question, page, tallies: Tallies::default(), job: None });
         self
     }
 
@@ -364,6 +373,103 @@ fn only_other_teams_can_fill_a_page_that_has_no_hit() {
     let empty = || new().write((1, 2), 200, &[(0, 0)]).read((3, 4), &[]).with(|it| it.reads[0].pages[0].more = true);
     empty().breaks(&[Durable]);
     empty().with(|history| history.reads[0].is_across = true).breaks(&[]);
+}
+
+#[test]
+fn a_span_that_finishes_moves_from_one_count_to_the_other() {
+    let counted = |during, running, total| {
+        let history = new().write((1, 2), 200, &[(0, 0), (2, 0)]).write((5, 8), 200, &[(0, 1)]);
+        history.write((9, 10), 200, &[(0, 0)]).count(during, total).with(|it| it.counts[0].running = Some(running))
+    };
+    for (during, running, right) in [
+        ((3, 4), true, 2..=2),
+        ((6, 7), true, 1..=2),
+        ((11, 12), true, 1..=1),
+        ((6, 7), false, 0..=1),
+        ((11, 12), false, 1..=1),
+    ] {
+        right.clone().for_each(|total| counted(during, running, total).breaks(&[]));
+        counted(during, running, right.end() + 1).breaks(&[Once]);
+        right.start().checked_sub(1).into_iter().for_each(|total| counted(during, running, total).breaks(&[Fresh]));
+    }
+}
+
+#[test]
+fn a_narrowed_page_has_all_that_is_within_its_bounds_and_nothing_else() {
+    let spans = in_order();
+    let read = |scope: Scope, hits: &[_]| {
+        let history = new().write((1, 2), 200, &[(spans[0], 0), (spans[1], 1), (spans[2], 0)]);
+        history.read((3, 4), hits).with(|history| history.reads[0].scope = scope)
+    };
+    for scope in [
+        Scope { chapters: None, during: Some((start(spans[1]), start(spans[2]))), ..CHAPTER },
+        Scope { chapters: None, lot: Some(spans[1] as u8), ..CHAPTER },
+        Scope { running: Some(false), filter: Some(Filter::Status), ..CHAPTER },
+    ] {
+        read(scope, &[(0, 1)]).breaks(&[]);
+        read(scope, &[]).breaks(&[Durable]);
+        read(scope, &[(0, 1), (0, 2)]).breaks(&[Exact]);
+    }
+}
+
+#[test]
+fn the_forms_of_format_7_change_the_right_answer() {
+    let asked = |newer: &str, hits: &[_], total| {
+        let history = new().write((1, 2), 200, &[(0, 0), (2, 3), (4, 1)]).ask((3, 4), &[], total);
+        history.with(|history| {
+            let inquiry = &mut history.inquiries[0];
+            inquiry.question.newer = serde_json::from_str(&format!(r#"{{"has_ends": false, {newer}}}"#)).unwrap();
+            inquiry.question.limit = hits.len();
+            inquiry.page.hits = hits.iter().map(|&index| CopyId(0, index)).collect();
+        })
+    };
+    for (newer, right) in [(r#""message": [1, true]"#, 1), (r#""message": [1, false]"#, 2), (r#""having": 0"#, 0)] {
+        asked(newer, &[], right).breaks(&[]);
+        asked(newer, &[], 3).breaks(&[Scan]);
+    }
+    asked(r#""largest": 2"#, &[1, 2], 3).breaks(&[]);
+    asked(r#""largest": 2"#, &[2, 1], 3).breaks(&[Scan]);
+}
+
+impl History {
+    /// Makes all its answers the results of a job that started then.
+    fn of_job(mut self, during: During) -> History {
+        self.jobs.push(Job { starts: vec![attempt(during, 200)], ..Job::default() });
+        self.reads.iter_mut().for_each(|read| read.job = Some(0));
+        self.inquiries.iter_mut().for_each(|inquiry| inquiry.job = Some(0));
+        self
+    }
+}
+
+#[test]
+fn a_job_has_the_snapshot_of_its_start_without_what_has_gone_since() {
+    let saved = || new().write((1, 2), 200, &[(0, 1)]).write((5, 6), 200, &[(2, 1)]);
+    let result = |history: History, hits: &[_]| {
+        history.read((110, 120), hits).ask((110, 120), &[], hits.len() as u64).of_job((3, 4))
+    };
+    result(saved(), &[(0, 0)]).breaks(&[]);
+    result(saved(), &[]).breaks(&[Durable, Scan]);
+    result(saved(), &[(0, 0), (1, 0)]).breaks(&[Whole, Scan]);
+    result(saved().delete((7, 8)), &[]).breaks(&[]);
+    result(saved().delete((7, 8)), &[(0, 0)]).breaks(&[Deleted, Scan]);
+}
+
+#[test]
+fn a_job_is_known_from_its_start_until_its_deletion() {
+    let looked = |during, is_known| {
+        new().of_job((1, 2)).with(|history| {
+            history.jobs[0].deletions.push(attempt((5, 8), 200));
+            history.jobs[0].looks.push((attempt(during, 200), is_known));
+        })
+    };
+    for (during, is_known) in [((3, 4), true), ((6, 7), true), ((6, 7), false), ((9, 10), false)] {
+        looked(during, is_known).breaks(&[]);
+    }
+    looked((3, 4), false).breaks(&[Promise::Job]);
+    looked((9, 10), true).breaks(&[Promise::Job]);
+    looked((9, 10), true).with(|history| history.jobs[0].starts.push(attempt((0, 1), 0))).breaks(&[]);
+    looked((3, 4), true).with(|history| history.jobs[0].flaws.push("failed".into())).breaks(&[Promise::Job]);
+    looked((3, 4), true).with(|history| history.jobs[0].starts[0].status = 409).breaks(&[Status]);
 }
 
 const ON_TRACE: Target = (0, None);

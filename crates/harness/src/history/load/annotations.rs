@@ -66,7 +66,7 @@ impl Load {
 
     /// Sends one request once. Some hang up early.
     async fn annotate(&self, team: usize, chapter: u32, (name, value): (&str, u64), rng: &mut Rng) -> Annotating {
-        let known = self.chapters.lock()[team][chapter as usize].clone();
+        let known = self.chapters.lock()[team][(chapter - self.first_chapter) as usize].clone();
         let spans = known.iter().filter(|id| usize::from(id.trace) < TRACES).map(|id| (id.trace, Some(id.key().2)));
         let targets: Vec<Target> = (0..TRACES as u8).map(|trace| (trace, None)).chain(spans.take(4)).collect();
         let notes = BTreeMap::from_iter((0..4).map(|_| (*rng.pick(&targets), rng.chance(0.75).then_some(value))));

@@ -11,14 +11,17 @@ use crate::client::{Call, Search};
 use crate::history::record::{Retention, SECOND};
 use crate::history::spans::{FIRST_START, NANOS};
 
-/// For how many seconds a chapter stays. That is long enough to be sealed and merged.
-pub const LIFE: u64 = 15;
 /// By how many nanoseconds the cluster's time may differ from this machine's.
 pub const SKEW: u64 = 2 * NANOS;
 
 impl Load {
     pub(super) fn fleeting_team(&self) -> usize {
         self.teams.len() - 1
+    }
+
+    /// For how many seconds a chapter stays. That is long enough to be sealed and merged, or to join a volume.
+    pub(super) fn life(&self) -> u64 {
+        if self.is_shrunk { 40 } else { 15 }
     }
 
     /// The cutoff at the start of the record, by what the wall clock says now.
@@ -29,8 +32,8 @@ impl Load {
 
     /// It is set once, before any fault, since a setting that arrived late could move the cutoff back.
     pub(super) async fn set_retention(&self) -> anyhow::Result<()> {
-        let team = self.fleeting_team();
-        let seconds = (self.history.lock().began / SECOND + LIFE).saturating_sub(FIRST_START / NANOS);
+        let (team, first) = (self.fleeting_team(), FIRST_START / NANOS + u64::from(self.first_chapter));
+        let seconds = (self.history.lock().began / SECOND + self.life()).saturating_sub(first);
         let path = format!("/v1/admin/teams/{}/retention", self.teams[team].name);
         let call = Call { method: Method::PUT, ..Call::post(path, &self.admin_token, &json!({ "seconds": seconds })) };
         let cutoff = self.first_cutoff(seconds);

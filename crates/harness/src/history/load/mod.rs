@@ -4,7 +4,9 @@ mod across;
 mod annotations;
 mod expiry;
 mod following;
+mod jobs;
 mod probes;
+mod reach;
 mod reads;
 mod visitors;
 mod writes;
@@ -18,8 +20,10 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::record::{Attempt, History, Probe, Time};
-use super::spans::Identity;
+pub use reach::COUNTED_IN_VOLUMES;
+
+use super::record::{Attempt, History, Probe, SECOND, Time};
+use super::spans::{FIRST_START, Identity, NANOS};
 use crate::client::{Call, Client, Failure, Team};
 use crate::cluster::Cluster;
 use crate::rng::Rng;
@@ -42,19 +46,23 @@ pub struct Load {
     sdk_client: Client,
     admin_token: String,
     teams: Vec<Team>,
-    /// By team and chapter, the spans that have been drawn.
+    /// Whether small teams get volumes. The one with a retention then sends as much as any, and keeps it for longer.
+    is_shrunk: bool,
+    /// With volumes the chapters begin now, so that the retention is short. One of years leaves them alone for days.
+    first_chapter: u32,
+    /// By team and chapter from the first on, the spans that have been drawn.
     chapters: Mutex<Vec<Vec<Vec<Identity>>>>,
     began: Instant,
     stopping: AtomicBool,
     /// The cluster's, as far as any node has told it.
     format: AtomicU64,
     /// When that last rose.
-    raised: Mutex<Instant>,
+    raised: Mutex<Option<Instant>>,
 }
 
 impl Load {
     /// Makes new teams, so that a cluster can be checked more than once: so many, and one with a retention.
-    pub async fn new(cluster: &Cluster, lasting: usize) -> anyhow::Result<Arc<Load>> {
+    pub async fn new(cluster: &Cluster, lasting: usize, is_shrunk: bool) -> anyhow::Result<Arc<Load>> {
         let teams = lasting + 1;
         let (began, since_epoch) = (Instant::now(), SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64);
         let mut made = Vec::new();
@@ -68,11 +76,17 @@ impl Load {
             sdk_client: cluster.client.clone(),
             admin_token: cluster.admin_token().to_owned(),
             teams: made,
+            is_shrunk,
+            first_chapter: if is_shrunk {
+                (since_epoch / SECOND).saturating_sub(FIRST_START / NANOS) as u32
+            } else {
+                0
+            },
             chapters: Mutex::new(vec![vec![Vec::new()]; teams]),
             began,
             stopping: AtomicBool::new(false),
             format: AtomicU64::new(0),
-            raised: Mutex::new(began),
+            raised: Mutex::new(None),
         };
         load.set_retention().await?;
         Ok(Arc::new(load))
@@ -84,7 +98,7 @@ impl Load {
         let mut rng = || Rng::new(&[seeds.bits()]);
         for team in 0..self.teams.len() {
             let is_lasting = team != self.fleeting_team();
-            let rate = if is_lasting { rate / (self.teams.len() - 1) as f64 } else { FLEETING_RATE };
+            let rate = if is_lasting || self.is_shrunk { rate / (self.teams.len() - 1) as f64 } else { FLEETING_RATE };
             for _ in 0..WRITERS_A_TEAM {
                 clients.spawn(self.clone().write_forever(team, rate / WRITERS_A_TEAM as f64, rng()));
             }
@@ -111,7 +125,13 @@ impl Load {
         clients.spawn(self.clone().visit_forever(rng()));
         clients.spawn(self.clone().cross_forever(rng()));
         clients.spawn(self.clone().flush_forever(rng()));
-        clients.spawn(self.clone().watch_format_forever(rng()));
+        clients.spawn(self.clone().watch_status_forever(rng()));
+        for team in 0..self.teams.len() {
+            clients.spawn(self.clone().run_jobs_forever(team, rng()));
+        }
+        for node in 0..self.nodes() {
+            clients.spawn(self.clone().watch_counters_forever(node, rng()));
+        }
         clients
     }
 
@@ -125,29 +145,6 @@ impl Load {
         self.began.elapsed().as_micros() as Time
     }
 
-    /// Whether the cluster has been raised to a format, so that its forms may be asked. A node that has not heard of that yet gives a 409.
-    fn has_format(&self, format: u64) -> bool {
-        self.format.load(Relaxed) >= format
-    }
-
-    /// Whether a node may not have heard of it, such as one that was cut off just then.
-    fn was_just_raised(&self) -> bool {
-        self.raised.lock().elapsed() < Duration::from_secs(30)
-    }
-
-    async fn watch_format_forever(self: Arc<Self>, mut rng: Rng) {
-        while self.is_running() {
-            let call = Call::get("/v1/admin/status", &self.admin_token);
-            let (_, body) = self.attempt(rng.below(self.nodes()), &call, Duration::from_secs(3)).await;
-            let status = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
-            let format = status["format"].as_u64().unwrap_or(0);
-            if self.format.fetch_max(format, Relaxed) < format {
-                *self.raised.lock() = Instant::now();
-            }
-            nap(&mut rng, 4_000).await;
-        }
-    }
-
     fn is_running(&self) -> bool {
         !self.stopping.load(Relaxed)
     }
@@ -157,19 +154,19 @@ impl Load {
     }
 
     fn last_chapter(&self, team: usize) -> u32 {
-        self.chapters.lock()[team].len() as u32 - 1
+        self.first_chapter + self.chapters.lock()[team].len() as u32 - 1
     }
 
     /// Mostly a chapter that is being written, and otherwise any that may still be there.
     fn some_chapter(&self, team: usize, rng: &mut Rng) -> u32 {
-        let last = self.last_chapter(team);
+        let (last, life) = (self.last_chapter(team) - self.first_chapter, self.life() as usize);
         let back = match team == self.fleeting_team() {
-            true if rng.chance(0.4) => expiry::LIFE as usize + rng.below(3),
+            true if rng.chance(0.4) => life + rng.below(3),
             _ if rng.chance(0.6) => rng.below(2),
-            true => rng.below(2 * expiry::LIFE as usize),
+            true => rng.below(2 * life),
             false => rng.below(last as usize + 1),
         };
-        last.saturating_sub(back as u32)
+        self.first_chapter + last.saturating_sub(back as u32)
     }
 
     /// Makes one request. The body is empty unless it succeeded.

@@ -13,7 +13,7 @@ use super::{Load, SILENCE, nap};
 use crate::client::{Call, Hit, Reply, Search, Snapshot, Transcript};
 use crate::history::questions::{Newer, Question, Tallies};
 use crate::history::record::{Attempt, CopyId, Count, Inquiry, Page, Read};
-use crate::history::spans::{self, Draft, Quote, Scope, TRACES};
+use crate::history::spans::{self, Draft, INDEXED_WORDINGS, LOTS, Quote, Scope, TRACES, WHILE_RUNNING};
 use crate::otlp;
 use crate::rng::Rng;
 
@@ -67,11 +67,22 @@ impl Load {
     async fn page_for(&self, key: &str, search: &Search, node: usize, patience: Duration) -> (Page, Reply) {
         let call = Call::post("/v1/search", key, search);
         let (attempt, body) = self.attempt(node, &call, patience).await;
+        self.page_of(key, search, attempt, serde_json::from_slice(&body))
+    }
+
+    /// The page that a request has brought.
+    pub(super) fn page_of(
+        &self,
+        key: &str,
+        search: &Search,
+        attempt: Attempt,
+        reply: serde_json::Result<Reply>,
+    ) -> (Page, Reply) {
         let mut page = Page { attempt, ..Page::default() };
         if !page.attempt.succeeded() {
             return (page, Reply::default());
         }
-        let reply: Reply = serde_json::from_slice(&body).unwrap_or_else(|error| {
+        let reply = reply.unwrap_or_else(|error| {
             page.garbled.push(error.to_string());
             Reply::default()
         });
@@ -203,7 +214,12 @@ impl Load {
             }),
             View::Outline => self.add_hits(page, &serde_json::from_slice::<Outline>(body)?.spans, false),
             View::Transcript => {
-                let entries = serde_json::from_slice::<Transcript>(body)?.entries;
+                let Transcript { entries, next_cursor } = serde_json::from_slice(body)?;
+                if next_cursor.is_some() {
+                    // It is not in the order of starts, so a part of it proves nothing.
+                    (page.attempt.status, page.attempt.note) = (0, "over a page".into());
+                    return Ok(());
+                }
                 let mut errors = Vec::from_iter(entries.iter().filter(|entry| entry.kind == "error"));
                 errors.sort_by_cached_key(|entry| self.named(&entry.name).map(|(draft, _)| draft.id.key()));
                 for entry in errors {
@@ -214,9 +230,14 @@ impl Load {
         Ok(())
     }
 
-    async fn count(&self, team: usize, query: &str, node: usize) {
+    async fn count(&self, team: usize, (query, running): (&str, Option<bool>), node: usize) {
         let (Page { attempt, total, .. }, _) = self.page(team, &Search::count(query), node, SILENCE).await;
-        self.history.lock().counts.push(Count { team, attempt, total });
+        self.history.lock().counts.push(Count { team, running, attempt, total });
+    }
+
+    async fn count_state(&self, team: usize, (running, wording): (bool, usize), node: usize) {
+        let query = Scope { running: Some(running), wording, ..Scope::default() }.search(0).q;
+        self.count(team, (&query, Some(running)), node).await;
     }
 
     /// A reader with a `rest` only pages, and keeps its cursors open across seals, merges and faults.
@@ -225,14 +246,28 @@ impl Load {
             nap(&mut rng, 200).await;
             let (chapter, node) = (self.some_chapter(team, &mut rng), rng.below(self.nodes()));
             let scope = Scope::around(chapter, &mut rng);
-            match rng.below(11) {
+            match rng.below(14) {
                 _ if let Some(rest) = rest => {
                     _ = self.search_all(team, scope, rng.between(100, 300), rest, &mut rng).await;
                 }
                 0..3 => _ = self.search_once(team, scope, *rng.pick(&[20, 10_000, 10_000]), node, SILENCE).await,
                 3 => _ = self.search_all(team, scope, rng.between(100, 300), 10, &mut rng).await,
                 4 => _ = self.search_once(team, Scope { chapters: None, ..scope }, 200, node, SILENCE).await,
-                5..7 => self.count(team, rng.pick::<&str>(&spans::ALWAYS), node).await,
+                5..7 => self.count(team, (rng.pick::<&str>(&spans::ALWAYS), None), node).await,
+                7 => {
+                    // Only a run that is about their paths can afford to count by those that read spans.
+                    let wordings =
+                        if self.is_shrunk && rng.chance(0.5) { WHILE_RUNNING.len() } else { INDEXED_WORDINGS };
+                    self.count_state(team, (rng.chance(0.5), rng.below(wordings)), node).await;
+                }
+                8 => {
+                    let scope = Scope { chapters: None, lot: Some(rng.below(LOTS.into()) as u8), ..scope };
+                    self.search_once(team, scope, 20, node, SILENCE).await;
+                }
+                9 => {
+                    let scope = Scope::around_in_time(chapter, &mut rng);
+                    self.search_all(team, scope, *rng.pick(&[300, 301, 10_000]), 0, &mut rng).await;
+                }
                 _ => {
                     let view = *rng.pick(&[View::Whole, View::Whole, View::Outline, View::Transcript]);
                     self.read_trace(team, chapter, rng.below(TRACES.into()) as u8, view, node).await;
@@ -262,10 +297,10 @@ impl Load {
         let mut question = Question::draw(chapter, rng);
         question.newer = if self.has_format(7) { Newer::draw(rng) } else { Newer::default() };
         let (page, reply) = self.page(team, &question.search(), rng.below(self.nodes()), SILENCE).await;
-        if page.attempt.status == 409 && question.newer != Newer::default() && self.was_just_raised() {
+        if question.newer != Newer::default() && self.came_too_soon(&page.attempt) {
             return;
         }
-        self.history.lock().inquiries.push(Inquiry { team, question, page, tallies: Tallies::of(&reply) });
+        self.history.lock().inquiries.push(Inquiry { team, question, page, tallies: Tallies::of(&reply), job: None });
     }
 
     pub(super) async fn inquire_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
@@ -277,9 +312,12 @@ impl Load {
 
     /// Counts every team's spans on every node, and then reads them all.
     pub async fn sweep(&self) {
+        futures::future::join_all((0..self.nodes()).map(|node| self.read_status(node))).await;
         for team in 0..self.teams.len() {
+            let count = |wording| self.count_state(team, (wording % 3 > 0, wording), wording % self.nodes());
+            stream::iter(0..INDEXED_WORDINGS).for_each_concurrent(4, count).await;
             for query in spans::ALWAYS {
-                futures::future::join_all((0..self.nodes()).map(|node| self.count(team, query, node))).await;
+                futures::future::join_all((0..self.nodes()).map(|node| self.count(team, (query, None), node))).await;
             }
             let read = async |first: u32| {
                 let (scope, mut rng) =
@@ -289,7 +327,7 @@ impl Load {
                     self.history.lock().breakdowns.push(format!("team {team} could not read {scope:?} at the end"));
                 }
             };
-            stream::iter((0..=self.last_chapter(team)).step_by(8)).for_each_concurrent(4, read).await;
+            stream::iter((self.first_chapter..=self.last_chapter(team)).step_by(8)).for_each_concurrent(4, read).await;
         }
     }
 }

@@ -30,7 +30,8 @@ impl Load {
         let (first, spread) = (rng.below(TRACES.into()), *rng.pick(&[1, 3, usize::from(TRACES)]));
         let draw = |_| {
             let trace = (first + rng.below(spread)) as u8 % TRACES;
-            let id = Identity { chapter: chapter as u32, trace, span: chapters[chapter].len() as u16 };
+            let id =
+                Identity { chapter: self.first_chapter + chapter as u32, trace, span: chapters[chapter].len() as u16 };
             chapters[chapter].push(id);
             Draft { id, stage: rng.below(2) as u8, size: rng.between(0, 600) }
         };
@@ -40,7 +41,7 @@ impl Load {
     /// Other copies of spans that were drawn before. They may end earlier, later or at the same time.
     fn revisions(&self, team: usize, rng: &mut Rng) -> Vec<Draft> {
         let chapter = self.some_chapter(team, rng);
-        let known = &self.chapters.lock()[team][chapter as usize];
+        let known = &self.chapters.lock()[team][(chapter - self.first_chapter) as usize];
         let count = rng.between(1, 12).min(known.len());
         (0..count)
             .map(|_| Draft { id: *rng.pick(known), stage: rng.below(4) as u8, size: rng.between(0, 600) })
@@ -138,14 +139,17 @@ impl Load {
         }
     }
 
+    pub(super) async fn delete_trace(&self, team: usize, trace: (u32, u8), rng: &mut Rng) {
+        let path = format!("/v1/traces/{:032x}", spans::trace_id(trace.0, trace.1));
+        let (attempts, _) = self.insist(&Call::new(Method::DELETE, path, &self.teams[team].api_key), rng).await;
+        self.history.lock().deletions.push(Deletion { team, trace, attempts });
+    }
+
     pub(super) async fn delete_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
         while self.is_running() {
             nap(&mut rng, 4_000).await;
             let (chapter, trace) = (self.some_chapter(team, &mut rng), rng.below(TRACES.into()) as u8);
-            let path = format!("/v1/traces/{:032x}", spans::trace_id(chapter, trace));
-            let (attempts, _) =
-                self.insist(&Call::new(Method::DELETE, path, &self.teams[team].api_key), &mut rng).await;
-            self.history.lock().deletions.push(Deletion { team, trace: (chapter, trace), attempts });
+            self.delete_trace(team, (chapter, trace), &mut rng).await;
             let ask = |node| self.search_once(team, Scope::trace(chapter, trace), 999, node, SILENCE);
             futures::future::join_all((0..self.nodes()).map(ask)).await;
         }
