@@ -35,13 +35,15 @@ fn a_slow_endpoint_makes_no_node_sick_and_jobs_write_elsewhere_meanwhile() {
         let seal = async {
             set_access(Access::Slow);
             wait(10_000).await;
-            let before = slow.data().await.len();
+            let by_others = || world.total("seals") - lucky.counter("seals");
+            let (before, sealed) = (slow.data().await.len(), by_others());
             for id in 0..12 {
                 assert!(world.write_noise(100 + id, 70_000).await);
                 world.flush().await;
             }
-            let by_others = world.total("seals") - lucky.counter("seals");
-            assert_eq!((by_others.min(12), world.total("failed_jobs")), (12, 0));
+            // The first span may have an extent to itself.
+            assert!((12..=13).contains(&(by_others() - sealed)), "{} seals", by_others() - sealed);
+            assert_eq!(world.total("failed_jobs"), 0);
             // The node that gets through may have merged some.
             let (stored, merges) = (slow.data().await.len(), lucky.counter("merges") as usize);
             assert!(stored <= before + 2 * merges, "{stored} objects after {merges} merges");
