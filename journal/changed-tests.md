@@ -109,8 +109,8 @@ The rest are as strict as before, or stricter.
 | `contract/memory.rs`, `restores/copies.rs`, `gathered.rs`, `room.rs` | More cases and assertions | The old ones are among them, or implied by them |
 | `losses/folders.rs` | The file `probe` may change in a power cut | It holds no data |
 | `notes.rs` | Writers are ordered by receipts | That is the fix of [bug 149](bugs/bug-149-timed-out-version-after-a-loss.md), and the order is asserted exactly |
-| `restraint` | A burst of 600 is two teams', and a flood rests only if it slows others | [Overload](../docs/overload.md#how-a-node-shares-itself) states both, and new tests assert the other cases |
-| The oracle's escapes | A call's string has one level fewer left | The [query language](../docs/query-language.md#mixed-fields) counts levels from the whole value. A test with fixed answers has eight levels and nine |
+| `restraint` | A burst of 600 is two teams', and a flood rests only if it slows others | [Overload](../docs/internals/scheduling.md#one-queue) states both, and new tests assert the other cases |
+| The oracle's escapes | A call's string has one level fewer left | The [query language](../docs/conventions.md#mixed-fields) counts levels from the whole value. A test with fixed answers has eight levels and nine |
 | The oracle's `@tool` | It takes a tool span's `input` and `output` | An alias stands for the field of its own name. The oracle had copied the product's mistake |
 | The history check | Rejected spans and hidden old ones are allowed | Only for the new team with a retention, and within bounds. For the others both still fail the run |
 | `the_report_counts_the_batches_that_were_left_out_…` | 2 batches in place of 3 | Since [bug 245](bugs/bug-245-deleted-text-beside-left-out-spans.md) the third is sealed. The spans that remain are asserted as before |

@@ -74,7 +74,7 @@ A name in the second column is a rule of the history checker. Each rule but `Rec
 | A cluster that has grown or shrunk can spare its minority, or a zone, at once | The simulation: nodes of any zone and role are added and drained under load, with rosters that lag, and then all that may fail loses its disks |
 | A late message undoes nothing | The simulation delivers requests between nodes again, up to 130 s later |
 | `--roles` keeps kinds of work apart | The simulation: 13 nodes of one role or none, and then without any searcher or compactor |
-| Deleted and expired spans leave in the stated time | `reads --remove` watches the bucket. See [Performance](../docs/performance.md#other-reads) |
+| Deleted and expired spans leave in the stated time | `reads --remove` watches the bucket. See [an earlier run](figures-to-0.4.md#other-reads) |
 
 ## Samples of each release
 
