@@ -24,6 +24,11 @@ impl Load {
         if self.is_shrunk { 40 } else { 15 }
     }
 
+    /// Whether a team may be asked about whole traces. Its expired spans then stay for 12 minutes, and so would their volumes.
+    pub(super) fn may_inquire(&self, team: usize) -> bool {
+        !self.is_shrunk || team != self.fleeting_team()
+    }
+
     /// The cutoff at the start of the record, by what the wall clock says now.
     fn first_cutoff(&self, seconds: u64) -> u64 {
         let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

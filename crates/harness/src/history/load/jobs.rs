@@ -62,7 +62,7 @@ impl Load {
 
     async fn start_job(&self, team: usize, rng: &mut Rng) -> Option<Started> {
         let chapter = self.has_format(7).then(|| self.some_chapter(team, rng))?;
-        let (search, asked) = if rng.chance(0.5) {
+        let (search, asked) = if self.may_inquire(team) && rng.chance(0.5) {
             let question = Question { newer: Newer::draw(rng), ..Question::draw(chapter, rng) };
             (question.search(), Asked::Question(question))
         } else {

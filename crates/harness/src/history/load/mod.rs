@@ -107,7 +107,12 @@ impl Load {
             }
             clients.spawn(self.clone().quote_forever(team, rng()));
             clients.spawn(self.clone().delete_forever(team, rng()));
-            clients.spawn(self.clone().inquire_forever(team, rng()));
+            if self.may_inquire(team) {
+                clients.spawn(self.clone().inquire_forever(team, rng()));
+            }
+            if self.is_shrunk {
+                clients.spawn(self.clone().count_forever(team, rng()));
+            }
             for rest in [200, 4_000] {
                 clients.spawn(self.clone().follow_forever(team, rest, rng()));
             }

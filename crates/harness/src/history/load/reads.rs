@@ -276,6 +276,15 @@ impl Load {
         }
     }
 
+    /// Counts words, phrases and booleans in all of a team's segments, which is what volumes are for.
+    pub(super) async fn count_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
+        while self.is_running() {
+            nap(&mut rng, 400).await;
+            let wording = *rng.pick(&[0, 1, 2, 6]);
+            self.count_state(team, (rng.chance(0.5), wording), rng.below(self.nodes())).await;
+        }
+    }
+
     /// Searches for phrases from inside spans: mostly long ones, and mostly those that are not sealed yet.
     pub(super) async fn quote_forever(self: Arc<Self>, team: usize, mut rng: Rng) {
         while self.is_running() {
