@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! cell  = (2 * places + 1 if others follow):varint  place*  [the other positions where words of those classes end:list]
-//! place = step from the position before:varint  before:8  through:8
+//! place = step from the position before:varint  before:8  through:61 bits  unlinked:3
 //! ```
 //!
 //! A place has the *prints* of its stretch of shared text before its first word and through its last. A print is a polynomial in the words'
 //! keys, so the print of all between two places follows from theirs. Its base is the column's secret, so nobody can make two texts agree, and
 //! those of `n` words do by chance once in `2^60 / n`.
+//!
+//! It also says where [links](super::link) lead into it, so that a passage with a seam reads only those.
 
 use super::cipher::Cipher;
 use super::key::Key;
@@ -16,7 +18,8 @@ use crate::budget::Claim;
 use crate::codec::{Cursor, put_len, put_varint};
 use crate::{Io, Result};
 
-const PRIME: u64 = (1 << 61) - 1;
+const PRINT_BITS: u32 = 61;
+const PRIME: u64 = (1 << PRINT_BITS) - 1;
 
 /// `a * b + c`, which are all below `2^61`.
 #[inline]
@@ -71,6 +74,8 @@ pub(super) struct Place {
     pub position: u32,
     pub before: u64,
     pub through: u64,
+    /// No link leads to any of so many of its last positions.
+    pub unlinked: u8,
 }
 
 impl Print {
@@ -92,8 +97,9 @@ impl Window {
     pub fn write(places: impl ExactSizeIterator<Item = Place>, others: Option<&[u32]>, out: &mut Vec<u8>) {
         put_len(out, 2 * places.len() + usize::from(others.is_some()));
         let mut last = 0;
-        for Place { position, before, through } in places {
+        for Place { position, before, through, unlinked } in places {
             put_varint(out, position - std::mem::replace(&mut last, position));
+            let through = through | u64::from(unlinked) << PRINT_BITS;
             out.extend_from_slice([before, through].map(u64::to_le_bytes).as_flattened());
         }
         others.into_iter().filter(|others| !others.is_empty()).for_each(|others| write_list(others, out));
@@ -106,8 +112,9 @@ impl Window {
         claim.grow(3 * cell.len())?;
         for _ in 0..head / 2 {
             position = position.saturating_add(rest.u32()?);
-            let [before, through] = [rest.array()?, rest.array()?].map(|bytes| u64::from_le_bytes(bytes) & PRIME);
-            places.push(Place { position, before, through });
+            let [before, through] = [rest.array()?, rest.array()?].map(u64::from_le_bytes);
+            let unlinked = (through >> PRINT_BITS) as u8;
+            places.push(Place { position, before: before & PRIME, through: through & PRIME, unlinked });
         }
         Ok(Window { places, others: (head % 2 == 1).then(|| read_list(rest.0, 0, claim)).transpose()? })
     }
@@ -117,7 +124,7 @@ impl Window {
     }
 
     /// The places that have just these six words.
-    pub fn spelling(&self, print: Print) -> impl Iterator<Item = u32> {
-        self.places.iter().filter(move |place| print.is_between(place, place)).map(|place| place.position)
+    pub fn spelling(&self, print: Print) -> impl Iterator<Item = &Place> {
+        self.places.iter().filter(move |place| print.is_between(place, place))
     }
 }

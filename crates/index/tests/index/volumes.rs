@@ -458,7 +458,8 @@ fn boilerplate_with_a_seam_in_a_few_traces_needs_only_shared_text_and_links() {
     let volume = case.with_short_blocks();
     let [shared, unshared] = [passage, unshared].map(|passage| case.count_as_if_in_all(&volume, 0, &passage));
     assert_eq!([shared.0, unshared.0], [Some(140), Some(1)]);
-    assert!(shared.1.rounds == 2 && 4 * shared.1.bytes < unshared.1.bytes, "{shared:?} {unshared:?}");
+    assert!(shared.1.rounds == 3 && 4 * shared.1.bytes < unshared.1.bytes, "{shared:?} {unshared:?}");
+    assert!(shared.1.requests < 90 / 3, "{shared:?} for 90 words");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use super::classes::Classes;
 use super::held::Held;
 use super::owners::Owners;
+use super::shared::Shared;
 use crate::budget::{Claim, Pace, sort};
 use crate::codec::{Cursor, corrupt};
 use crate::recipe::{Run, values_of};
@@ -165,13 +166,20 @@ impl<'a, I: Io> Links<'a, I> {
         Ok(Links { bytes, knots: finder.knots.clone(), tokens: finder.tokens.into_iter().collect(), claim })
     }
 
-    /// Adds those that a passage can take, each under the words that end where it leads.
-    pub async fn add_to(mut self, classes: &Classes<'_, I>, cipher: &Cipher, held: &mut Held<'_, I>) -> Result<()> {
+    /// Adds those that a passage can take, each under the words that end where it leads. The shared text is told where that is.
+    pub async fn add_to(
+        mut self,
+        (classes, shared): (&Classes<'_, I>, &mut Shared<'_, I>),
+        cipher: &Cipher,
+        held: &mut Held<'_, I>,
+    ) -> Result<()> {
         let (mut rest, mut keyed, mut pace) = (Cursor(&self.bytes), Vec::new(), Pace::default());
         while !rest.is_empty() {
             let place = self.bytes.len() - rest.0.len();
             self.claim.reserve(&mut keyed, 1)?;
-            keyed.extend(classes.window(Link::read(0, &mut rest)?.to).map(|window| (Key::links(&window).head, place)));
+            let to = Link::read(0, &mut rest)?.to;
+            shared.note_link(to);
+            keyed.extend(classes.window(to).map(|window| (Key::links(&window).head, place)));
             pace.spent(60).await;
         }
         sort(&mut keyed).await;

@@ -126,7 +126,7 @@ impl Volume {
         let mut held = splitter.phrases.held;
         let is_misfit = like.is_some() && recorder.is_misfit(reader.positions());
         drop((words, recorder));
-        Box::pin(links.add_to(&classes, &cipher, &mut held)).await?;
+        Box::pin(links.add_to((&classes, &mut shared), &cipher, &mut held)).await?;
         Box::pin(windows::add_windows(&shared, (&classes, &keys), &cipher, &mut held)).await?;
         cipher.apply(Key::SIDES, &mut sides.stored);
         held.add((Key::SIDES, &sides.stored))?;

@@ -31,6 +31,8 @@ pub(super) struct Shared<'a, I: Io> {
     stretches: Vec<(Range<u32>, u32)>,
     grains: Bits,
     words: Vec<Key>,
+    /// Those of them that a link leads to.
+    linked: Bits,
     _claim: Claim<'a, I>,
 }
 
@@ -77,18 +79,37 @@ impl<'a, I: Io> Shared<'a, I> {
                 words += end - start;
             }
         }
-        let memory = size_of_val(&stretches[..]) + size_of_val(&grains.0[..]) + words as usize * size_of::<Key>();
+        let linked = Bits::with_size(words);
+        let bits = size_of_val(&grains.0[..]) + size_of_val(&linked.0[..]);
+        let memory = size_of_val(&stretches[..]) + bits + words as usize * size_of::<Key>();
         let _claim = Claim::new(cells.io, memory)?;
-        Ok(Shared { stretches, grains, words: vec![Key::default(); words as usize], _claim })
+        Ok(Shared { stretches, grains, words: vec![Key::default(); words as usize], linked, _claim })
+    }
+
+    /// The place of a position among its words.
+    #[inline]
+    fn place(&self, position: u32) -> Option<u32> {
+        if !self.grains.has(position / GRAIN) {
+            return None;
+        }
+        let (range, first) = self.stretches.get(self.stretches.partition_point(|(range, _)| range.end <= position))?;
+        Some(first + position.checked_sub(range.start)?)
+    }
+
+    pub fn note_link(&mut self, to: u32) {
+        self.place(to).map(|place| self.linked.insert(place));
+    }
+
+    pub fn is_linked(&self, position: u32) -> bool {
+        self.place(position).is_some_and(|place| self.linked.has(place))
     }
 
     /// Notes where a word without an id of its own stands, and says whether any of that is shared.
     pub fn note(&mut self, word: Key, positions: &[u32]) -> bool {
         let mut is_any = false;
-        for &position in positions.iter().filter(|&&position| self.grains.has(position / GRAIN)) {
-            let next = self.stretches.get(self.stretches.partition_point(|(range, _)| range.end <= position));
-            if let Some((range, first)) = next.filter(|(range, _)| range.start <= position) {
-                self.words[(first + (position - range.start)) as usize] = word;
+        for &position in positions {
+            if let Some(place) = self.place(position) {
+                self.words[place as usize] = word;
                 is_any = true;
             }
         }

@@ -26,14 +26,15 @@ pub(super) async fn add_windows<I: Io>(
     let mut places = Vec::new();
     for (first, words) in shared.stretches() {
         // Of the text up to each of the last few words.
-        let (mut prints, mut through) = ([0; LONGEST], 0);
+        let (mut prints, mut through, mut unlinked) = ([0; LONGEST], 0, 0);
         claim.reserve(&mut places, words.len())?;
         for (at, &word) in words.iter().enumerate() {
             let id = classes.id(first as usize + at);
             through = printer.extend(through, if id >= FIRST_HEAVY { keys[usize::from(id)] } else { word });
             let (position, before) = (first + at as u32, std::mem::replace(&mut prints[at % LONGEST], through));
+            unlinked = if shared.is_linked(position) { 0 } else { (unlinked + 1).min(LONGEST as u8) };
             let head = head_at(position).filter(|_| at + 1 >= LONGEST);
-            places.extend(head.map(|head| (head, Place { position, before, through })));
+            places.extend(head.map(|head| (head, Place { position, before, through, unlinked })));
             pace.spent(50).await;
         }
     }

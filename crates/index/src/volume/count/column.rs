@@ -59,14 +59,11 @@ pub(super) struct Mask {
 
 /// The least and the most matches.
 pub(super) async fn count<I: Io>(
-    (fetched, cipher): (&Fetched<'_, I>, &Cipher),
+    mut column: Column<'_, I>,
     (plan, stage): (&Plan<'_>, Stage),
-    &Asked { column: number, segment, .. }: &Asked<'_>,
     (gate, unlabelled): (&Gate<'_>, &Filter),
 ) -> Result<RangeInclusive<u64>> {
-    let ([for_cell, claim], pace) = ([(); 2].map(|()| Claim::empty(fetched.guide.io)), Pace::default());
-    let mut column = Column { fetched, number, segment, reader: None, cipher, fields: None, for_cell, claim, pace };
-    let mut labels = None;
+    let (segment, mut labels) = (column.segment, None);
     if gate.asks_for_labels() {
         let ranges = Box::pin(slotted(&*column.reader().await?)?.sift_ranges(gate)).await?;
         if ranges.iter().all(|&(_, is_wanted)| is_wanted == Some(false)) {
@@ -118,6 +115,15 @@ pub(super) struct Column<'a, I: Io> {
 }
 
 impl<'a, I: Io> Column<'a, I> {
+    pub fn new(
+        fetched: &'a Fetched<'a, I>,
+        cipher: &'a Cipher,
+        &Asked { column: number, segment, .. }: &Asked<'a>,
+    ) -> Self {
+        let ([for_cell, claim], pace) = ([(); 2].map(|()| Claim::empty(fetched.guide.io)), Pace::default());
+        Column { fetched, number, segment, reader: None, cipher, fields: None, for_cell, claim, pace }
+    }
+
     pub async fn reader(&mut self) -> Result<Arc<SegmentReader<'a, I>>> {
         let reader = match self.reader.take() {
             Some(reader) => reader,

@@ -15,18 +15,21 @@ mod tally;
 mod turns;
 mod walk;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
 use tidewrack_spans::query::Query;
 
+use self::column::Column;
 use self::fetch::{Fetched, Located};
 use self::plan::{Plan, Stage};
 use self::turns::in_turns;
 use super::Volume;
 use super::cipher::Cipher;
 use super::guide::Guide;
-use crate::budget::Claim;
+use super::key::Tier;
+use crate::budget::{Claim, Pace};
 use crate::search::Gate;
 use crate::threshold::Threshold;
 use crate::{Error, Filter, Io, Result, Reuse, Segment, Visible};
@@ -106,7 +109,7 @@ impl Volume {
 
     /// The least and the most visible spans that match in each column that is asked, as far as one round of reads tells.
     ///
-    /// A passage takes a second if that has left many columns which may have no match.
+    /// A passage takes another before it if it is narrowed, and after it if many columns are left that may have no match.
     pub async fn bounds(
         &self,
         io: &impl Io,
@@ -116,7 +119,14 @@ impl Volume {
     ) -> Result<Vec<RangeInclusive<u64>>> {
         let guide = Guide::open(io, self, Reuse::Always).await?;
         let mut counter = Counter::new(&guide, query, filter, asked).await?;
-        Box::pin(counter.plan.choose_lists(&guide)).await?;
+        // Boilerplate often has no match under a condition, and then its windows alone tell that.
+        let is_narrowed = counter.has_labels() || counter.plan.leaves.iter().any(|(_, side)| side.is_some());
+        if is_narrowed && counter.plan.has_passages() {
+            counter.try_stage(Stage::Sets).await?;
+        }
+        if counter.price() > 0 {
+            Box::pin(counter.plan.choose_lists(&guide)).await?;
+        }
         let is_twice_narrowed = counter.has_labels() && counter.plan.lone.is_some_and(|lone| lone.side.is_some());
         let is_tallied = counter.has_tallies().await? && !(is_twice_narrowed && counter.plan.is_exact());
         let stage = if is_tallied { Stage::Sizes } else { Stage::Bounds };
@@ -229,11 +239,32 @@ impl<'a, I: Io> Counter<'a, I> {
     async fn try_stage(&mut self, stage: Stage) -> Result<()> {
         if self.price() > 0 {
             let located = self.locate(stage).await?;
-            if located.price() <= self.price() && located.bytes() <= MOST_BYTES {
+            if self.is_worth(&located) {
                 Box::pin(self.run(stage, located)).await?;
             }
         }
         Ok(())
+    }
+
+    fn is_worth(&self, located: &Located<'a, I>) -> bool {
+        located.price() <= self.price() && located.bytes() <= MOST_BYTES
+    }
+
+    /// The links that the open columns' windows call for.
+    async fn locate_links(&self) -> Result<Located<'a, I>> {
+        let (mut keys, mut pace) = (BTreeSet::new(), Pace::default());
+        for at in (0..self.asked.len()).filter(|&at| self.outcomes[at].is_open) {
+            let Some(mut column) = self.column(at) else { continue };
+            for passage in self.plan.passages() {
+                keys.extend(unless_lost(column.links_in_shared_text(passage).await)?.into_iter().flatten().flatten());
+                pace.spent(COLUMN_NANOS).await;
+            }
+        }
+        self.fetched.locate(keys.into_iter().map(|key| (key, Tier::Links..=Tier::Links)).collect()).await
+    }
+
+    fn column(&self, at: usize) -> Option<Column<'_, I>> {
+        Some(Column::new(&self.fetched, self.ciphers[at].as_ref()?, &self.asked[at]))
     }
 
     /// What those segments would cost in which a tally is likely to count too many.
@@ -255,6 +286,13 @@ impl<'a, I: Io> Counter<'a, I> {
         let ciphers = Vec::from_iter(unopened.iter().zip(&self.outcomes).map(|(asked, outcome)| open(asked, outcome)));
         let (ciphers, ()) = futures::try_join!(try_join_all(ciphers), self.fetched.load(located))?;
         self.ciphers.extend(ciphers);
+        if stage == Stage::Links {
+            let located = Box::pin(self.locate_links()).await?;
+            if !self.is_worth(&located) {
+                return Ok(());
+            }
+            self.fetched.load(located).await?;
+        }
         let (io, open) = (self.guide.io, Vec::from_iter((0..self.asked.len()).filter(|&at| self.outcomes[at].is_open)));
         let is_cold = |&at: &usize| io.lacks(self.asked[at].segment.object, &self.asked[at].segment.opening());
         let most = if open.iter().any(is_cold) { COLD } else { usize::MAX };
@@ -265,10 +303,10 @@ impl<'a, I: Io> Counter<'a, I> {
 
     async fn work_out(&self, at: usize, stage: Stage) -> Result<Outcome> {
         let (asked, known) = (&self.asked[at], &self.outcomes[at]);
-        let (Some(cipher), gate) = (&self.ciphers[at], gate(self.filter, asked)) else {
+        let (Some(column), gate) = (self.column(at), gate(self.filter, asked)) else {
             return Ok(Outcome::closed(known.matches.clone()));
         };
-        let found = column::count((&self.fetched, cipher), (&self.plan, stage), asked, (&gate, &self.unlabelled));
+        let found = column::count(column, (&self.plan, stage), (&gate, &self.unlabelled));
         let Some(found) = unless_lost(Box::pin(found).await)? else {
             return Ok(Outcome::closed(known.matches.clone()));
         };

@@ -11,7 +11,7 @@ use crate::threshold::Threshold;
 use crate::volume::guide::Guide;
 use crate::volume::key::{Key, Tier};
 use crate::volume::vocabulary::LONGEST;
-use crate::volume::window::{Printer, Window};
+use crate::volume::window::{Place, Printer, Window};
 use crate::{Io, Result};
 
 /// A window that is at more places than this rules little out, and finding their slots takes long.
@@ -38,8 +38,8 @@ pub(super) struct Spelling<'a> {
     pub probes: &'a [Probe],
     /// Its words, if the probes are windows in shared text.
     pub shared: Option<&'a [Key]>,
-    /// To each token after its first window.
-    pub links: &'a [Key],
+    /// To each token after its first window, unless no path needs them.
+    pub links: &'a [Option<Key>],
 }
 
 impl Passage {
@@ -82,21 +82,25 @@ impl Passage {
         }
         match stage {
             Stage::Bounds => wanted.extend(self.windows.iter().flatten().map(Probe::lists)),
-            Stage::Links | Stage::Whole => {
-                wanted.extend(self.links[1..].iter().map(|&it| (it, Tier::Links..=Tier::Links)))
-            }
-            Stage::Sizes | Stage::Sets => {}
+            Stage::Whole => wanted.extend(self.links[1..].iter().map(|&it| (it, Tier::Links..=Tier::Links))),
+            Stage::Sizes | Stage::Sets | Stage::Links => {}
         }
     }
 }
 
 impl<I: Io> Column<'_, I> {
     pub async fn passage(&mut self, passage: &Passage, stage: Stage) -> Result<Truth> {
-        let (words, links) = (&passage.tokens.words[..], &passage.links[1..]);
+        let words = &passage.tokens.words[..];
         let sure = match stage {
             Stage::Whole if passage.shortest.is_empty() || self.lacks(&passage.shortest) => return Ok(self.unknown()),
-            Stage::Whole => return self.follow(Spelling { probes: &passage.shortest, shared: None, links }).await,
-            Stage::Links => self.follow(Spelling { probes: &passage.tiles, shared: Some(words), links }).await?.sure,
+            Stage::Whole => {
+                let links = &Vec::from_iter(passage.links[1..].iter().copied().map(Some));
+                return self.follow(Spelling { probes: &passage.shortest, shared: None, links }).await;
+            }
+            Stage::Links => {
+                let links = &self.links_in_shared_text(passage).await?;
+                self.follow(Spelling { probes: &passage.tiles, shared: Some(words), links }).await?.sure
+            }
             _ => self.straight(passage).await?,
         };
         let (mut possible, least) = (None::<Bits>, sure.count());
@@ -124,11 +128,34 @@ impl<I: Io> Column<'_, I> {
         Ok(Truth { sure, possible: Some(possible.unwrap_or_else(|| self.all())) })
     }
 
+    /// The links that a path through shared text may meet: between two tiles, those up to the last that leads into a place of the second.
+    /// A path that turns there has had all links before its turn, and meets no other after them.
+    pub async fn links_in_shared_text(&mut self, passage: &Passage) -> Result<Vec<Option<Key>>> {
+        let Passage { tokens, links, tiles, .. } = passage;
+        let mut needed = Vec::with_capacity(links.len() - 1);
+        for tile in tiles {
+            let (places, _) = self.places(tile, &tokens.words)?;
+            let Some(unlinked) = places.iter().map(|place| usize::from(place.unlinked)).min() else {
+                return Ok(vec![None; links.len() - 1]);
+            };
+            let last = links.len() - 1 - tile.after as usize;
+            needed.extend((needed.len() + 1..=last).map(|at| (at + unlinked <= last).then_some(links[at])));
+            self.pace.spent(500 + 20 * places.len()).await;
+        }
+        Ok(needed)
+    }
+
     /// Where a window of some words ends in shared text, and where else it may, if that is known.
     pub fn window(&mut self, probe: &Probe, words: &[Key]) -> Result<(Vec<u32>, Option<Vec<u32>>)> {
+        let (places, others) = self.places(probe, words)?;
+        Ok((places.iter().map(|place| place.position).collect(), others))
+    }
+
+    fn places(&mut self, probe: &Probe, words: &[Key]) -> Result<(Vec<Place>, Option<Vec<u32>>)> {
         let (window, end) =
             (Window::read(&self.open(probe.key)?, &mut self.claim)?, words.len() - probe.after as usize);
-        let spelled = Vec::from_iter(window.spelling(Printer::new(self.cipher).print(&words[end - LONGEST..end])));
+        let spelled =
+            Vec::from_iter(window.spelling(Printer::new(self.cipher).print(&words[end - LONGEST..end])).copied());
         // Other words of those classes may be ids that the column leaves out.
         let others = window.others.filter(|_| !spelled.is_empty());
         Ok((spelled, others))

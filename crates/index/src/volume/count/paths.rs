@@ -46,7 +46,9 @@ impl<I: Io> Column<'_, I> {
             if lines.is_empty() {
                 return Ok(Paths::default());
             }
-            self.turn(links[(tokens - 1 - after) as usize], after, &mut lines, &mut turns).await?;
+            if let Some(key) = links[(tokens - 1 - after) as usize] {
+                self.turn(key, after, &mut lines, &mut turns).await?;
+            }
             while let Some(probe) = probes.first().filter(|probe| probe.after == after) {
                 self.keep(probe, shared, &mut lines).await?;
                 probes = &probes[1..];

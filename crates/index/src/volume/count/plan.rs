@@ -23,7 +23,7 @@ pub(super) enum Stage {
     Sets,
     /// That, and the lists of three windows.
     Bounds,
-    /// Or all its windows in shared text, and its links.
+    /// Or all its windows in shared text, and in a second round the links that those call for.
     Links,
     /// Or its links, and the lists of all its tokens.
     Whole,
@@ -131,8 +131,14 @@ impl<'q> Plan<'q> {
         })
     }
 
+    pub fn passages(&self) -> impl Iterator<Item = &Passage> {
+        self.leaves
+            .iter()
+            .filter_map(|(leaf, _)| if let Leaf::Passage(passage) = leaf { Some(&**passage) } else { None })
+    }
+
     pub fn has_passages(&self) -> bool {
-        self.leaves.iter().any(|(leaf, _)| matches!(leaf, Leaf::Passage(_)))
+        self.passages().next().is_some()
     }
 
     pub fn wanted(&self, stage: Stage) -> Vec<Wanted> {
