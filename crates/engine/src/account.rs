@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -207,6 +207,8 @@ pub(crate) struct Account {
     number: AtomicU64,
     /// Service had from all budgets, in nanoseconds of CPU or their like.
     attained: AtomicU64,
+    /// The bytes that it has asked of the store from this node, whether or not they have come.
+    pub asked: AtomicUsize,
     tally: Mutex<Tally>,
     /// Signals that waits on other nodes were added.
     delayed: Notify,
@@ -273,6 +275,7 @@ impl Account {
             request,
             number: number.into(),
             attained: 0.into(),
+            asked: 0.into(),
             tally,
             delayed: Notify::new(),
             results: Mutex::default(),
@@ -508,6 +511,7 @@ impl Account {
         self.number.store(number, Relaxed);
         drop(self.results.lock().take());
         self.is_long.store(false, Relaxed);
+        self.asked.store(0, Relaxed);
         self.forget_service();
         let (total, mut tally) = (self.total(), self.tally.lock());
         tally.delivered = total;

@@ -74,7 +74,7 @@ impl Work {
 
     /// Notes a call to another node, which earns part of a hedge.
     pub fn earn_hedge(&self) {
-        self.engine.0.reader.flights.allowance.lock().earn();
+        self.engine.0.reader.flights.allowance.lock().earn_by_call();
     }
 
     /// Whether the work of a call that is late may be asked for elsewhere too. If so, that is paid for.

@@ -18,10 +18,11 @@ const HEAD_START: Duration = Duration::from_millis(10);
 const MOST_LEAD: Duration = Duration::from_millis(100);
 /// Such a mean is forgotten once there has been no step for this long.
 const DELAY_HOLDS: Duration = Duration::from_millis(100);
-/// Pages are a flood once they have had this much CPU for each core beyond their part.
-const FLOOD: Duration = Duration::from_millis(500);
-/// That is one in so many of what other work gets, and of the cores' time while there is none.
-const PAGES_PART: (u32, u32) = (2, 4);
+/// The CPU for each core that pages may have beyond their part, and scans. That is one in so many of what other work gets.
+const PAGES_PART: (Duration, u32) = (Duration::from_millis(500), 2);
+const SCANS_PART: (Duration, u32) = (Duration::from_millis(250), 4);
+/// While there is no other work, it is one in so many of the cores' time.
+const PART_ALONE: u32 = 4;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Worker {
@@ -32,7 +33,7 @@ pub(super) enum Worker {
     /// other programs keep the threads from the cores.
     Loop,
     /// One of as many threads again, of the loops' priority. They take the steps of pages before all else, unless those are a
-    /// flood. On a busy machine a thread of low priority waits three times as long as it runs. See `journal/front-threads.md`.
+    /// flood. While no page waits, one takes those of scans on the same terms. On a busy machine a thread of low priority waits three times as long as it runs. See `journal/front-threads.md`.
     Front,
     /// A slice can't be interrupted, and some take long. So while other teams or scans have all the threads, one more takes the long
     /// steps of a team that is behind or of a page, and the kernel shares the cores. The front has such a thread of its own.
@@ -71,6 +72,36 @@ impl Delay {
     }
 }
 
+/// The CPU time that a tier has had beyond its part. With too much it is a flood.
+struct Excess {
+    tier: Tier,
+    time: Duration,
+    most: Duration,
+    one_in: u32,
+    /// It changes only with the queue, since workers must then be called anew.
+    is_flood: bool,
+}
+
+impl Excess {
+    fn new(tier: Tier, (most, one_in): (Duration, u32), cores: usize) -> Self {
+        Self { tier, time: Duration::ZERO, most: most * cores as u32, one_in, is_flood: false }
+    }
+
+    fn charge(&mut self, tier: Tier, cpu: Duration) {
+        self.time = match tier == self.tier {
+            // A flood stays one between its steps, and is soon forgotten.
+            true => (self.time + cpu).min(self.most * 5 / 4),
+            false => self.time.saturating_sub(cpu / self.one_in),
+        };
+    }
+}
+
+impl Default for Excess {
+    fn default() -> Self {
+        Self::new(Tier::Pages, PAGES_PART, 0)
+    }
+}
+
 impl Job {
     pub fn new(task: Runnable, number: u64, length: Length, account: Arc<Account>) -> Self {
         Self { task, number, length, account, waiting: None, since: Instant::now(), is_prompt: false }
@@ -91,11 +122,11 @@ struct Next {
 pub(super) struct State {
     pub queue: FairQueue<Job>,
     pressing: Pressing,
-    /// The CPU time that pages have had beyond [their part](PAGES_PART), as of the queue's last change.
-    excess: Duration,
+    /// As of the queue's last change.
+    pages: Excess,
+    scans: Excess,
     changed: Option<Instant>,
-    /// It changes only with the queue, since workers must then be called anew.
-    is_flooded: bool,
+    has_scan_in_front: bool,
     cores: usize,
     pub loops: usize,
     /// How many workers of each kind are in a slice.
@@ -123,7 +154,8 @@ impl State {
     pub fn new(cores: usize, loops: usize) -> Self {
         let mut queue = FairQueue::new(HEAD_START.as_nanos());
         queue.limit_lead(MOST_LEAD.as_nanos());
-        Self { queue, cores, loops, ..Self::default() }
+        let (pages, scans) = (Excess::new(Tier::Pages, PAGES_PART, cores), Excess::new(Tier::Scans, SCANS_PART, cores));
+        Self { queue, pages, scans, cores, loops, ..Self::default() }
     }
 
     pub fn busy(&self) -> usize {
@@ -138,33 +170,39 @@ impl State {
         let flow = job.account.flow();
         job.is_prompt = flow.tier() == Tier::Pages && self.queue.len_of(flow.tier(), flow.team) == 0;
         self.pass_time(job.since);
-        self.is_flooded = self.excess >= FLOOD * self.cores as u32;
+        [&mut self.pages, &mut self.scans].into_iter().for_each(|it| it.is_flood = it.time >= it.most);
         let ticket = self.queue.insert(flow, job.number, job);
         waited.inspect(|&waited| self.pressing.insert(ticket, waited));
     }
 
     pub fn charge(&mut self, flow: Flow, cpu: Duration) {
         self.queue.charge(flow, cpu.as_nanos());
-        self.excess = match flow.tier() {
-            // A flood stays one between its steps, and is soon forgotten.
-            Tier::Pages => (self.excess + cpu).min(FLOOD * self.cores as u32 * 5 / 4),
-            _ => self.excess.saturating_sub(cpu / PAGES_PART.0),
-        };
+        [&mut self.pages, &mut self.scans].into_iter().for_each(|excess| excess.charge(flow.tier(), cpu));
     }
 
-    /// Time alone earns pages nothing beside other work, or a flood would have all of a node that gets little of its cores.
+    /// Time alone earns searches nothing beside other work, or a flood would have all of a node that gets little of its cores.
     fn pass_time(&mut self, now: Instant) {
         let passed = self.changed.map_or(Duration::ZERO, |changed| now.saturating_duration_since(changed));
         self.changed = self.changed.max(Some(now));
         let has_work = |tier| self.queue.has_any(tier) || self.on_threads.iter().any(|&(other, _)| other == tier);
-        if Tier::ALL.into_iter().all(|tier| tier == Tier::Pages || !has_work(tier)) {
-            self.excess = self.excess.saturating_sub(passed * self.cores as u32 / PAGES_PART.1);
+        for excess in [&mut self.pages, &mut self.scans] {
+            if Tier::ALL.into_iter().all(|tier| tier == excess.tier || !has_work(tier)) {
+                excess.time = excess.time.saturating_sub(passed * self.cores as u32 / PART_ALONE);
+            }
         }
     }
 
     /// Whether pages wait, and are the front's. A flood of them takes its turns with the other classes.
     fn are_pages_in_front(&self) -> bool {
-        self.queue.has_any(Tier::Pages) && !self.is_flooded
+        self.queue.has_any(Tier::Pages) && !self.pages.is_flood
+    }
+
+    /// A count needs a few milliseconds of nearly every node, and ends with the busiest. There the threads may get no core for a second.
+    fn scan_for_front(&self) -> Option<Ticket> {
+        let is_free = !self.has_scan_in_front && self.running[Worker::Front as usize] < self.cores;
+        let may_go = is_free && !self.scans.is_flood && !self.queue.has_any(Tier::Pages);
+        let (ticket, job) = self.queue.heads_in(Tier::Scans).next().filter(|_| may_go)?;
+        (self.place(ticket, job) == Worker::Thread).then_some(ticket)
     }
 
     /// Who should run a team's next job. A loop saves waking two threads, but every socket waits meanwhile.
@@ -185,7 +223,8 @@ impl State {
     fn next(&self) -> Next {
         // The slices of upkeep are long, so it leaves one thread for searches and writes if there are two.
         let mut on_upkeep = self.on_threads.iter().filter(|(tier, _)| *tier == Tier::Upkeep).count();
-        let (mut next, in_front) = (Next::default(), self.are_pages_in_front());
+        let (scan, in_front) = (self.scan_for_front(), self.are_pages_in_front());
+        let mut next = Next { front: scan, only_front: scan, ..Next::default() };
         let mut pressing = self.pressing.first(&self.queue);
         if in_front {
             let are_all_taken = self.running[Worker::Front as usize] >= self.cores;
@@ -244,7 +283,7 @@ impl State {
             let is_own = |&(other, whose): &(Tier, u32)| whose == team && !(is_page && other == Tier::Scans);
             job.length == Length::Long
                 && tier != Tier::Upkeep
-                && (is_page && !self.is_flooded) == (worker == Worker::Front)
+                && (is_page && !self.pages.is_flood) == (worker == Worker::Front)
                 && (self.queue.is_behind(tier, team) || (is_page && job.is_prompt && self.are_threads_below(tier)))
                 && !self.on_threads.iter().any(is_own)
         };
@@ -276,6 +315,7 @@ impl State {
         self.on_short_steps += usize::from((worker, job.length) == (Worker::Thread, Length::Short));
         let waited = now - job.since;
         self.running[worker as usize] += 1;
+        self.has_scan_in_front |= (worker, ticket.tier) == (Worker::Front, Tier::Scans);
         self.on_threads.extend(matches!(worker, Worker::Thread | Worker::Front).then_some((ticket.tier, ticket.team)));
         self.turns[worker as usize] += 1;
         self.waited += waited;
@@ -292,6 +332,7 @@ impl State {
     pub fn end(&mut self, worker: Worker, ticket: Ticket, length: Length) {
         self.pass_time(Instant::now());
         self.running[worker as usize] -= 1;
+        self.has_scan_in_front &= (worker, ticket.tier) != (Worker::Front, Tier::Scans);
         if matches!(worker, Worker::Thread | Worker::Front)
             && let Some(at) = self.on_threads.iter().position(|&other| other == (ticket.tier, ticket.team))
         {

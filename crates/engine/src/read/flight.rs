@@ -3,8 +3,8 @@
 //! A flight can be joined only once it has its slots, so nobody waits in another team's queue. It keeps trying for as
 //! long as anyone waits for it, and each waiter has its own patience.
 //!
-//! The flights of scans and of prefetch are in the background. They wait for room on the [`Link`], and are sent again only
-//! if they are stuck. No other read joins one, since it would take on that pace.
+//! The flights of scans and of prefetch are in the background, and so are a page's once it has asked for much. They wait for room on the
+//! [`Link`], and are sent again only if they are stuck. No other read joins one, since it would take on that pace.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -28,12 +28,13 @@ use super::{
     allowance::Allowance,
     hedge::{Hedging, transfer},
     link::Link,
+    troubles::Troubles,
 };
 use crate::{
     Cause, Store, StoreError, Wait,
     account::{Account, Phase},
     budget::{Budget, Permit, Size},
-    deadline::LONGEST_ROUND,
+    deadline::{LONGEST_ROUND, STALL},
     page::{PAGE, Run},
     pool::Pool,
     store::{MOST_DAMAGED, Turn},
@@ -49,7 +50,10 @@ const MOST_COPIES: usize = 3;
 const SUSPICIOUS: u32 = 5;
 /// A longer read is not sent twice from the start: its bytes would cost more than its latency.
 const LONGEST_COPIED: usize = 256 << 10;
-/// A request this slow is sent again even if no hedge is allowed, and one twice as slow is given up.
+/// A page may ask one node for so many bytes at once. More would fill its link, and hold up every message there.
+const MOST_UNPACED: usize = 8 << 20;
+/// A request this slow is sent again even if no hedge is allowed. The first tries are kept for as long as their reader waits, and
+/// others are given up once they are twice as slow.
 pub(crate) const STALLED: Duration = Duration::from_secs(1);
 /// The most suspects that are remembered. Another read will find any other again.
 const MOST_SUSPECTS: usize = 4096;
@@ -79,6 +83,13 @@ impl Key {
     fn serves(self, read: Key) -> bool {
         self.first <= read.first && read.end <= self.end && (read.is_background || !self.is_background)
     }
+}
+
+/// One of a flight's requests.
+struct Try {
+    cause: Cause,
+    is_background: bool,
+    is_copy: bool,
 }
 
 /// An object that a read found missing or damaged. It may only have been replaced, or the store may have been wrong.
@@ -131,7 +142,7 @@ pub(crate) struct Flights {
     tickets: AtomicU64,
     hedging: Mutex<Hedging>,
     pub allowance: Mutex<Allowance>,
-    last_failure: Mutex<Option<(Instant, String)>>,
+    troubles: Mutex<Troubles>,
     suspects: Mutex<BTreeMap<u128, Range<u64>>>,
 }
 
@@ -141,7 +152,7 @@ fn slots_for(run: &Run) -> usize {
 
 impl Flights {
     pub fn new(store: Store, pool: Option<Arc<Pool>>, slots: Size, cores: usize) -> Arc<Self> {
-        let (counters, airborne, standing_by, tickets, last_failure, suspects) = Default::default();
+        let (counters, airborne, standing_by, tickets, troubles, suspects) = Default::default();
         let (slots, hedging) = (Budget::new(slots), Mutex::new(Hedging::new()));
         let allowance = Mutex::new(Allowance::new(cores));
         Arc::new(Self {
@@ -155,7 +166,7 @@ impl Flights {
             tickets,
             hedging,
             allowance,
-            last_failure,
+            troubles,
             suspects,
         })
     }
@@ -171,12 +182,9 @@ impl Flights {
         }
     }
 
-    /// Why reads begun at `since` may have got no answer.
-    pub fn trouble(&self, since: Instant) -> StoreError {
-        match &*self.last_failure.lock() {
-            Some((at, cause)) if *at >= since => StoreError::Unavailable(cause.clone()),
-            _ => StoreError::Unavailable("the object store did not answer in time".into()),
-        }
+    /// Why an object's reads that began at `since` may have got no answer.
+    pub fn trouble(&self, id: u128, since: Instant) -> StoreError {
+        self.troubles.lock().of(id, since)
     }
 
     /// Gets at least the pages of `run`. It waits until they come, or until the store says that they never will.
@@ -187,7 +195,8 @@ impl Flights {
         is_urgent: bool,
     ) -> Result<Landed, StoreError> {
         let (cause, asked, mut _room) = (account.cause(), Instant::now(), None);
-        let is_background = cause.is_background();
+        let so_far = account.asked.fetch_add(run.stored_len(), Relaxed) + run.stored_len();
+        let is_background = cause.is_background() || (cause == Cause::Page && so_far > MOST_UNPACED);
         let key = Key { id: run.id, first: run.pages.start, end: run.pages.end, is_background };
         let mut flight = match self.join(key) {
             Some(flight) => flight,
@@ -195,7 +204,7 @@ impl Flights {
                 biased;
                 leave = async {
                     if is_background {
-                        _room = Some(self.link.enter(account, run.stored_len(), || self.store.lag(run.id).is_some()).await);
+                        _room = Some(self.link.enter(account, (run.stored_len(), so_far), || self.store.lag(run.id).is_some()).await);
                     }
                     let turn = self.turn(account, &run).await;
                     (turn, self.slots.acquire(account, slots_for(&run)).await)
@@ -206,9 +215,10 @@ impl Flights {
         let (_served, step, let_go) = (account.enter(Phase::Served), account.trail.step(), Instant::now());
         let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         step.waited_for(Wait::Store);
-        // It was this node that slowed it, and not the store.
+        // It was this node that slowed it, and not the store, for as long as the reads before it kept landing.
         if is_background && let_go.elapsed() <= LONGEST_ROUND && matches!(outcome, Some(Ok(_))) {
-            account.held_back(asked);
+            let moving = self.troubles.lock().landing_since(Instant::now()).map_or(let_go, |since| since.min(let_go));
+            account.held_back(asked.max(moving));
         }
         outcome.unwrap_or_else(|| Err(StoreError::stopping()))
     }
@@ -268,7 +278,8 @@ impl Flights {
             let for_copy = for_copy.and_then(|slots| slots.inspect_err(withheld).ok());
             let first_turn = Mutex::new(Some(turn));
             let attempt = |patience, is_copy| {
-                flights.attempt(&account, &run, first_turn.lock().take(), patience, (cause, is_copy))
+                let sent = Try { cause, is_background: key.is_background, is_copy };
+                flights.attempt(&account, &run, first_turn.lock().take(), patience, sent)
             };
             let mut copies = FuturesUnordered::new();
             tokio::select! {
@@ -340,8 +351,8 @@ impl Flights {
         let delay = self.hedging.lock().delay(run.stored_len()) + 2 * self.store.lag(run.id).unwrap_or_default();
         let stalled = (STALLED + transfer(run.stored_len())).max(2 * delay);
         let delay = if is_background { stalled.min(STUCK * delay) } else { delay };
-        let (mut failures, mut damaged) = (0, 0);
-        copies.extend((0..=u8::from(is_copied)).map(|copy| attempt(2 * stalled, copy > 0)));
+        let (mut failures, mut damaged) = (scopeguard::guard(0, |failures| self.forget_failures(run, failures)), 0);
+        copies.extend((0..=u8::from(is_copied)).map(|copy| attempt(STALL.max(2 * stalled), copy > 0)));
         let mut sent = Instant::now();
         let mut next = sent + delay;
         loop {
@@ -353,10 +364,10 @@ impl Flights {
                         Err(StoreError::Corrupt(_)) if damaged + 1 < MOST_DAMAGED => damaged += 1,
                         Err(StoreError::Unavailable(cause)) => {
                             // A second look would add to the load of a store that asks for less.
-                            if failures == SUSPICIOUS && !self.store.is_pushing_back() {
+                            if *failures == SUSPICIOUS && !self.store.is_pushing_back() {
                                 self.suspect(run);
                             }
-                            *self.last_failure.lock() = Some((Instant::now(), cause));
+                            self.troubles.lock().failed(run.id, cause);
                         }
                         Err(error) => {
                             self.suspect(run);
@@ -364,8 +375,8 @@ impl Flights {
                         }
                     }
                     self.counters.failures.fetch_add(1, Relaxed);
-                    failures += 1;
-                    next = Instant::now() + self.store.backoff(run.id, failures);
+                    *failures += 1;
+                    next = Instant::now() + self.store.backoff(run.id, *failures);
                     // Another copy will do until it is late, if the store has had too many.
                     if !copies.is_empty() && !self.takes_copies(run) {
                         next = next.max(sent + delay);
@@ -382,9 +393,15 @@ impl Flights {
                     self.counters.hedges.fetch_add(1, Relaxed);
                 }
             }
-            copies.push(attempt(stalled * (2 + failures.min(8)), !copies.is_empty()));
+            copies.push(attempt(stalled * (2 + (*failures).min(8)), !copies.is_empty()));
             sent = Instant::now();
             next = sent + delay;
+        }
+    }
+
+    fn forget_failures(&self, run: &Run, failures: u32) {
+        if failures > 0 {
+            self.troubles.lock().forget(run.id);
         }
     }
 
@@ -400,7 +417,7 @@ impl Flights {
 
     /// The same for a call, which may lead to reads of any endpoint.
     pub fn may_hedge_call(&self) -> bool {
-        !self.store.throttle.limits_most() && self.allowance.lock().hedge()
+        !self.store.throttle.limits_most() && self.allowance.lock().hedge_call()
     }
 
     pub fn are_slow(&self) -> bool {
@@ -413,7 +430,7 @@ impl Flights {
         run: &Run,
         turn: Option<Turn>,
         patience: Duration,
-        (cause, is_copy): (Cause, bool),
+        Try { cause, is_background, is_copy }: Try,
     ) -> Result<Bytes, StoreError> {
         let _turn = match turn {
             Some(turn) => turn,
@@ -421,12 +438,13 @@ impl Flights {
         };
         self.counters.requests.fetch_add(1, Relaxed);
         account.record(|stats| stats.store_requests += 1);
-        let (start, sent) = (Instant::now(), self.link.send(cause));
+        let (start, sent) = (Instant::now(), self.link.send(cause, is_background));
         let reply = timeout(patience, self.store.get(run.id, run.stored(), cause, is_copy)).await;
-        let stored = reply.map_err(|_| self.trouble(start))??;
+        let stored = reply.map_err(|_| self.trouble(run.id, start))??;
+        self.troubles.lock().landed(Instant::now());
         // An endpoint that lags says nothing about the others, or about the link.
         if self.store.lag(run.id).is_none() {
-            let took = self.link.landed(sent, stored.len(), self.is_limited(run));
+            let took = self.link.landed(sent, stored.len(), self.is_limited(run), self.store.throttle.own_delay());
             self.hedging.lock().observe(stored.len(), took);
         }
         account.record(|stats| stats.store_bytes += stored.len() as u64);

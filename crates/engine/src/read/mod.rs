@@ -6,6 +6,7 @@ mod gather;
 mod hedge;
 mod link;
 mod prefetch;
+mod troubles;
 
 use std::{
     collections::BTreeSet,
@@ -308,7 +309,7 @@ impl Read {
             let is_long = self.account.class != Class::Upkeep && deadline.is_too_late_to_refuse(now);
             patience = deadline.at().saturating_duration_since(now);
             if patience.is_zero() || !(is_long || self.reader.flights.is_congested(self.id)) {
-                return Err(self.reader.flights.trouble(start));
+                return Err(self.reader.flights.trouble(self.id, start));
             }
         }
     }

@@ -164,3 +164,21 @@ async fn new_objects_avoid_an_endpoint_while_it_lags() {
         assert_eq!(on_it() > 0, is_used);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_read_is_not_given_up_while_its_reader_still_waits() {
+    let (node, takes) = (Node::new().await, Duration::from_millis(2_500));
+    *node.endpoints[BAD].always.lock() = Some(Fate::Take(takes));
+    let (began, work) = (Instant::now(), node.engine.work(1, Class::Search));
+    assert_eq!((node.read(&work, BAD).await, began.elapsed()), (Ok(()), takes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_times_out_is_not_blamed_on_another_ones_failure() {
+    let node = Node::new().await;
+    *node.endpoints[BAD].always.lock() = Some(Fate::Take(Duration::from_secs(3_600)));
+    node.endpoints[0].next.lock().push_back(Fate::SlowDown(LATENCY));
+    let work = node.engine.work(1, Class::Search);
+    let (late, other) = tokio::join!(node.read(&work, BAD), node.read(&work, 0));
+    assert_eq!((late, other), (Err(StoreError::Unavailable("the object store did not answer in time".into())), Ok(())));
+}

@@ -62,7 +62,9 @@ proptest! {
 
 #[tokio::test(start_paused = true)]
 async fn near_pages_share_a_request_and_huge_ranges_are_split() {
-    let (_engine, store, work) = start(limits()).await;
+    let (engine, store, _) = start(limits()).await;
+    // A page that asks for so much is paced.
+    let work = engine.work(1, tidewrack_engine::Cause::Lookup);
     assert_eq!(read(&work, &[100, 3, 0], Reuse::Never).await, Ok(LATENCY));
     assert_eq!(store.take_reads(), [0..4 * STORED_PAGE, 100 * STORED_PAGE..101 * STORED_PAGE]);
     let start = Instant::now();
@@ -146,7 +148,12 @@ async fn cached_pages_need_no_wait_until_they_are_forgotten() {
     let (engine, store, work) = start(limits()).await;
     read(&work, &[1], Reuse::Never).await.unwrap();
     assert_eq!(read(&work, &[1], Reuse::Maybe).await, Ok(LATENCY));
+    let began = Instant::now();
     engine.prefetch(1, (1, LEN), 10 * PAGE as u64..200 * PAGE as u64, 1).await.unwrap();
+    assert!(
+        began.elapsed() <= 2 * LATENCY,
+        "a new node learns the store's time in one round, and the rest comes in another"
+    );
     store.take_reads();
     assert_eq!(read(&work, &[1, 10, 199], Reuse::Maybe).now_or_never(), Some(Ok(Duration::ZERO)));
     assert_eq!(engine.cached_objects(), [1].into());

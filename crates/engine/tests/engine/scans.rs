@@ -296,6 +296,51 @@ async fn a_short_count_passes_its_teams_long_ones_on_the_link() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_count_of_a_few_reads_does_not_wait_for_its_teams_long_reads_to_land() {
+    let cluster = Cluster::new(1, 300.0).await;
+    cluster.way.lock().connection = 3e6;
+    let [long, count] = [(); 2].map(|()| cluster.nodes[0].work(OWN, Cause::Scan));
+    let few = async {
+        sleep(ms(1)).await;
+        let began = Instant::now();
+        try_join_all((0..6).map(|_| cluster.read(&count, 1))).await.map(|_| began.elapsed())
+    };
+    let (_, took) = tokio::join!(join_all((0..20).map(|_| cluster.read(&long, 128))), few);
+    assert!(*took.as_ref().unwrap() < ms(110), "{took:?} for one round");
+}
+
+/// So do a busy store and a busy host, however little is read.
+#[tokio::test(start_paused = true)]
+async fn a_scan_beside_pages_yields_only_in_proportion_to_a_delay_that_is_not_its_doing() {
+    for (slower_by, least_rate) in [(30, 20.0), (60, 8.0)] {
+        let cluster = Cluster::new(1, 300.0).await;
+        cluster.pages(40).await;
+        cluster.way.lock().slower_by = ms(slower_by);
+        let _scans = cluster.scans(&[2]);
+        let (scanned, _) = cluster.rate_of_scans(cluster.pages(30)).await;
+        println!("{scanned} MB/s at {slower_by} ms more");
+        assert!(scanned > least_rate, "{scanned} MB/s at {slower_by} ms more");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_earns_no_time_behind_reads_that_hang() {
+    let (engine, store) = scripted().await;
+    let [first, second] = [(); 2].map(|()| engine.work(OWN, Cause::Scan));
+    *store.always.lock() = Some(Fate::Take(ms(3_600_000)));
+    let behind = async {
+        sleep(ms(1)).await;
+        second
+            .read(1, 20 * MIB as u64, std::slice::from_ref(&(MIB as u64..2 * MIB as u64)), Reuse::Never)
+            .await
+            .unwrap();
+    };
+    let mend = sleep(ms(1_500)).map(|()| *store.always.lock() = None);
+    let (hung, (), ()) = tokio::join!(time_to_read(first, MIB), behind, mend);
+    assert!(hung > ms(1_500) && second.past().earned < ms(500), "{hung:?}, {:?}", second.past());
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_reads_on_slow_connections_are_not_taken_for_a_queue() {
     for (slower_by, pages) in [(0, 60), (30, 0)] {
         let cluster = Cluster::new(1, 100.0).await;
@@ -467,8 +512,8 @@ async fn pages_have_the_cpu_before_scans_until_they_flood_it() {
     }
 }
 
-/// The steps that writes get while pages have so many after their `first`.
-async fn steps_of_writes_beside(first: u64, of_pages: u64) -> u64 {
+/// The steps that writes get while pages or scans have so many after their `first`.
+async fn steps_of_writes_beside(cause: Cause, first: u64, of_pages: u64) -> u64 {
     let (engine, [written, paged]) =
         (engine(Limits { inline: false, cores: 1, ..limits() }), <[Arc<AtomicU64>; 2]>::default());
     let (is_over, marks) = (Arc::new(AtomicBool::new(false)), Arc::new(Mutex::new(Vec::new())));
@@ -478,7 +523,7 @@ async fn steps_of_writes_beside(first: u64, of_pages: u64) -> u64 {
     };
     let page = |_| {
         let (is_over, marks, written) = (is_over.clone(), marks.clone(), written.clone());
-        let (work, last) = (engine.work(OWN, Class::Search), first + of_pages);
+        let (work, last) = (engine.work(OWN, cause), first + of_pages);
         compute(&work.clone(), &paged, move |step| {
             work.delivered();
             marks.lock().extend([first, last].contains(&step).then(|| written.load(Relaxed)));
@@ -493,9 +538,18 @@ async fn steps_of_writes_beside(first: u64, of_pages: u64) -> u64 {
 
 #[tokio::test]
 async fn pages_have_the_cpu_before_writes_until_they_flood_it() {
-    let (in_burst, in_flood) = (steps_of_writes_beside(30, 300).await, steps_of_writes_beside(1_000, 500).await);
+    let in_burst = steps_of_writes_beside(Cause::Page, 30, 300).await;
+    let in_flood = steps_of_writes_beside(Cause::Page, 1_000, 500).await;
     assert!(in_burst < 30, "{in_burst} steps of writes beside 300 of pages");
     assert!(in_flood > 500, "{in_flood} steps of writes beside 500 of a flood");
+}
+
+#[tokio::test]
+async fn so_have_scans_for_half_as_long() {
+    let in_burst = steps_of_writes_beside(Cause::Scan, 30, 120).await;
+    let in_flood = steps_of_writes_beside(Cause::Scan, 500, 300).await;
+    assert!(in_burst < 30, "{in_burst} steps of writes beside 120 of scans");
+    assert!(in_flood > 600, "{in_flood} steps of writes beside 300 of a flood");
 }
 
 async fn scripted() -> (Engine, Arc<Scripted>) {
@@ -536,18 +590,17 @@ async fn a_scans_read_is_sent_again_only_if_it_is_stuck() {
 
 #[tokio::test(start_paused = true)]
 async fn a_page_that_turns_out_long_reads_as_a_scan_here_and_on_other_nodes() {
-    let ((engine, _store), (other, store)) = (scripted().await, scripted().await);
+    let (engine, _store) = scripted().await;
     let page = engine.admit(OWN, Class::Search).await.unwrap();
     let bytes_at_once = async |past: Past| {
+        let (other, store) = scripted().await;
         let part = other.work(OWN, Class::Search).inherit(past);
         let sent =
             sleep(LATENCY / 2).map(|()| store.take_reads().iter().map(|read| read.end - read.start).sum::<u64>());
-        let sent = tokio::join!(time_to_read(part, 20 * MIB), sent).1;
-        store.take_reads();
-        sent / MIB as u64
+        tokio::join!(time_to_read(part, 20 * MIB), sent).1 / MIB as u64
     };
-    assert_eq!(bytes_at_once(page.past()).await, 20);
-    while page.arrived().elapsed() < ms(2_000) {
+    assert!((7..=10).contains(&bytes_at_once(page.past()).await));
+    for _ in 0..30 {
         time_to_read(page.clone(), 20 * MIB).await;
     }
     assert!(bytes_at_once(page.past()).await <= 2);

@@ -367,6 +367,30 @@ async fn bursts_are_let_in_again_within_five_seconds_of_a_hang() {
     }
 }
 
+/// Reads that get lost begin a probe. Its own stay out for seconds after the store is back.
+#[tokio::test(start_paused = true)]
+async fn reads_that_were_lost_do_not_keep_the_others_to_a_trickle() {
+    for outage in [1_500, 2_500, 3_500, 4_500, 5_500].map(Duration::from_millis) {
+        let store = Scripted::new();
+        let engine = Engine::new(limits(), Store::new(vec![store.clone()])).unwrap();
+        upload(&engine, 1, PAGES as usize * PAGE).await;
+        let work = &engine.work(1, Class::Upkeep);
+        let read = async |page: u64| {
+            sleep(Duration::from_millis(10 * page)).await;
+            read_page(work, page).await.unwrap();
+        };
+        *store.always.lock() = Some(Fate::Take(Duration::from_secs(3_600)));
+        let afterwards = async {
+            sleep(outage).await;
+            *store.always.lock() = None;
+            let (began, page) = (Instant::now(), engine.work(2, Class::Search));
+            try_join_all((1_000..1_040).map(|at| read_page(&page, at))).await.map(|_| began.elapsed())
+        };
+        let (_, took) = tokio::join!(join_all((0..300).map(read)), afterwards);
+        assert!(took.clone().is_ok_and(|took| took < Duration::from_millis(500)), "{took:?} after {outage:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn searches_are_let_in_again_within_five_seconds_of_the_end_of_a_limit() {
     for (first, width) in [(&Keeping::Slowly(0.1), 1), (&Keeping::Quickly(1.0), 1), (&Keeping::BySecond, 4)] {

@@ -4,6 +4,7 @@
 //! whatever is in flight, in queues that no scheduler sees. So background reads pass a [`Window`] of bytes, in fair order.
 //! Those for endpoints that lag would fill it, and lengthen the queues there. They get the least room, apart from the others.
 //! So does prefetch while scans read. It has all of the window otherwise, but apart, so that a scan need not wait until that has landed.
+//! A scan that has asked for little may pass a full window, in a small room of its own. Most counts need no more.
 
 mod usual;
 mod window;
@@ -24,9 +25,12 @@ use crate::{
 
 /// A request costs the way as much as so many of its bytes.
 const REQUEST_BYTES: usize = 4 << 10;
+/// A scan is short on a node while it has asked for no more bytes there. All those have one part in so many of the window to themselves.
+const SHORT: (usize, usize) = (512 << 10, 4);
 
 pub(crate) struct Link {
     room: Arc<Budget>,
+    for_short: Arc<Budget>,
     for_prefetch: Arc<Budget>,
     for_lagging: Arc<Budget>,
     pool: Option<Arc<Pool>>,
@@ -35,8 +39,8 @@ pub(crate) struct Link {
 
 struct State {
     window: Window,
-    /// The sizes that `room` and `for_prefetch` have.
-    sizes: [usize; 2],
+    /// The sizes that `room`, `for_short` and `for_prefetch` have.
+    sizes: [usize; 3],
     /// The last two requests whose reads got room after a wait, and when. The latest is first.
     let_go: [Option<(Instant, u32)>; 2],
 }
@@ -45,11 +49,6 @@ impl State {
     fn is_holding_back(&self) -> bool {
         self.let_go[0].is_some_and(|(at, _)| at.elapsed() < STALLED)
     }
-}
-
-/// The headroom lets a quiet team's short scan start at once.
-fn sized(bytes: usize) -> Size {
-    Size { headroom: bytes / 4, light: bytes / 8, ..Size::plain(bytes) }
 }
 
 /// A request on its way to the store.
@@ -63,22 +62,30 @@ pub(super) struct Sent {
 impl Link {
     pub fn new(cores: usize, pool: Option<Arc<Pool>>) -> Self {
         let window = Window::new(cores, Instant::now());
-        let size = window.size();
-        Self {
-            room: Budget::going_round(sized(size)),
-            for_prefetch: Budget::going_round(sized(size)),
-            for_lagging: Budget::going_round(sized(LEAST as usize)),
-            pool,
-            state: Mutex::new(State { window, sizes: [size; 2], let_go: [None; 2] }),
-        }
+        let [room, for_short, for_prefetch, for_lagging] =
+            [(); 4].map(|()| Budget::going_round(Size::plain(LEAST as usize)));
+        let state = Mutex::new(State { window, sizes: [LEAST as usize; 3], let_go: [None; 2] });
+        Self { room, for_short, for_prefetch, for_lagging, pool, state }
     }
 
-    /// Waits for room for a background read. Its endpoint may have come to lag by the time that it has some.
-    pub(super) async fn enter(&self, account: &Arc<Account>, bytes: usize, lags: impl Fn() -> bool) -> Permit {
+    /// Waits for room for a background read, with which its account has asked for so many bytes `so_far`. Its endpoint may have come
+    /// to lag by the time that it has some.
+    pub(super) async fn enter(
+        &self,
+        account: &Arc<Account>,
+        (bytes, so_far): (usize, usize),
+        lags: impl Fn() -> bool,
+    ) -> Permit {
         self.change(Window::age);
         if !lags() {
-            let from = if account.cause() == Cause::Prefetch { &self.for_prefetch } else { &self.room };
-            let room = self.take(from, account, bytes).await;
+            let room = match account.cause() {
+                Cause::Prefetch => self.take(&self.for_prefetch, account, bytes).await,
+                _ => tokio::select! {
+                    biased;
+                    room = self.take(&self.room, account, bytes) => room,
+                    room = self.take(&self.for_short, account, bytes), if so_far <= SHORT.0 => room,
+                },
+            };
             if !lags() {
                 return room;
             }
@@ -101,21 +108,28 @@ impl Link {
     }
 
     /// Notes a request of any kind.
-    pub(super) fn send(&self, cause: Cause) -> Sent {
-        if cause == Cause::Page {
+    pub(super) fn send(&self, cause: Cause, is_background: bool) -> Sent {
+        if cause == Cause::Page && !is_background {
             self.change(Window::make_way);
         }
-        Sent { at: Instant::now(), is_background: cause.is_background(), beside: self.usage().used }
+        Sent { at: Instant::now(), is_background, beside: self.usage().used }
     }
 
     /// Learns from a request that has brought so many bytes, and returns how long it took. While the store `is_limiting`
     /// reads, or the way to it is, they queue for other reasons than background reads.
-    pub(super) fn landed(&self, Sent { at, is_background, beside }: Sent, bytes: usize, is_limiting: bool) -> Duration {
+    pub(super) fn landed(
+        &self,
+        Sent { at, is_background, beside }: Sent,
+        bytes: usize,
+        is_limiting: bool,
+        own_delay: Duration,
+    ) -> Duration {
         let (took, cost) = (at.elapsed(), if is_background { bytes + REQUEST_BYTES } else { 0 });
-        let first = if self.has_scans() { &self.room } else { &self.for_prefetch };
+        let has_scans = self.has_scans();
+        let first = if has_scans { &self.room } else { &self.for_prefetch };
         let is_full = is_background && first.usage().waiting > 0;
         let is_cpu_short = is_background && self.pool.iter().any(|pool| pool.is_short());
-        let landing = Landing { took, bytes, cost, beside, is_full, is_cpu_short, is_limiting };
+        let landing = Landing { took, bytes, cost, beside, is_full, has_scans, is_cpu_short, is_limiting, own_delay };
         self.change(|window, now| window.landed(landing, now));
         took
     }
@@ -134,9 +148,9 @@ impl Link {
     }
 
     pub fn usage(&self) -> Usage {
-        let (scans, prefetch) = (self.room.usage(), self.for_prefetch.usage());
-        let (used, waiting) = (scans.used + prefetch.used, scans.waiting + prefetch.waiting);
-        Usage { used, waiting, waited: scans.waited + prefetch.waited, ..scans }
+        let [scans, short, prefetch] = [&self.room, &self.for_short, &self.for_prefetch].map(|room| room.usage());
+        let (used, waiting) = (scans.used + short.used + prefetch.used, scans.waiting + prefetch.waiting);
+        Usage { limit: scans.limit + short.limit, used, waiting, waited: scans.waited + prefetch.waited }
     }
 
     fn has_scans(&self) -> bool {
@@ -147,10 +161,12 @@ impl Link {
         let mut state = self.state.lock();
         change(&mut state.window, Instant::now());
         let size = state.window.size();
-        let sizes = [size, if self.has_scans() { LEAST as usize } else { size }];
-        for ((room, size), known) in [&self.room, &self.for_prefetch].into_iter().zip(sizes).zip(&mut state.sizes) {
+        let sizes = [size, size / SHORT.1, if self.has_scans() { LEAST as usize } else { size }];
+        for ((room, size), known) in
+            [&self.room, &self.for_short, &self.for_prefetch].into_iter().zip(sizes).zip(&mut state.sizes)
+        {
             if std::mem::replace(known, size) != size {
-                room.resize(sized(size));
+                room.resize(Size::plain(size));
             }
         }
     }

@@ -73,6 +73,16 @@ impl Usual {
         (self.calm.0.len() >= FEWEST).then(|| self.time.mul_f64(1.0 + MARGIN.0) + MARGIN.1)
     }
 
+    /// Whether it is past its first reads, which it takes at their word.
+    pub fn is_settled(&self) -> bool {
+        self.calm.0.len() == SAMPLES
+    }
+
+    /// The time that three in four meet.
+    pub fn time(&self) -> Duration {
+        self.time
+    }
+
     pub fn observe(&mut self, took: Duration, company: Company, now: Instant) {
         let of_all = self.all.add(took);
         if self.all.0.len() == SAMPLES && of_all < self.time.mul_f64(FALL) {
@@ -87,7 +97,7 @@ impl Usual {
     fn observe_calm(&mut self, took: Duration, is_alone: bool, now: Instant) {
         let (time, gap) = (self.calm.add(took), now - std::mem::replace(&mut self.last_calm, now));
         self.changed = (time > self.base.mul_f64(CHANGED.0)).then(|| self.changed.unwrap_or(now));
-        if self.calm.0.len() < SAMPLES || self.changed.is_some_and(|since| now - since > CHANGED.1) {
+        if !self.is_settled() || self.changed.is_some_and(|since| now - since > CHANGED.1) {
             (self.time, self.base) = (time, time);
             return;
         }

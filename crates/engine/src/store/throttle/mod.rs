@@ -184,6 +184,11 @@ impl Throttle {
         state.limits.iter_mut().for_each(|limit| limit.window.own_delay = delay);
     }
 
+    /// How long the node itself has lately been held up.
+    pub fn own_delay(&self) -> Duration {
+        self.state.lock().own_delay.0
+    }
+
     /// How often each [`Proof`] has limited an endpoint.
     pub fn opened(&self) -> [u64; Proof::NAMES.len()] {
         let state = self.state.lock();

@@ -4,11 +4,12 @@
 //! a trickle, as BBR does to find a path's round trip. Nodes that share a queue all meet it at once, so they all do so
 //! together. A queue then gets shorter by a second in each second, while a slow store stays as slow.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Bound, time::Duration};
 
 use tokio::time::Instant;
 
 use super::reads::{NOISE, Reads, Sent};
+use crate::{deadline::STALL, read::STALLED};
 
 /// One read is sent in so long, and more for each that comes in time.
 pub(super) const STEP: Duration = Duration::from_millis(100);
@@ -17,7 +18,7 @@ const CURED: usize = 8;
 /// The store is slow when the times of the reads sent over at least so long differ by no more than this share of that span.
 const FLAT: (Duration, f64) = (Duration::from_millis(600), 0.35);
 /// A read that takes this long is given up, and so hides how long the queue is.
-const GIVEN_UP: Duration = crate::read::STALLED.saturating_mul(2);
+const GIVEN_UP: Duration = STALL;
 /// No queue takes longer to drain, since nodes have only so many reads in flight.
 const LONGEST: Duration = Duration::from_secs(10);
 
@@ -26,7 +27,7 @@ pub(super) enum Verdict {
     Queue(f64, Duration),
     /// Reads take so long however few there are.
     Slow(Duration),
-    /// The store stood still for a moment.
+    /// The store stood still for a moment, or reads were lost.
     Pause,
 }
 
@@ -45,6 +46,9 @@ pub(super) struct Probe {
     quickest: Duration,
     /// How many of its own reads have come in time, in a row.
     timely: usize,
+    /// The last of them that was found to be overdue, and when any read last came late.
+    overdue: Sent,
+    came_late: Option<Instant>,
     /// What each has taken that came late since the last that did.
     late: BTreeMap<Sent, Duration>,
 }
@@ -61,6 +65,8 @@ impl Probe {
             longest: reads.flying().first().map_or(Duration::ZERO, |read| now - read.0),
             quickest: LONGEST,
             timely: 0,
+            overdue: (now, u64::MAX),
+            came_late: None,
             late: BTreeMap::new(),
         }
     }
@@ -81,6 +87,9 @@ impl Probe {
 
     pub fn answered(&mut self, read: Sent, took: Duration, overdue: Duration, now: Instant) {
         self.resumed.get_or_insert(now);
+        if took > self.in_time(overdue) {
+            self.came_late = Some(now);
+        }
         if read.0 > self.began && took <= self.in_time(overdue) {
             (self.timely, self.quickest) = (self.timely + 1, self.quickest.min(took));
             self.late.clear();
@@ -93,16 +102,23 @@ impl Probe {
     /// What it has shown so far. If the node `has_window`, there has been a queue, and it takes more to say that there is none.
     pub fn verdict(&mut self, reads: &Reads, overdue: Duration, has_window: bool, now: Instant) -> Option<Verdict> {
         // The quickest land first, so those that are still out count too.
-        let oldest = reads.flying().range((self.began, u64::MAX)..).next();
-        if oldest.is_some_and(|read| now - read.0 > self.in_time(overdue)) {
-            self.timely = 0;
+        let (oldest, in_time) = (reads.flying().range((self.began, u64::MAX)..).next(), self.in_time(overdue));
+        // But if none comes late, those are lost. They stay out for seconds after an outage, so each counts only once.
+        let counted =
+            if self.came_late.is_none_or(|at| now - at > STALLED) { self.overdue } else { (self.began, u64::MAX) };
+        let later = reads.flying().range((Bound::Excluded(counted), Bound::Unbounded));
+        if let Some(&read) = later.take_while(|read| now - read.0 > in_time).last() {
+            (self.timely, self.overdue) = (0, read);
         }
         // A queue lets reads go one by one, and more slowly than they came.
         let landing = self.resumed.filter(|_| oldest == reads.flying().first()).map(|resumed| now - resumed);
         if !has_window && landing.is_some_and(|took| took < 2 * NOISE) && self.longest < GIVEN_UP {
             return Some(Verdict::Pause);
         }
-        if self.timely >= CURED {
+        // Nor does it drain without some of them coming late.
+        if self.timely >= CURED && self.came_late.is_none() && !has_window {
+            return Some(Verdict::Pause);
+        } else if self.timely >= CURED {
             return Some(Verdict::Queue(self.held as f64 / self.longest.max(overdue).as_secs_f64(), 3 * self.quickest));
         }
         let is_slow = match self.was_in_order {
