@@ -76,6 +76,7 @@ pub enum Service {
     KeepPart,
     TendJob,
     Lacking,
+    Vouch,
 }
 
 impl Service {

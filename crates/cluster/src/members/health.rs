@@ -100,6 +100,8 @@ pub struct Health {
     probe: probe::Probe,
     echoes: Arc<links::Echoes>,
     vouching: witness::Vouching,
+    /// The root leader's last list of [laggards](super::weights::Laggards).
+    pub(super) laggards: Mutex<Vec<u32>>,
 }
 
 /// One run of a test, until it passes.

@@ -81,6 +81,8 @@ pub enum Reply {
         median: Duration,
         /// See [`Lease::all_clear`](crate::bucket::roll_call::lease::Lease::all_clear).
         all_clear: Option<Duration>,
+        #[serde(with = "tidewrack_index::stored::since_7")]
+        laggards: Vec<u32>,
     },
     /// The node does not lead, and can't pass the report on; one of these may lead.
     Try(Vec<Addr>),
@@ -113,8 +115,8 @@ impl Call for Report {
             let voters = members.ledger.root.voters(0).or_else(|| members.placement().roster.voters.last().cloned());
             return Ok((Reply::Try(voters.unwrap_or_default()), Vec::new()));
         };
-        let median = members.delays.lock().1;
-        Ok((Reply::News { roster, assignment, median, all_clear: members.lease.all_clear() }, Vec::new()))
+        let (median, laggards) = (members.delays.lock().1, members.health.laggards.lock().clone());
+        Ok((Reply::News { roster, assignment, median, all_clear: members.lease.all_clear(), laggards }, Vec::new()))
     }
 }
 
@@ -161,7 +163,8 @@ impl Members {
     async fn report_to(&self, node: &Addr, for_deputy: bool, told: &mut Vec<Addr>) -> bool {
         let (report, sent) = (self.report(for_deputy), Instant::now());
         match self.cx.call(node, &report).await {
-            Ok(Reply::News { roster: news, assignment, median, all_clear }) => {
+            Ok(Reply::News { roster: news, assignment, median, all_clear, laggards }) => {
+                *self.health.laggards.lock() = laggards;
                 self.delays.lock().1 = median;
                 if let Some(news) = news
                     && let placement = self.placement.lock()

@@ -12,7 +12,12 @@ use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Demand, Members, Placement, heartbeat::HEARTBEAT, homes, voters, weights::Weights};
+use super::{
+    Demand, Members, Placement,
+    heartbeat::HEARTBEAT,
+    homes, voters,
+    weights::{Laggards, Weights},
+};
 use crate::ledger::{
     TeamId,
     assignment::{Assignment, Reassignment},
@@ -42,6 +47,7 @@ struct Term {
     /// Since when every group has been known to have a leader.
     all_led: Option<Instant>,
     weights: Weights,
+    laggards: Laggards,
     planning: Option<AbortOnDropHandle<()>>,
 }
 
@@ -70,6 +76,7 @@ pub async fn keep_roster(members: Arc<Members>) {
             demands: BTreeMap::new(),
             all_led: None,
             weights: Weights::default(),
+            laggards: Laggards::default(),
             planning: None,
         });
         if term.began.elapsed() > SILENCE && term.planning.as_ref().is_none_or(|task| task.is_finished()) {
@@ -90,6 +97,8 @@ impl Members {
         let recent = |node: &Addr| heard.get(node).filter(|heard| heard.at.elapsed() < SILENCE);
         let weights = term.weights.weigh(roster, |node| recent(node).map(|heard| (heard.heartbeat.pace, heard.at)));
         self.delays.lock().1 = term.weights.median_delay;
+        let reports = roster.members.keys().filter_map(|node| recent(node).map(|it| (node, it.heartbeat.pace, it.at)));
+        *self.health.laggards.lock() = term.laggards.judge(reports);
         (weights != *roster.assignment.weights).then_some(RootCommand::Reassign {
             seen_at: roster.assignment.version,
             change: Reassignment::Weights(weights),

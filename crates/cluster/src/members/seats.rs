@@ -153,22 +153,24 @@ impl Members {
     }
 
     pub async fn hand_over_all(&self) {
-        self.hand_over_to(0).await;
+        self.hand_over_to((0, true)).await;
     }
 
-    /// Hands each group that this node leads to the heaviest of its other voters, if that has the `least` weight or more.
-    pub(super) async fn hand_over_to(&self, least: u8) {
-        let groups = (0..self.ledger.group_count).map(|group| self.hand_over(&self.ledger.groups, group, least));
-        futures::join!(join_all(groups), self.hand_over(&self.ledger.root, 0, least));
+    /// Hands each group that this node leads to the heaviest of its other voters. `heirs` has the least weight that will do, and
+    /// whether a laggard of that weight will.
+    pub(super) async fn hand_over_to(&self, heirs: (u8, bool)) {
+        let groups = (0..self.ledger.group_count).map(|group| self.hand_over(&self.ledger.groups, group, heirs));
+        futures::join!(join_all(groups), self.hand_over(&self.ledger.root, 0, heirs));
     }
 
-    async fn hand_over<M: Machine>(&self, groups: &Groups<M>, group: u32, least: u8) {
+    async fn hand_over<M: Machine>(&self, groups: &Groups<M>, group: u32, (least, must): (u8, bool)) {
         let (placement, mut others) = (self.placement(), groups.voters(group).unwrap_or_default());
+        let fitness = |voter: &Addr| (placement.weight(voter), !self.is_laggard(voter));
         others.retain(|voter| {
             *voter != self.cx.me && self.healthy(&placement, voter) && !self.is_sick(&placement, voter)
         });
-        let wanted = others.iter().map(|voter| placement.weight(voter)).fold(least, u8::max);
-        others.retain(|voter| placement.weight(voter) == wanted);
+        let wanted = others.iter().map(fitness).fold((least, !must), Ord::max);
+        others.retain(|voter| fitness(voter) == wanted);
         if groups.leads(group) && !others.is_empty() {
             groups.hand_over(group, &others[group as usize % others.len()]).await;
         }

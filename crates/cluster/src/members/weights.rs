@@ -8,6 +8,8 @@
 //! must last, since on shared hosts most nodes have some seconds of that. A grave one takes two heartbeats, and a third for the news. A node that suddenly starves can't wait for those, so it reports out
 //! of turn, and the leader tells the others at once. They then take back what they have with it. See `journal/node-score.md`.
 
+mod laggards;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -17,6 +19,7 @@ use tidewrack_engine::Pace;
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, timeout};
 
+pub use self::laggards::Laggards;
 use super::{HEARTBEAT, Members};
 use crate::{
     base::{
@@ -31,6 +34,8 @@ use crate::{
 
 /// A node with less leads no group, since each of its commits and barriers would wait for it.
 pub const LEADING_WEIGHT: u8 = FULL_WEIGHT / 2;
+/// A laggard leads for this long at least. In a large cluster a new leader is late for some seconds, while all nodes dial it.
+const TENURE: Duration = Duration::from_secs(15);
 /// A node is late if its delay is over this, and over twice the median.
 pub const LATE: Duration = Duration::from_millis(10);
 /// With links that have this delay, a leader is not confirmed often enough to take every command.
@@ -254,10 +259,14 @@ impl Members {
     }
 }
 
-/// Shows this node's weight, and keeps it from leading while that is low.
+/// Shows this node's weight, and keeps it from leading while that is low or it is a laggard.
 pub async fn follow(members: Arc<Members>) {
-    let (mut was_starved, mut changes) = (false, members.reweighed.subscribe());
+    let (mut was_starved, mut changes, ledger) = (false, members.reweighed.subscribe(), &members.ledger);
+    let (mut last_follower, mut was_laggard) = (Instant::now(), false);
     loop {
+        if !ledger.root.leads(0) && !(0..ledger.group_count).any(|group| ledger.groups.leads(group)) {
+            last_follower = Instant::now();
+        }
         let starvation = members.starvation();
         if !std::mem::replace(&mut was_starved, starvation.is_some())
             && let Some(cause) = starvation
@@ -268,8 +277,14 @@ pub async fn follow(members: Arc<Members>) {
         if members.cx.metrics.weight.set(weight.into()) > weight.into() {
             tracing::warn!(weight, of = FULL_WEIGHT, "this node is slower than the others, and gets less work");
         }
+        let is_laggard = members.is_laggard(&members.cx.me);
+        if std::mem::replace(&mut was_laggard, is_laggard) != is_laggard {
+            tracing::info!(is_laggard, "a node that stays slower than most neither leads nor coordinates");
+        }
         if weight < LEADING_WEIGHT || members.is_too_far() {
-            members.hand_over_to(LEADING_WEIGHT).await;
+            members.hand_over_to((LEADING_WEIGHT, true)).await;
+        } else if is_laggard && last_follower.elapsed() > TENURE {
+            members.hand_over_to((FULL_WEIGHT, false)).await;
         }
         tokio::select! {
             biased;

@@ -29,7 +29,7 @@ impl Node {
     /// Finds whose key this is, and checks that its scope covers the request.
     #[crate::boxed]
     pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller, Error> {
-        self.0.views.authenticate(api_key, needs).await
+        self.0.views.authenticate((api_key, needs), |caller| self.0.reading.vouch(caller)).await
     }
 
     /// The same without waiting, or `None` if the key has to be looked up in the ledger.

@@ -48,16 +48,18 @@ pub struct Reading {
 
     witnesses: routes::Witnesses,
     awaited: routes::Awaited,
+    tries: routes::Tries,
     requests: tidewrack_engine::Requests,
     gate: Arc<tidewrack_engine::Gate>,
     pub kept: Arc<Kept>,
     /// The bytes in the temporary files of searches.
     spilled: Arc<std::sync::atomic::AtomicU64>,
-    /// How long short searches take at their coordinators, their calls for segments, and their waits for writers.
+    /// How long short searches take at their coordinators, their calls for segments, and their waits for writers after the barrier.
     coordinating: scatter::Usual,
     searching: scatter::Usual,
-    first_waves: scatter::Usual,
-    /// The same for echoes.
+    awaiting_writers: scatter::Usual,
+    /// The same for calls that need no reads. Those differ far more, so they get more times their median.
+    first_waves: Arc<scatter::Usual>,
     echoes: Arc<scatter::Usual>,
 }
 
@@ -71,19 +73,22 @@ impl Reading {
 
             witnesses: routes::Witnesses::default(),
             awaited: Default::default(),
+            tries: Default::default(),
             requests: Default::default(),
             gate: tidewrack_engine::Gate::new(&cx.engine, cx.config.cores),
             kept: Kept::new(&cx.engine),
             spilled: Arc::default(),
-            coordinating: scatter::Usual::default(),
-            searching: scatter::Usual::default(),
-            first_waves: scatter::Usual::default(),
-            echoes: Arc::default(),
+            coordinating: scatter::Usual::new(2),
+            searching: scatter::Usual::new(2),
+            awaiting_writers: scatter::Usual::new(4),
+            first_waves: Arc::new(scatter::Usual::new(4)),
+            echoes: Arc::new(scatter::Usual::new(6)),
         }
     }
 
     pub fn start(self: &Arc<Self>) {
         self.cx.serve::<routes::Coordinate>(self);
+        self.cx.serve::<routes::Vouch>(self);
         self.cx.serve::<serve::Asked>(self);
         self.cx.serve::<serve::KeepPart>(&self.kept);
         self.cx.serve::<routes::Changed>(self);

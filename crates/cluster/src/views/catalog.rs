@@ -101,7 +101,8 @@ impl Catalog {
     /// The nodes that share the team's segments. Only the fit ones may be asked.
     pub fn searchers(&self, members: &Members, placement: &Arc<Placement>) -> Arc<Searchers> {
         let mut chosen = self.chosen.lock();
-        let weight = |node: &_| if members.fit(placement, node) { placement.weight(node) } else { 0 };
+        let weight =
+            |node: &_| if members.fit(placement, node) { members.weight_for_searches(placement, node) } else { 0 };
         let searchers = Arc::new(match chosen.as_ref().filter(|it| it.placement.as_ptr() == Arc::as_ptr(placement)) {
             Some(known) if known.checked.elapsed() <= HEALTH_KEPT => return known.searchers.clone(),
             Some(known) => known.searchers.weighted(weight),

@@ -132,13 +132,39 @@ impl Views {
         Caller::claimed_by(api_key).ok().filter(|caller| self.keys.scopes.lock().contains_key(&caller.key))
     }
 
-    /// Finds whose key this is, and checks that its scope covers the request.
-    pub async fn authenticate(&self, api_key: &str, needs: Scope) -> Result<Caller, Error> {
+    /// A key's scope and its team's name, if this node's last view has the key.
+    pub fn vouch(&self, team: TeamId, key: &[u8; 32]) -> Option<(Scope, String)> {
+        let slot = self.slots.lock().get(&team)?.0.clone();
+        let view = slot.last.lock().clone()?.view;
+        Some((view.settings.keys.get(key)?, view.settings.name.clone()))
+    }
+
+    /// Finds whose key this is, and checks that its scope covers the request. For a reader's key that this node has never seen,
+    /// whoever can [`vouch`](Self::vouch) will do if that is sooner than the ledger.
+    pub async fn authenticate<F: Future<Output = Option<(Scope, String)>>>(
+        &self,
+        (api_key, needs): (&str, Scope),
+        vouch: impl FnOnce(Caller) -> F,
+    ) -> Result<Caller, Error> {
         if let Some(known) = self.recognize(api_key, needs) {
             return known;
         }
         let (caller, began) = (Caller::claimed_by(api_key)?, Instant::now());
-        let scope = self.look_up(&caller).await?;
+        let may_vouch = needs == Scope::Read && !caller.is_across() && self.identify(api_key).is_none();
+        let scope = tokio::select! {
+            biased;
+            Some((scope, name)) = vouch(caller), if may_vouch => {
+                self.keys.names.lock().insert(caller.team, name);
+                *self.keys.scopes.lock().entry(caller.key).or_insert(Some(scope))
+            }
+            scope = self.learn(&caller) => scope?,
+        };
+        Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope.ok_or_else(ended)?, needs)
+    }
+
+    /// Looks a key up, and remembers it with its team's name.
+    async fn learn(&self, caller: &Caller) -> Outcome<Option<Scope>> {
+        let scope = self.look_up(caller).await?;
         if !caller.is_across()
             && self.keys.name_of(caller.team).is_none()
             && let Ok(Ok(teams)) =
@@ -147,8 +173,7 @@ impl Views {
             self.keys.names.lock().extend(teams.into_iter().map(|team| (team.number, team.name)));
         }
         self.keys.scopes.lock().insert(caller.key, scope);
-        let scope = scope.ok_or_else(ended)?;
-        Caller { past: Past::aged(began.elapsed()), ..caller }.allowed(scope, needs)
+        Ok(scope)
     }
 
     /// The key's scope, unless it no longer works.

@@ -29,9 +29,9 @@ impl Shelving {
 }
 
 impl Caps {
-    /// Whether a segment will stay as it is, and can have a column.
+    /// Whether a segment will stay as it is, and could have a column.
     fn is_full(&self, segment: &Segment) -> bool {
-        Volume::suits(segment) && self.is_final(segment) && Volume::column_memory(segment) <= self.memory
+        Volume::suits(segment) && self.is_final(segment)
     }
 }
 
@@ -46,7 +46,8 @@ pub(super) fn volume_jobs(view: &View, caps: &Caps, [busy, resting]: [&BTreeSet<
             let id = sealed.id();
             let is_leaving = || busy.contains(&id) || sealed.segment.dead.has_deleted() || view.hides(id);
             let is_begun = || Inputs::Column(id).ids().iter().any(|id| busy.contains(id));
-            !shelved.contains(&id) && !sealed.damaged && !resting.contains(&id) && !is_leaving() && !is_begun()
+            let fits = Volume::column_memory(&sealed.segment) <= caps.memory;
+            fits && !shelved.contains(&id) && !sealed.damaged && !resting.contains(&id) && !is_leaving() && !is_begun()
         });
         full.sort_by_key(|sealed| Reverse(sealed.segment.last_start));
         // Without a model, each job would choose other heavy words.

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use tidewrack_index::{Object, Segment};
+use tidewrack_index::{Object, Part, Segment};
 
 use super::*;
 use crate::{
@@ -25,10 +25,16 @@ fn segment(number: u64) -> u128 {
 
 /// It has the segments 1 to `count`, each of which ends in the second of its number.
 fn team(count: u64) -> Account {
+    team_with(count, &[])
+}
+
+/// The same, and they have these parts.
+fn team_with(count: u64, parts: &[Part]) -> Account {
     let mut account = Account::new(1, "acme".into());
     let sealed = |number| {
         let mut segment = Segment::placeholder(object(number, 0));
         (segment.spans, segment.standing, segment.last_start) = (10, 10, number * 1_000_000_000);
+        segment.parts = parts.iter().copied().collect();
         Arc::new(Sealed { segment, marked_through: 0, purged_through: 0, damaged: false })
     };
     account.swap(Swap { new_segments: (1..=count).map(sealed).collect(), ..Swap::default() });
@@ -140,6 +146,15 @@ fn columns_are_merged_oldest_first_with_their_like_and_stragglers_once_nothing_i
     assert_eq!(team.due(), [&columns[..4], &former]);
     team.start(Inputs::Column(segment(6))).unwrap();
     assert_eq!(team.due(), [&columns[..4]]);
+}
+
+#[test]
+fn nodes_that_are_too_small_for_a_column_make_none_and_want_volumes_as_wide_as_others_do() {
+    let mut team = team_with(192, &[Part::Secret, Part::Slots]);
+    (1..=5).for_each(|number| _ = team.column(number, 0));
+    let due = |memory| policy::merges(&team.view, &Caps { memory, ..CAPS });
+    assert!(!due(1 << 30).is_empty() && due(1 << 30).iter().all(|inputs| matches!(inputs, Inputs::Column(_))));
+    assert_eq!(due(1), []);
 }
 
 #[test]

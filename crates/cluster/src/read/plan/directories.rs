@@ -18,10 +18,7 @@ use tidewrack_index::{
 };
 use tidewrack_mesh::Addr;
 use tidewrack_spans::query::{Query, Traces};
-use tokio::{
-    sync::OnceCell,
-    time::{Instant, timeout_at},
-};
+use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
     started::{Kept, Started},
@@ -39,7 +36,7 @@ use crate::{
     },
 };
 
-/// A keeper answers from its caches. After this long the store is likely to be quicker.
+/// A keeper answers from its caches. After this long the store is likely to be quicker, unless all nodes are as late.
 const KEEPER_PATIENCE: Duration = Duration::from_millis(45);
 
 pub struct Directories<'a> {
@@ -220,20 +217,26 @@ impl<'a> Directories<'a> {
         self.answer(call).await?.sifted.get(at)?.clone()
     }
 
-    async fn answer(&self, Kept { mut reply, sent, is_given_up, .. }: Kept) -> Option<Arc<Response>> {
-        let work = &self.attempt.work;
-        let (step, mut due) = (work.trail().step(), sent + KEEPER_PATIENCE);
-        let response = loop {
-            match timeout_at(due, &mut reply).await {
-                Ok(Ok(response)) => break Some(response),
-                Err(_) if !is_given_up.load(Relaxed) && !work.may_hedge() => due = Instant::now() + KEEPER_PATIENCE,
-                _ => {
-                    is_given_up.store(true, Relaxed);
-                    step.waited_for(Wait::Retry);
-                    break None;
-                }
+    async fn answer(&self, Kept { keeper, reply, sent, is_given_up, .. }: Kept) -> Option<Arc<Response>> {
+        let Attempt { reading, work, .. } = self.attempt;
+        let step = work.trail().step();
+        let give_up = async {
+            if !is_given_up.load(Relaxed) {
+                reading.first_waves.until_late(Some(&keeper), sent, KEEPER_PATIENCE).await;
+            }
+            while !is_given_up.load(Relaxed) && !work.may_hedge() {
+                sleep(KEEPER_PATIENCE).await;
             }
         };
+        let response = tokio::select! {
+            biased;
+            response = reply => response.ok(),
+            () = give_up => None,
+        };
+        if response.is_none() {
+            is_given_up.store(true, Relaxed);
+            step.waited_for(Wait::Retry);
+        }
         step.was(Stage::Directories);
         response
     }

@@ -58,7 +58,7 @@ impl<'a> Plan<'a> {
             search.filter.start = start;
             is_same && early.filter.start <= start
         };
-        let started = early.filter(covers).map_or_else(|| Arc::new(Started::now()), |Early(_, it)| it);
+        let started = early.filter(covers).map_or_else(|| Arc::new(Started::now(attempt)), |Early(_, it)| it);
         let ((extents, segments), search) = (attempt.sources(&search.filter), Arc::new(search));
         let directories = Directories::new(attempt, &search, &started).map(Box::new);
         Self { attempt, early: None, search, extents, segments, started, directories }

@@ -28,13 +28,14 @@ use tidewrack_index::{
     directory::{Directory, Lookup},
 };
 use tidewrack_mesh::Addr;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use super::waves::may_be_rare;
 use crate::{
     base::fault::Outcome,
     read::{
         attempt::Attempt,
+        scatter::Usual,
         wire::{FirstWave, OfTails, Operation, Preview, Question, Response},
     },
 };
@@ -47,6 +48,7 @@ pub type Pending<T> = Shared<BoxFuture<'static, Outcome<T>>>;
 
 pub struct Started {
     at: Instant,
+    first_waves: Arc<Usual>,
     /// What it looks for in directories.
     pub lookup: OnceLock<Option<Arc<Lookup>>>,
     /// The calls of the first wave that ask for tails.
@@ -60,6 +62,7 @@ pub struct Started {
 
 #[derive(Clone)]
 pub struct Kept {
+    pub keeper: Addr,
     pub reply: Pending<Arc<Response>>,
     /// The directory's place in it.
     pub at: usize,
@@ -77,9 +80,9 @@ pub struct EarlyWave {
 }
 
 impl Started {
-    pub fn now() -> Self {
+    pub fn now(attempt: &Attempt) -> Self {
         let (lookup, tails, kept, reads, waves) = Default::default();
-        Self { at: Instant::now(), lookup, tails, kept, reads, waves }
+        Self { at: Instant::now(), first_waves: attempt.reading.first_waves.clone(), lookup, tails, kept, reads, waves }
     }
 
     /// Makes one call for a node's tails and some of its directories, unless it has been asked for all that already.
@@ -105,15 +108,18 @@ impl Started {
         let ask = wave.clone().ask(attempt.current.view.team);
         let (reading, work, spent, to) =
             (attempt.reading.clone(), attempt.work.clone(), attempt.remote.clone(), node.clone());
+        let sent = Instant::now();
         let call = async move {
             work.earn_hedge();
             let response = reading.ask(&to, &ask, &work).await?;
+            reading.first_waves.note(&to, sent);
             spent.lock().add(response.remote);
             Ok(Arc::new(response))
         };
-        let (reply, sent, is_given_up) = (call.boxed().shared(), Instant::now(), Arc::<AtomicBool>::default());
+        let (reply, is_given_up) = (call.boxed().shared(), Arc::<AtomicBool>::default());
         for (at, directory) in wave.directories.iter().enumerate() {
-            kept.insert(directory.object.id, Kept { reply: reply.clone(), at, sent, is_given_up: is_given_up.clone() });
+            let (keeper, reply, is_given_up) = (node.clone(), reply.clone(), is_given_up.clone());
+            kept.insert(directory.object.id, Kept { keeper, reply, at, sent, is_given_up });
         }
         if wave.tails.is_some() {
             of_tails.insert(node.clone(), reply);
@@ -149,7 +155,11 @@ impl Started {
                 answered += 1;
             }
         };
-        _ = timeout_at(self.at + HEAD_START.1, until_sparse).await;
+        tokio::select! {
+            biased;
+            () = until_sparse => {}
+            () = self.first_waves.until_late(None, self.at, HEAD_START.1) => {}
+        }
     }
 
     pub fn kept(&self, directory: &Directory) -> Option<Kept> {

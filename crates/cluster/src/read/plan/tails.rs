@@ -17,7 +17,7 @@ use tidewrack_engine::Stage;
 use tidewrack_index::{Hit, Search};
 use tidewrack_mesh::Addr;
 use tidewrack_spans::SpanKey;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 use super::{standbys::STANDBYS_AFTER, started::Started};
 use crate::{
@@ -110,7 +110,7 @@ impl Attempt {
         let (reading, node) = (&self.reading, writer?);
         let (own, step) = (started.tails_of(node)?, self.work.trail().step());
         let of_standbys = async {
-            sleep(reading.first_waves.late_after(STANDBYS_AFTER)).await;
+            reading.first_waves.until_late(writer, Instant::now(), STANDBYS_AFTER).await;
             Box::pin(self.ask_standbys(search, tails)).await
         };
         let first = async {
@@ -131,7 +131,7 @@ impl Attempt {
                 Ok(Some(Answer::StandIns(found)))
             })
         };
-        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.first_waves, REBUILD_AFTER, None));
+        let until = open().next().map_or(Until::Quiet, |_| Until::Late(&reading.awaiting_writers, REBUILD_AFTER, None));
         let answer = reading.hedged(Hop { node, work: &self.work, until }, first, second).await;
         step.was(Stage::Tails);
         answer.ok()?

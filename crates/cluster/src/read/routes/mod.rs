@@ -5,6 +5,7 @@ mod annotations;
 mod aside;
 mod changes;
 mod coordinator;
+mod copies;
 mod cursor;
 mod fields;
 #[path = "../../earlier/read/former.rs"]
@@ -18,12 +19,15 @@ mod stream;
 mod token;
 mod trace;
 mod verdicts;
+mod vouch;
 
 pub use self::{
     annotations::NoteReader,
     changes::{Awaited, Changed, watch},
+    copies::Tries,
     fields::{FieldCursor, Witnesses},
     job::Hidden,
     route::Coordinate,
     trace::TraceReader,
+    vouch::Vouch,
 };

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_engine::{Path, Permit, Reused, Share, Stage, Work};
 use tidewrack_mesh::{Addr, Lane};
 
+use super::copies;
 use crate::{
     Caller, Result, SearchReply, SearchRequest,
     base::{
@@ -65,6 +66,8 @@ impl Call for Coordinate {
         let search = step_unless(!self.request.is_light(), &work, {
             let (reading, work) = (reading.clone(), work.clone());
             async move {
+                let name = copies::name(&reading.members.placement(), &caller, &self.request);
+                let _listed = reading.after_earlier_tries(name).await;
                 let reply = reading.coordinate(&caller, &self.request, &work, None).await?;
                 let reused = Appended(reply.stats.reused);
                 Reserved::new(&work, (Share::Search, None), (reply, work.trail().path(), reused), &[]).await
@@ -92,7 +95,10 @@ impl Reading {
             let work = &if tried.is_empty() { work.clone() } else { work.repeated() };
             let placement = self.members.placement();
             let coordinators = placement.coordinators(caller.team);
-            let Some(node) = self.other_coordinator(&placement, &coordinators, &tried) else {
+            let name = copies::name(&placement, caller, request);
+            let lot = name.filter(|_| self.is_overloaded_beside(None));
+            let Some(node) = self.other_coordinator(&placement, (&coordinators, lot), &tried) else {
+                let _listed = self.after_earlier_tries(name).await;
                 return self.coordinate(caller, request, work, None).await;
             };
             let (past, is_first_try) = (work.past(), tried.is_empty());
@@ -121,19 +127,27 @@ impl Reading {
     }
 
     /// A coordinator that is drawn by weight, if possible from a zone where none has failed, or none if this node should do it itself.
-    fn other_coordinator<'a>(&self, placement: &Placement, ranked: &'a [Addr], tried: &[Addr]) -> Option<&'a Addr> {
+    /// All nodes draw the same one for a `lot`.
+    pub(super) fn other_coordinator<'a>(
+        &self,
+        placement: &Placement,
+        (ranked, lot): (&'a [Addr], Option<u64>),
+        tried: &[Addr],
+    ) -> Option<&'a Addr> {
         let mut fit =
             Vec::from_iter(ranked.iter().filter(|node| self.members.fit(placement, node) && !tried.contains(node)));
-        if tried.len() >= TRIES || fit.contains(&&self.cx.me) {
+        let me = &self.cx.me;
+        if tried.len() >= TRIES || (lot.is_none() && fit.contains(&me) && !self.members.is_laggard(me)) {
             return None;
         }
         if fit.iter().any(|node| !self.is_doubtful(node)) {
             fit.retain(|node| !self.is_doubtful(node));
         }
-        let draw = self.cx.random.number();
-        fit.into_iter().max_by_key(|node| {
-            let score = mix(Placement::hash(node), draw);
-            (placement.neighbours(node, tried) == 0, takes(placement.weight(node), score), score)
-        })
+        let draw = lot.unwrap_or_else(|| self.cx.random.number());
+        let best = fit.into_iter().max_by_key(|node| {
+            let (score, weight) = (mix(Placement::hash(node), draw), self.members.weight_for_searches(placement, node));
+            (placement.neighbours(node, tried) == 0, takes(weight, score), score)
+        });
+        best.filter(|&node| node != me)
     }
 }

@@ -1,45 +1,28 @@
 //! Asks a second node when the first fails, falls quiet, lags or is late. Both answer for a snapshot that is valid for the
 //! request, so it doesn't matter which comes first. See `journal/failover.md`.
 
+mod usual;
+
 use std::{future::pending, pin::pin, time::Duration};
 
 use futures::future::{Either, select};
-use parking_lot::Mutex;
 use tidewrack_engine::{Wait, Work};
 use tidewrack_mesh::Addr;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+pub use self::usual::Usual;
 use crate::{
     base::fault::{Fault, Outcome},
     read::Reading,
 };
 
-/// While calls usually take this long, a peer that is quiet is more likely starved than gone, and so are the others. A hedge
-/// would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
-const OVERLOADED: Duration = Duration::from_millis(500);
+/// While calls usually take this long, or echoes the second, a peer that is quiet is more likely starved than gone, and so are the others.
+/// A hedge would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
+const OVERLOADED: (Duration, Duration) = (Duration::from_millis(440), Duration::from_millis(30));
 
 /// A node *lags* if it takes this long to answer an echo. A call needs its event loop several times, so another that is as warm wins.
 pub const LAG: Duration = Duration::from_millis(50);
-/// If echoes usually take over one part in so many of that, it is this node that lags, or all do.
-const TIMES_USUAL: u32 = 4;
-
-/// A moving mean of how long calls of one kind take.
-#[derive(Default)]
-pub struct Usual(Mutex<Duration>);
-
-impl Usual {
-    fn note(&self, took: Duration) {
-        let mut mean = self.0.lock();
-        *mean = (*mean * 7 + took) / 8;
-    }
-
-    /// When all calls are slow, the nodes or the store are overloaded, and hedges would keep them so. The allowance
-    /// alone would not prevent that, since a call's many reads earn more than its hedge is charged.
-    pub fn late_after(&self, least: Duration) -> Duration {
-        least.max(*self.0.lock() * 2)
-    }
-}
 
 pub struct Hop<'a> {
     pub node: &'a Addr,
@@ -60,28 +43,38 @@ pub enum Until<'a> {
 }
 
 impl Reading {
-    fn is_overloaded(&self) -> bool {
-        [&self.coordinating, &self.searching].iter().any(|usual| *usual.0.lock() > OVERLOADED)
+    /// Whether the cluster seems overloaded, by this node's calls to all but one.
+    pub fn is_overloaded_beside(&self, node: Option<&Addr>) -> bool {
+        [&self.coordinating, &self.searching].iter().any(|usual| usual.beside(node) > OVERLOADED.0)
+            || self.echoes.beside(node) > OVERLOADED.1
+    }
+
+    /// Waits for a sign that a node is in trouble. Under overload it means nothing.
+    async fn unless_overloaded(&self, node: &Addr, sign: impl Future<Output = ()>) {
+        sign.await;
+        if self.is_overloaded_beside(Some(node)) {
+            pending().await
+        }
     }
 
     /// Whether new work that others can do as well should pass a node over, though it has not failed yet.
     pub fn is_doubtful(&self, node: &Addr) -> bool {
-        self.cx.network.quiet(node) && !self.is_overloaded()
+        self.cx.network.quiet(node) && !self.is_overloaded_beside(Some(node))
     }
 
     /// A call's own time says little until it has had all its rounds of reads, and a node that is slow still answers pings. So a call
     /// that does not end at once is followed by echoes. Those have a task of their own, which waits for no turn.
     async fn until_lagging(&self, node: &Addr, least: Option<Duration>) {
-        let Some(least) = least.filter(|_| *node != self.cx.me && !self.is_overloaded()) else {
+        let Some(least) = least.filter(|_| *node != self.cx.me && !self.is_overloaded_beside(Some(node))) else {
             return pending().await;
         };
         let (members, usual, node) = (self.members.clone(), self.echoes.clone(), node.clone());
         let watch = async move {
             sleep(least / 2).await;
             loop {
-                let (began, patience) = (Instant::now(), least.max(*usual.0.lock() * TIMES_USUAL));
+                let (began, patience) = (Instant::now(), usual.late_after(Some(&node), least));
                 let echo = timeout(patience, members.echo(&node)).await;
-                usual.note(began.elapsed());
+                usual.note(&node, began);
                 if echo.is_err() {
                     return;
                 }
@@ -108,21 +101,16 @@ impl Reading {
         let mut first = pin!(async {
             let (answer, _) = first.await?;
             if let Until::Late(usual, ..) = until {
-                usual.note(began.elapsed());
+                usual.note(node, began);
             }
             Ok(answer)
         });
         let late = async {
             let Until::Late(usual, least, lag) = until else { return pending().await };
-            let by_clock = async {
-                while let Some(left) = usual.late_after(least).checked_sub(began.elapsed()).filter(|it| !it.is_zero()) {
-                    sleep(left).await;
-                }
-            };
             tokio::select! {
                 biased;
-                () = by_clock => {}
-                () = self.until_lagging(node, lag) => {}
+                () = usual.until_late(Some(node), began, least) => {}
+                () = self.unless_overloaded(node, self.until_lagging(node, lag)) => {}
             }
             // A node that is only late is doing the work. One that is quiet is not, so its hedge adds no load, and needs no leave.
             if !work.may_hedge() {
@@ -133,7 +121,7 @@ impl Reading {
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => Some(outcome),
-            () = self.cx.network.until_quiet(node), if !is_patient && !self.is_overloaded() => None,
+            () = self.unless_overloaded(node, self.cx.network.until_quiet(node)), if !is_patient => None,
             () = self.members.until_cut(node) => None,
             () = late => None,
         };

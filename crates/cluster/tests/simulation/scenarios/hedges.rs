@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tidewrack_cluster::Node;
+use tidewrack_cluster::{Error, Node, Scope};
 use tidewrack_engine::{Class, Work};
 use tidewrack_index::Filter;
 use tidewrack_mesh::Addr;
@@ -212,6 +212,63 @@ fn a_search_is_charged_for_the_calls_that_it_has_abandoned() {
         let uncharged = uncharged().await;
         world.let_everything_pass();
         assert!(uncharged.is_zero(), "bug 390: {uncharged:?} were charged to nobody");
+    });
+}
+
+/// Only the gateway's queries are held. A key that has been revoked since the coordinators' views still reads nothing.
+#[test]
+fn a_gateway_that_has_not_seen_a_key_does_not_wait_for_the_leader() {
+    play(5, calm(), async |world| {
+        (0..3).for_each(|_| drop(world.add_machine()));
+        world.start_all().await;
+        wait(5_000).await;
+        let team = &world.team_statuses().await.remove(0).name;
+        let create = |node: Node| {
+            let team = team.clone();
+            async move { node.create_key(&team, Scope::Read).await }
+        };
+        let keys = [world.admin("a key is made", create).await, world.admin("a key is made", create).await];
+        join_all(world.machines().iter().map(|via| world.time(via, false))).await;
+        let revoke = |node: Node| {
+            let (team, id) = (team.clone(), keys[1].id.clone());
+            async move { node.revoke_key(&team, &id).await }
+        };
+        world.admin("a key is revoked", revoke).await;
+        for via in world.machines() {
+            let (gateway, key) = (via.addr.clone(), keys[0].api_key.clone());
+            world.sim.intercept(move |message| {
+                let is_query = is(message, Service::TeamGroups) && message.is_raft_query();
+                only_if(is_query && message.from == gateway && !message.is_reply, Verdict::Hold)
+            });
+            let known = via.ask(async move |node| node.authenticate(&key, Scope::Read).await.is_ok()).await;
+            world.let_everything_pass();
+            assert_eq!(known, Some(true));
+        }
+        for via in world.machines() {
+            let key = keys[1].api_key.clone();
+            let search = async move |node: Node| {
+                let caller = node.authenticate(&key, Scope::Read).await?;
+                let work = node.admit_read(&caller, false).await?;
+                node.search(&caller, &work, Question::everything().request()).await.map(drop)
+            };
+            assert!(matches!(via.ask(search).await, Some(Err(Error::Unauthorized(_)))));
+        }
+    });
+}
+
+/// Every call takes longer than a keeper or a writer is waited for.
+#[test]
+fn a_network_that_is_slow_for_all_soon_causes_no_hedges() {
+    play(3, calm(), async |world| {
+        world.save(TEAM, &[span(1), span(2)]).await;
+        world.machines().iter().for_each(|machine| world.sim.delay_links(&machine.addr, 20));
+        let mut hedges = Vec::new();
+        for _ in 0..20 {
+            join_all(world.machines().iter().map(|via| world.time(via, false))).await;
+            hedges.push(world.total(HEDGES));
+        }
+        world.sim.heal();
+        assert_eq!(hedges[19], hedges[9], "{hedges:?}");
     });
 }
 

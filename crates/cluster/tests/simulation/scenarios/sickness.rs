@@ -528,3 +528,45 @@ fn slow_links_between_all_nodes_move_no_work() {
         world.sim.heal();
     });
 }
+
+/// It is slow for five seconds at a time, which costs no weight. The victims include the root leader.
+#[test]
+fn a_laggard_keeps_its_weight_but_neither_leads_nor_coordinates() {
+    play_with_cold_segments(3, async |world, victim| {
+        let dips = async {
+            loop {
+                for (ticks, millis) in [(5, 5_000), (1, 2_000)] {
+                    world.sim.starve(&victim.addr, ticks);
+                    wait(millis).await;
+                }
+            }
+        };
+        let check = async {
+            wait(30_000).await;
+            let (calls, slow) = (Arc::new([0, 0].map(AtomicU64::new)), victim.addr.clone());
+            let counters = calls.clone();
+            world.sim.intercept(move |message| {
+                let is_raft = is(message, Service::TeamGroups) || is(message, Service::RootGroup);
+                let kinds = [is_raft && message.is_raft_append(), is(message, Service::Coordinate)];
+                for (counter, is_one) in counters.iter().zip(kinds) {
+                    counter.fetch_add(u64::from(is_one && message.from == slow && !message.is_reply), Relaxed);
+                }
+                Verdict::Pass
+            });
+            for _ in 0..20 {
+                world.spans_via(&victim).await.unwrap();
+            }
+            let [appends, passed_on] = calls.each_ref().map(|calls| calls.load(Relaxed));
+            assert!(
+                (appends, victim.metric("weight")) == (0, 16) && passed_on > 15,
+                "{appends}, {passed_on}, {}",
+                victim.metric("weight")
+            );
+        };
+        tokio::select! {
+            biased;
+            () = check => world.sim.starve(&victim.addr, 1),
+            () = dips => {}
+        }
+    });
+}
