@@ -53,6 +53,7 @@ fn queries_that_would_mislead_are_refused_with_their_cause() {
     ["ab*", "*", "@f:a*", "time.*", "time.ab*", "字字字*"].iter().for_each(|text| check(text, "a star needs 3"));
     ["@n:>a", "@n:<1.", "@n:>=\"\"", "@n:<+1"].iter().for_each(|text| check(text, "only a number"));
     ["foo~2", "foo~", "(foo~)", "\"a b\"~3"].iter().for_each(|text| check(text, "fuzzy"));
+    [r#"@f~"a\d""#, r#"x ~"a""#, r#"TRACE(@f->b~"a")"#].iter().for_each(|text| check(text, "@field:REGEX("));
     ["-foo", "!foo", "a - b"].iter().for_each(|text| check(text, "use NOT"));
     ["status:error", "code:500", "a.b:\"c\"", "a:(b)"].iter().for_each(|text| check(text, "use @field:word"));
     ["@f:", "@f: a", "@f:(a)", "@f:@g:a"].iter().for_each(|text| check(text, "right after its colon"));

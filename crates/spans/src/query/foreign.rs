@@ -5,9 +5,13 @@ use std::sync::LazyLock;
 use regex::RegexSet;
 
 /// What a word starts with, and the advice for it. `␣` stands for white space, and `\w` for a letter, digit or `_`.
-const FORMS: [(&str, &str); 10] = [
+const FORMS: [(&str, &str); 11] = [
     (r#"[^␣"()]*\*[^␣)]"#, "the only wildcard is a star at the end of a word, as in time*"),
     (r#"[^␣"()]*~([0-9␣)]|$)"#, "there is no fuzzy or proximity search"),
+    (
+        r#"(@[^␣"():]+)?~""#,
+        r#"@field~"pattern" lists or counts matches, and a condition is written @field:REGEX("pattern")"#,
+    ),
     (r"-([^0-9]|$)|!", "use NOT to exclude a word"),
     (r"status:[^␣:/)]", "use @field:word to search one field, or @span.status:error for a span's status"),
     (r"service:[^␣:/)]", "use @field:word to search one field, as in @service.name:checkout"),
