@@ -31,12 +31,15 @@ fn named(name: &str, own: Json) -> Span {
     Span { trace_id, span_id, name: name.into(), end_time_unix_nano: 1_500_000, attributes, ..Span::default() }
 }
 
-/// Its values in some fields, between spaces, with texts in quotes.
-fn values(span: &Span, names: &[&str]) -> String {
+fn parsed(span: &Span) -> otlp::Span {
     let scope_spans = vec![ScopeSpans { spans: vec![span.clone()], ..ScopeSpans::default() }];
     let resource_spans = vec![ResourceSpans { scope_spans, ..ResourceSpans::default() }];
-    let span =
-        otlp::parse(ExportTraceServiceRequest { resource_spans }.encode_to_vec().into()).unwrap().spans.remove(0);
+    otlp::parse(ExportTraceServiceRequest { resource_spans }.encode_to_vec().into()).unwrap().spans.remove(0)
+}
+
+/// Its values in some fields, between spaces, with texts in quotes.
+fn values(span: &Span, names: &[&str]) -> String {
+    let span = parsed(span);
     let fields = Vec::from_iter(names.iter().map(|name| Fields::parse(name).unwrap()));
     let fields = Vec::from_iter(&fields);
     let (mut picker, mut found) = (Picker::of_span(&span, &fields), Vec::new());
@@ -233,6 +236,19 @@ fn a_path_gives_the_scalars_of_valid_json() {
     assert_eq!(values(&span, &["tool->to"]), "'a\nb'");
     assert_eq!(values(&span, &["\"a->b\"", "a->b", "my field->\"a.b\""]), "'own' 1 2");
     assert_eq!(values(&span, &["\"tool\""]), "'pay'");
+}
+
+#[test]
+fn very_many_messages_fit_a_step_of_the_smallest_node() {
+    let prompt = json!(vec![json!({"role": "user", "content": "x"}); 200_000]).to_string();
+    let span = parsed(&named("chat", gen_ai(json!({"gen_ai.input.messages": prompt}))));
+    let fields = [&Fields::parse("said.user").unwrap()];
+    let (mut picker, mut found, mut memory) = (Picker::of_span(&span, &fields), 0, 0);
+    while let Some((_, picked)) = picker.step() {
+        found += usize::from(picked.is_some());
+        memory = memory.max(picker.memory());
+    }
+    assert!(found == 200_000 && memory < 200 << 20, "{found} in {memory} bytes");
 }
 
 #[test]

@@ -94,9 +94,14 @@ impl Piece {
 impl Kind {
     /// What a role, the type of a part or the name of a member says of what it holds.
     pub(super) fn of(word: &str) -> Option<Kind> {
-        let word = Some(word).filter(|word| word.len() < 40)?.to_ascii_lowercase().replace(['_', '-'], "");
-        let is_of_tool = ["tool", "function", "mcp"].iter().any(|sign| word.contains(sign));
-        let ends = |ends: &[&str]| is_of_tool && ends.iter().any(|end| word.ends_with(end));
+        let (mut plain, mut len) = ([0; 40], 0);
+        let bytes = Some(word).filter(|word| word.len() < plain.len())?.bytes();
+        for byte in bytes.filter(|byte| !b"_-".contains(byte)) {
+            (plain[len], len) = (byte.to_ascii_lowercase(), len + 1);
+        }
+        let word = str::from_utf8(&plain[..len]).ok()?;
+        let is_of_tool = || ["tool", "function", "mcp"].iter().any(|sign| word.contains(sign));
+        let ends = |ends: &[&str]| ends.iter().any(|end| word.ends_with(end)) && is_of_tool();
         Some(match word.trim_end_matches("prompt") {
             "system" | "developer" | "instructions" | "systeminstruction" => Kind::System,
             "user" | "human" => Kind::User,

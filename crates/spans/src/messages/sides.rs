@@ -10,7 +10,7 @@ use super::{
     Kind,
     object::{Object, is_json, is_printed_object},
     reader::{Piece, has_own_members},
-    texts::{Form, Pace, Version, data},
+    texts::{Form, Pace, STEP_MEMORY, Version, data},
 };
 use crate::{
     otlp::{Part, Span, Value},
@@ -89,12 +89,12 @@ impl Actor {
 /// The most memory that a transcript takes to read a span.
 pub fn memory_for(span: &Span) -> usize {
     let len = Some(span.body.len()).filter(|&len| len <= MAX_BYTES).unwrap_or(0);
-    memory_after(len, MAX_STEPS.min(len / 2))
+    memory_with(len, STEP_MEMORY * MAX_STEPS.min(len / 2))
 }
 
-/// The same for any span of this length, after so many steps.
-pub(crate) fn memory_after(len: usize, steps: usize) -> usize {
-    8 * len + 800 * steps
+/// The same for any span of this length, whose steps have taken so much.
+pub(crate) fn memory_with(len: usize, of_steps: usize) -> usize {
+    8 * len + of_steps
 }
 
 /// A message that was written one attribute at a time, by OpenInference or OpenLLMetry.
@@ -384,12 +384,12 @@ pub async fn of(span: &Span) -> Option<(Actor, [Version; 2])> {
     if span.body.len() > MAX_BYTES {
         return None;
     }
-    read(span, Pace { steps: &AtomicUsize::new(0), most: MAX_STEPS }, |_| true).await
+    read(span, Pace::new(MAX_STEPS, &AtomicUsize::new(0)), |_| true).await
 }
 
-/// What a span was given and gave, at any size, if it records a model's call. It counts its `steps`.
-pub(crate) async fn of_model(span: &Span, steps: &AtomicUsize) -> Option<[Version; 2]> {
-    Some(read(span, Pace { steps, most: usize::MAX }, |actor| *actor == Actor::Model).await?.1)
+/// What a span was given and gave, at any size, if it records a model's call. It adds up the `memory` of its steps.
+pub(crate) async fn of_model(span: &Span, memory: &AtomicUsize) -> Option<[Version; 2]> {
+    Some(read(span, Pace::new(usize::MAX, memory), |actor| *actor == Actor::Model).await?.1)
 }
 
 /// Whether a field may hold a part of what a span was given, or with `side` 1 of what it gave.

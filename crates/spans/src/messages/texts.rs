@@ -13,6 +13,9 @@ use crate::query::{json, pause};
 /// No more attributes are named as the source of a version, and none with a longer name.
 const MAX_FIELDS: usize = 16;
 const MAX_FIELD: usize = 256;
+/// The most memory that a step takes, and that which a piece takes in lists that grow and are copied.
+pub const STEP_MEMORY: usize = 800;
+const PIECE_MEMORY: usize = 400;
 /// The members of the message in which LangChain wraps a tool's result.
 const TOOL_MESSAGE: &[&str] = &["role", "type", "content", "name", "id", "tool_call_id", "status"];
 
@@ -63,18 +66,29 @@ impl Version {
 
 /// Counts the steps of reading a span, and lets others have a turn.
 pub struct Pace<'a> {
-    /// The attributes, events and parts of messages so far. The caller may look at it in a pause.
-    pub steps: &'a AtomicUsize,
-    pub most: usize,
+    /// The attributes, events and parts of messages so far, and how many there may be.
+    steps: usize,
+    most: usize,
+    /// What those take beside their texts. The caller may look at it in a pause.
+    memory: &'a AtomicUsize,
 }
 
-impl Pace<'_> {
-    pub async fn step(&mut self, bytes: usize) -> Option<()> {
-        let steps = self.steps.fetch_add(1, Relaxed) + 1;
-        if bytes > 16 << 10 || steps.is_multiple_of(64) {
+impl<'a> Pace<'a> {
+    pub fn new(most: usize, memory: &'a AtomicUsize) -> Self {
+        Pace { steps: 0, most, memory }
+    }
+
+    pub fn step(&mut self, bytes: usize) -> impl Future<Output = Option<()>> {
+        self.step_with(bytes, STEP_MEMORY)
+    }
+
+    async fn step_with(&mut self, bytes: usize, memory: usize) -> Option<()> {
+        self.steps += 1;
+        self.memory.fetch_add(memory, Relaxed);
+        if bytes > 16 << 10 || self.steps.is_multiple_of(64) {
             pause().await;
         }
-        (steps <= self.most).then_some(())
+        (self.steps <= self.most).then_some(())
     }
 
     /// What a text says: the pieces of its messages, or else itself.
@@ -100,7 +114,9 @@ impl Pace<'_> {
             _ => {
                 let mut reader = Reader::new(text, kind, form == Form::Message);
                 while let Some(piece) = reader.step() {
-                    self.step(piece.as_ref().map_or(text.len() / 64, |piece| piece.text.len())).await?;
+                    let (bytes, memory) =
+                        piece.as_ref().map_or((text.len() / 64, 0), |it| (it.text.len(), PIECE_MEMORY));
+                    self.step_with(bytes, memory).await?;
                     pieces.extend(piece);
                 }
                 Some(if reader.is_chat { Version::chat(pieces) } else { Version::plain(kind, text) })

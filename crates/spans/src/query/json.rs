@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::text::unescape;
+use crate::text::{closing_quote, unescape};
 
 /// The text from its next value or closing bracket on.
 pub(super) fn skip_separators(json: &str) -> &str {
@@ -34,17 +34,6 @@ pub fn items(container: &str) -> impl Iterator<Item = &str> + Clone {
         rest = after;
         Some(item).filter(|item| !item.is_empty())
     })
-}
-
-fn closing_quote(string: &[u8]) -> Option<usize> {
-    let mut at = 1;
-    loop {
-        at += memchr::memchr2(b'"', b'\\', string.get(at..)?)?;
-        if string[at] != b'\\' {
-            return Some(at);
-        }
-        at += 2;
-    }
 }
 
 /// What a string says, or any other value as it is written.

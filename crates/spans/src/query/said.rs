@@ -124,9 +124,9 @@ type Reading<'a> = Pin<Box<dyn Future<Output = Option<[Version; 2]>> + Send + 'a
 /// Reads a span's messages in steps, and then has them.
 pub(super) struct Conversation<'a> {
     reading: Option<Reading<'a>>,
-    /// The span's length, and how far that has come.
+    /// The span's length, and the memory of the steps so far.
     len: usize,
-    steps: Arc<AtomicUsize>,
+    of_steps: Arc<AtomicUsize>,
     /// The input and then the output.
     pieces: Vec<Piece>,
     /// Where what is said starts, and where the output does.
@@ -136,14 +136,14 @@ pub(super) struct Conversation<'a> {
 
 impl<'a> Conversation<'a> {
     pub fn new(span: &'a Span) -> Self {
-        let steps = Arc::<AtomicUsize>::default();
-        let counter = steps.clone();
+        let of_steps = Arc::<AtomicUsize>::default();
+        let counter = of_steps.clone();
         let reading = Box::pin(async move { sides::of_model(span, &counter).await });
-        Conversation { reading: Some(reading), len: span.body.len(), steps, pieces: Vec::new(), said: 0, output: 0 }
+        Conversation { reading: Some(reading), len: span.body.len(), of_steps, pieces: Vec::new(), said: 0, output: 0 }
     }
 
     pub fn memory(&self) -> usize {
-        sides::memory_after(self.len, self.steps.load(Relaxed))
+        sides::memory_with(self.len, self.of_steps.load(Relaxed))
     }
 
     /// Reads on. Returns about how many nanoseconds that took, or `None` once it has all.

@@ -1,5 +1,7 @@
 //! Backslash escapes, and the test for text that starts like JSON.
 
+use super::block::Positions;
+
 /// A byte of raw text, or the code point of a decoded escape; and the position after it.
 type Unit = (u32, usize);
 
@@ -53,13 +55,21 @@ pub(crate) fn unescape(text: &str) -> String {
 
 pub(super) fn unescape_to(text: &str, out: &mut String) {
     let mut from = 0;
-    while let Some(found) = memchr::memchr(b'\\', &text.as_bytes()[from..]) {
-        let (decoded, next) = escape_at(text.as_bytes(), from + found);
-        out.push_str(&text[from..from + found]);
-        out.push(decoded);
-        from = next;
+    for at in Positions::new(text.as_bytes(), 0, |block| block.equal(b'\\')) {
+        if at >= from {
+            let (decoded, next) = escape_at(text.as_bytes(), at);
+            out.push_str(&text[from..at]);
+            out.push(decoded);
+            from = next;
+        }
     }
     out.push_str(&text[from..]);
+}
+
+/// Where the string ends whose opening quote is the first byte.
+#[inline]
+pub(crate) fn closing_quote(string: &[u8]) -> Option<usize> {
+    Positions::new(string, 1, |block| block.equal(b'"')).find(|&at| backslashes_before(string, at).is_multiple_of(2))
 }
 
 /// Whether some backslash, itself escaped or not, starts an escape that takes a letter. Decoding the other escapes only

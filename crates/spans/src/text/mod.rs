@@ -29,7 +29,7 @@ mod unicode;
 
 pub use abridge::Abridged;
 pub use cut::cut;
-pub(crate) use escape::unescape;
+pub(crate) use escape::{closing_quote, unescape};
 pub use mode::{Mode, Reading};
 pub(crate) use number::Key;
 pub use number::{Number, Tag};
