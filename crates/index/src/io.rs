@@ -9,6 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 pub use tidewrack_spans::query::pause;
 
+use crate::Progress;
+
 /// An immutable stored object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Object {
@@ -73,8 +75,10 @@ pub trait Io: Send + Sync {
         None
     }
 
-    /// Notes how much of a long pass is done, from 0 to 1, so that the caller can foresee what it will take.
-    fn advanced(&self, _share: f32) {}
+    /// Where long loops note how far they are, if the caller wants to foresee what they will take.
+    fn progress(&self) -> Option<&Progress> {
+        None
+    }
 
     /// Claims memory ahead of allocating or reading it. It never waits: past the reservation it is [`Error::Outgrown`].
     fn claim(&self, bytes: usize) -> Result<()>;

@@ -19,6 +19,7 @@ mod names;
 mod notes;
 mod numbers;
 mod prefetch;
+mod progress;
 mod radix;
 mod recipe;
 mod repeats;
@@ -50,6 +51,7 @@ pub use merge::{
 pub use model::{Filter, Found, Hit, Keep, Mark, Order, Place, Saved, Search, Snippet, Visible};
 pub use notes::{ListedNote, NoteListing, NoteTable};
 pub use numbers::{Measured, NumberList, Numbers, Sortable};
+pub use progress::Progress;
 pub use repeats::{CallFacets, CallListing, CallRecord, CallSummary, CallWindow, Verdict, verdicts};
 pub use scalar::{Scalar, Values};
 pub use seal::{seal, seal_memory};

@@ -1,17 +1,11 @@
 //! Joins index operations to the engine: their reads, their memory and their uploads.
 
-use std::{
-    ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-};
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewrack_engine::{self as engine, Charge, Class, Permit, StoreError, Upload, Uploaded, Work};
-use tidewrack_index::{self as index, Io, Object, Output, Reuse};
+use tidewrack_index::{self as index, Io, Object, Output, Progress, Reuse};
 use tokio::task::JoinSet;
 
 use super::{
@@ -42,8 +36,7 @@ pub struct Reader {
     most: usize,
     /// What is claimed beyond the reservation, if that is the largest that can be had.
     excess: Option<Charge>,
-    /// The bits of the share of its work that the operation has last said to be done.
-    pub progress: Arc<AtomicU32>,
+    pub progress: Arc<Progress>,
 }
 
 impl Reader {
@@ -67,8 +60,8 @@ impl Io for Reader {
         self.work.read(object.id, object.len, ranges, for_engine(reuse)).await.map_err(index_error)
     }
 
-    fn advanced(&self, share: f32) {
-        self.progress.store(share.to_bits(), Relaxed);
+    fn progress(&self) -> Option<&Progress> {
+        Some(&self.progress)
     }
 
     fn lacks(&self, object: Object, range: &Range<u64>) -> bool {

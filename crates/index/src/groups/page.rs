@@ -111,7 +111,11 @@ impl Groups {
         self.cut = self.cut.take().into_iter().chain(other.cut).min();
         self.left_out += other.left_out;
         self.count += other.count;
+        if self.entries.capacity() - self.entries.len() < other.entries.len() {
+            self.entries.reserve_exact(other.entries.len().max(self.entries.len() / 4));
+        }
         self.entries.extend_from_slice(&other.entries);
+        drop(other.entries);
         self.settle_if_due();
     }
 

@@ -18,6 +18,7 @@ use super::{Bits, Gate, Reader, RowTraces};
 use crate::budget::{Claim, Pace, together};
 use crate::column::{Column, Intrinsic, milliseconds, tokens};
 use crate::names::NameList;
+use crate::progress::Sequence;
 use crate::sheet::entry;
 use crate::threshold::Threshold;
 use crate::{Dimension, Error, GroupKey, Io, NoteTable, Result, scalar};
@@ -156,6 +157,8 @@ pub(super) struct Batches<'a, R: Reader> {
     too_much: usize,
     /// Whether the last batch got the memory that any of its size needs.
     has_begun: bool,
+    /// The rows of this pass, from its first batch on.
+    sequence: Option<Sequence<'a>>,
     _claim: Claim<'a, R::Io>,
 }
 
@@ -205,6 +208,7 @@ impl<'a, R: Reader> Batches<'a, R> {
             most,
             too_much,
             has_begun,
+            sequence: None,
             _claim,
         })
     }
@@ -259,6 +263,7 @@ impl<'a, R: Reader> Batches<'a, R> {
                 continue;
             };
             let count = rows.len();
+            self.sequence.get_or_insert_with(|| Sequence::new(self.reader.io(), self.rows.count())).begin(count);
             match self.read(rows).await {
                 // Names and values can be of any length.
                 Err(Error::Outgrown(needed)) if count > 1 && (self.has_begun || needed > BATCH_MEMORY) => {
@@ -267,6 +272,7 @@ impl<'a, R: Reader> Batches<'a, R> {
                 batch => {
                     let batch = batch?;
                     self.next = last + 1;
+                    self.sequence.iter_mut().for_each(|sequence| sequence.end(count));
                     if 8 * batch.claims.iter().map(Claim::bytes).sum::<usize>() < self.too_much {
                         self.most *= 2;
                     }
@@ -287,7 +293,7 @@ impl<'a, R: Reader> Batches<'a, R> {
                 *stored = Stored::Elsewhere;
             }
         }
-        self.fields = Self::field_reader(self.reader, &self.inputs);
+        (self.fields, self.sequence) = (Self::field_reader(self.reader, &self.inputs), None);
         (self.rows, self.next, self.most, self.too_much) = (std::mem::take(&mut self.untold), 0, usize::MAX, 0);
     }
 

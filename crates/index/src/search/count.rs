@@ -4,6 +4,7 @@ use super::findings::Possible;
 use super::plan::Plan;
 use super::{Bits, Findings, Gate, Reader, Subject, by_slots, rare_part, verify};
 use crate::budget::Claim;
+use crate::progress::Sequence;
 use crate::recipe::Owner;
 use crate::threshold::Threshold;
 use crate::{Found, Order, Result, Search};
@@ -57,13 +58,16 @@ pub(super) async fn unread<R: Reader>(
 
     let mut unsure = matches.clone();
     unsure.keep(|word| !sure.word(word));
+    let mut batches = Sequence::new(reader.io(), unsure.count());
     while !unsure.is_empty() {
         let rows = unsure.take(BATCH.get(), Order::Oldest);
+        batches.begin(rows.len());
         let _claim = Claim::new(reader.io(), 64 * rows.len())?;
         let recipes = reader.recipes_of(&rows).await?.into_iter().map(Owner::Span);
         let owners = Vec::from_iter(rows.iter().copied().map(Subject::Row).zip(recipes));
         Box::pin(verify::settle(reader, plan, findings, &owners)).await?;
         findings.matching(plan, &rows).await?.into_iter().for_each(|row| _ = sure.insert(row));
+        batches.end(rows.len());
     }
     matches.keep(|word| sure.word(word));
 

@@ -11,6 +11,7 @@ use super::round::{Place, Round, Spending, Tried};
 use super::subjects::Subject;
 use super::{Blocks, Check, Findings, List, Reader, by_row, union};
 use crate::budget::{Claim, Pace, sort, together};
+use crate::progress::Sequence;
 use crate::recipe::Owner;
 use crate::term::coalesce;
 use crate::threshold::Threshold;
@@ -41,6 +42,8 @@ struct Settling<'a, 'f, R: Reader> {
     spending: Spending<'a, R::Io>,
     /// How many leaves make their checks together. Each may hold megabytes of text, so they are fewer once memory has run out.
     at_once: usize,
+    /// All owners, and how many have their first tries in the open rounds.
+    progress: (Sequence<'a>, usize),
 }
 
 /// Leaves no leaf unsure of these subjects.
@@ -65,7 +68,8 @@ pub(super) async fn settle<R: Reader>(
         spending.pace.spent(5 * plan.leaves.len()).await;
     }
     let rounds = plan.leaves.iter().map(|_| Round::default()).collect();
-    let mut settling = Settling { reader, plan, findings, rounds, spending, at_once: usize::MAX };
+    let progress = (Sequence::new(reader.io(), owners.len()), 0);
+    let mut settling = Settling { reader, plan, findings, rounds, spending, at_once: usize::MAX, progress };
     let mut recipes = Recipes::new(&owners);
     while let Some(group) = recipes.next(reader).await? {
         let tried = group.recipes.iter().map(|(at, runs)| Tried { subject: subjects[*at], owner: owners[*at], runs });
@@ -86,6 +90,7 @@ impl<R: Reader> Settling<'_, '_, R> {
                     open.push(Task { owner, leaf, place });
                 }
             }
+            self.progress.1 += 1;
             self.spending.pace.spent(5 * self.plan.leaves.len()).await;
         }
         loop {
@@ -149,7 +154,8 @@ impl<R: Reader> Settling<'_, '_, R> {
 
     /// Makes the checks of all leaves together, and notes what they show.
     async fn end_round(&mut self) -> Result<()> {
-        let Settling { reader, plan, findings, rounds, spending, at_once } = self;
+        let Settling { reader, plan, findings, rounds, spending, at_once, progress: (owners, in_hand) } = self;
+        owners.begin(*in_hand);
         let busy = Vec::from_iter((0..rounds.len()).filter(|&leaf| !rounds[leaf].is_empty()));
         let mut answers = Vec::new();
         while answers.len() < busy.len() {
@@ -175,6 +181,7 @@ impl<R: Reader> Settling<'_, '_, R> {
             spending.pace.spent(200 + 20 * (holds.len() + round.exhausted.len())).await;
         }
         spending.start_again();
+        owners.end(std::mem::take(in_hand));
         Ok(())
     }
 }

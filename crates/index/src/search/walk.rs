@@ -12,6 +12,7 @@ use super::preview::Foreseen;
 use super::subjects::RowSet;
 use super::{Bits, Findings, Gate, Reader, Subject, count, stretch_of, verify};
 use crate::budget::{Claim, Pace};
+use crate::progress::Sequence;
 use crate::recipe::Owner;
 use crate::row::Row;
 use crate::threshold::Threshold;
@@ -105,7 +106,7 @@ impl<'a, R: Reader> Walk<'a, R> {
         let is_last = self.drop_unwanted(&findings.scope, &mut rows_left.all).await?;
         let mut pace = Pace::default();
         let (mut spare, mut counted_unread, mut tried) = (4, false, 0);
-        let known = self.tally.found.hits.len();
+        let (known, mut batches) = (self.tally.found.hits.len(), None::<Sequence>);
         while self.wants_more() {
             let hits = self.tally.found.hits.len() - known;
             if self.tally.missing() == 0 && !counted_unread {
@@ -117,6 +118,7 @@ impl<'a, R: Reader> Walk<'a, R> {
             }
             let missing = self.tally.missing();
             if missing == 0 && self.tally.lister.is_none() && !std::mem::replace(&mut counted_unread, true) {
+                batches = None;
                 let (asked, measured) = ((self.plan, self.gate), self.tally.measured.as_mut());
                 let count = count::unread(self.reader, asked, &mut findings, &mut rows_left, measured).await?;
                 self.tally.found.total += if self.tally.search.count { count } else { 0 };
@@ -136,7 +138,14 @@ impl<'a, R: Reader> Walk<'a, R> {
             if rows.is_empty() {
                 break;
             }
-            tried += rows.len();
+            let taken = rows.len();
+            tried += taken;
+            // A page may be full at any row, and a short batch shares less of its text than the others will.
+            if self.needs_every_row() && self.tally.lister.is_none() && taken >= MAX_BATCH.get() {
+                let left = taken + possible.count();
+                batches.take_if(|batches| batches.left() != left);
+                batches.get_or_insert_with(|| Sequence::new(self.reader.io(), left)).begin(taken);
+            }
             if self.tally.search.snippets && missing > 0 && rows.len() <= MOST_AHEAD.get() {
                 Box::pin(self.reader.read_ahead(&rows, &findings.likely_text(self.plan, &rows, missing))).await?;
             }
@@ -161,6 +170,7 @@ impl<'a, R: Reader> Walk<'a, R> {
             self.reader.visit_rows(&rows, visit).await?;
             covered?;
             self.claim.cover(self.tally.memory())?;
+            batches.iter_mut().for_each(|batches| batches.end(taken));
             pace.spent(100 * rows.len()).await;
         }
         self.untaken += if rows_left.all.is_empty() { 0 } else { rows_left.count() };

@@ -9,6 +9,7 @@ use super::inspect::Slices;
 use super::selection::Needed;
 use crate::budget::{Claim, Pace};
 use crate::codec::corrupt;
+use crate::progress::Stint;
 use crate::recipe::{Owner, Run, SKELETON};
 use crate::{Error, Result};
 
@@ -109,6 +110,7 @@ impl Whole {
         let mut most = usize::MAX;
         let mut extractors = Vec::from_iter(fields.iter().map(|it| it.pattern().map(Extractor::new)));
         let (mut slices, mut decoding) = (Slices::new(reader.io()), Claim::empty(reader.io()));
+        let mut stint = Stint::new(reader.io(), self.0.iter().map(|(_, size)| size).sum());
         while let Some(((first, size), later)) = self.0[index..].split_first() {
             let mut bytes = *size;
             let fitting = later.iter().take(most - 1).take_while(|(_, size)| {
@@ -152,6 +154,7 @@ impl Whole {
                     pace.spent(nanos).await;
                 }
                 lacking.extend(picker.lacks_status_message().then_some(index));
+                stint.add(self.0[index].1);
                 index += 1;
             }
         }

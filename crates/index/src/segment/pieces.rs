@@ -131,13 +131,12 @@ impl<I: Io> SegmentReader<'_, I> {
     pub(super) async fn read_text(&self, ranges: &[Range<u32>]) -> Result<Pieces<'_, I>> {
         let mut kept = Pieces { list: Vec::new(), claim: Claim::empty(self.io) };
         let keep = |pieces: &[StoredPiece]| {
-            let is_wanted = |piece: &&StoredPiece| {
-                let next = ranges.get(ranges.partition_point(|range| range.end <= piece.start));
-                next.is_some_and(|range| range.start < piece.extent().end)
-            };
-            let wanted = pieces.iter().filter(is_wanted);
+            let Some(first) = pieces.first() else { return Ok(0) };
+            let mut ranges = &ranges[ranges.partition_point(|range| range.end <= first.start)..];
+            let wanted = Vec::from_iter(pieces.iter().filter(|piece| piece.overlaps_next(&mut ranges)));
+            let wanted = wanted.iter();
             kept.claim.grow(wanted.clone().map(|piece| piece.text.len() + 16).sum())?;
-            kept.claim.reserve(&mut kept.list, wanted.clone().count())?;
+            kept.claim.reserve(&mut kept.list, wanted.len())?;
             kept.list.extend(wanted.map(|piece| PieceText {
                 extent: piece.extent(),
                 form: piece.form,

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::{SegmentReader, StoredPiece, Table, TextBlock};
 use crate::budget::{Claim, Pace};
 use crate::form::Form;
+use crate::progress::Stint;
 use crate::search::{PieceText, Sweep};
 use crate::threshold::Threshold;
 use crate::{Io, Result, Reuse};
@@ -40,23 +41,19 @@ impl<I: Io> SegmentReader<'_, I> {
         };
         let mut reads = stream::iter(reads).map(read).buffered(AHEAD);
         let (mut block, mut claim, mut pace) = (TextBlock::default(), Claim::empty(self.io), Pace::default());
+        let mut stint = Stint::new(self.io, blocks.len());
         while let Some((read, frames, _claim)) = reads.try_next().await? {
             for (at, frame) in read.zip(frames) {
                 let number = blocks[at];
-                if reuse == Reuse::Never {
-                    self.io.advanced(at as f32 / blocks.len() as f32);
-                }
                 let raw_len = index.raw_len(number)?;
                 claim.cover(2 * raw_len)?;
                 block.load(&frame, raw_len, index.key(number))?;
                 let mut ranges = &ranges[ranges.partition_point(|range| range.end <= index.key(number))..];
-                let is_wanted = |piece: &StoredPiece| {
-                    ranges = &ranges[ranges.iter().take_while(|range| range.end <= piece.start).count()..];
-                    ranges.first().is_some_and(|range| range.start < piece.extent().end) && !is_skeleton(piece)
-                };
+                let is_wanted = |piece: &StoredPiece| piece.overlaps_next(&mut ranges) && !is_skeleton(piece);
                 let pieces = block.pieces()?.into_iter().filter(is_wanted);
                 let pieces = pieces.map(|it| PieceText { extent: it.extent(), form: it.form, text: it.text.into() });
                 sweep.look(&Vec::from_iter(pieces)).await?;
+                stint.add(1);
                 pace.spent(2 * raw_len).await;
             }
         }

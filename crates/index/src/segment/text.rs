@@ -169,6 +169,13 @@ impl StoredPiece<'_> {
         self.start..self.start + self.tokens.max(1)
     }
 
+    /// Whether it overlaps any of some rising ranges, of which it drops those that end before it.
+    #[inline]
+    pub fn overlaps_next(&self, ranges: &mut &[Range<u32>]) -> bool {
+        *ranges = &ranges[ranges.iter().take_while(|range| range.end <= self.start).count()..];
+        ranges.first().is_some_and(|range| range.start < self.extent().end)
+    }
+
     pub fn lead(&self) -> Result<Lead> {
         Lead::read(&mut Cursor(self.lead))
     }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidewrack_spans::query::Words;
-use tidewrack_spans::text::{Number, Tokenizer};
+use tidewrack_spans::text::{Abridged, Number, Tokenizer};
 
 use super::{Part, SegmentReader, SegmentWriter, Table};
 use crate::budget::{Claim, Pace, sort_by};
@@ -83,7 +83,7 @@ impl WordWriter {
             self.end_text_block();
             self.text_block = text_block;
         }
-        self.is_noise |= form.role() == Role::StandIn;
+        self.is_noise |= form.role() == Role::StandIn && !Abridged::is_whole(text);
         if !self.is_noise && self.room.is_some() {
             let most = (USUAL_LONG.get() + self.long_room).min(BLOCK.usual);
             let WordWriter { listed, long, places, is_noise, tokenizer, .. } = self;

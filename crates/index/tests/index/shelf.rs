@@ -8,7 +8,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewrack_index::{Error, Io, Object, Output, Result, Reuse, Segment};
+use tidewrack_index::{Error, Io, Object, Output, Progress, Result, Reuse, Segment};
 
 /// What one operation cost.
 #[derive(Debug, Clone, Copy, Default)]
@@ -47,7 +47,7 @@ impl State {
 }
 
 #[derive(Default)]
-pub struct Shelf(Mutex<State>);
+pub struct Shelf(Mutex<State>, Progress);
 
 /// The CPU time of this thread.
 pub fn cpu_time() -> Duration {
@@ -166,6 +166,10 @@ impl Io for Shelf {
         }
         let bytes = self.bytes(object);
         Ok(ranges.iter().map(|range| bytes.slice(range.start as usize..range.end as usize)).collect())
+    }
+
+    fn progress(&self) -> Option<&Progress> {
+        Some(&self.1)
     }
 
     fn lacks(&self, object: Object, range: &Range<u64>) -> bool {

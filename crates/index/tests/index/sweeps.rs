@@ -6,7 +6,7 @@ use fastrand::Rng;
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
 use regex::Regex;
 use tidewrack_index::{
-    Breakdown, Dimension, Grouping, Keep, Part, Scalar, Search, Segment, Source, merge, with_shrunk_thresholds,
+    Breakdown, Dimension, Grouping, Io, Keep, Part, Scalar, Search, Segment, Source, merge, with_shrunk_thresholds,
 };
 use tidewrack_spans::otlp::{self, Span};
 use tidewrack_spans::query::{Fields, Query};
@@ -267,6 +267,47 @@ fn patterns_share_one_pass_and_a_page_of_a_common_one_makes_none() {
     assert!(one.rounds <= 4 && one.memory < 16 << 20 && one.pauses >= 10, "{one:?}");
     assert!(both.rounds <= one.rounds + 1 && both.pauses < 3 * one.pauses / 2, "{both:?} against {one:?}");
     assert!(cost(&shelf, &held, r#"REGEX("\d é")"#, (20, 5000)).bytes < text_bytes(&shelf, &held.0) / 20);
+}
+
+#[test]
+fn text_that_cannot_be_cut_is_read_only_if_it_has_the_word() {
+    let uncut = |seed, len| prose(seed, len).replace([' ', '\n', '"'], "—");
+    let needles = ["xConnectionResetx", r"Connection\u0052eset", "connectionreset", "", "", "", "", "", "", ""];
+    let values = (0..).zip(needles).map(|(at, needle)| [uncut(at, 300_000), uncut(99, 5_000)].join(needle));
+    let abridged = format!("{0}zqConnectionReset{0}", "x".repeat(150_000));
+    let batch =
+        spans((1..).zip(values.chain([abridged])).map(|(at, it)| draft(at, at, vec![text("note", &it)])).collect());
+    let (shelf, copies) = (Shelf::default(), Vec::from_iter(batch.iter().map(|span| Copy::new(span, 1))));
+    let held = (merged(&shelf, std::slice::from_ref(&batch), &Keep::default()), copies);
+    cost(&shelf, &held, r#"REGEX("nnectionReset")"#, (0, 3));
+    let rare = cost(&shelf, &held, r#"REGEX("zqConnect")"#, (0, 1));
+    assert!(rare.bytes < text_bytes(&shelf, &held.0) / 8, "{rare:?}");
+}
+
+#[test]
+fn a_long_count_foresees_its_steps() {
+    const STEP: usize = 1_000_000;
+    let shelf = Shelf::default();
+    let batch = spans((0..20_000).map(|at| draft(at, at + 1, vec![text("note", prose(at, 1_500))])).collect());
+    let batches = std::slice::from_ref(&batch);
+    let ((tail, _), segment) = (tail_of(&shelf, batches), merged(&shelf, batches, &Keep::default()));
+    let count = |any: Vec<String>| Search { count: true, ..Search::new(parsed(&any.join(" OR ")), 0) };
+    let wide = [1, 8].map(|n| Vec::from_iter((0..n).map(|at| format!(r#"REGEX("(?s)\d.{{20{at}}}\d{{7}}")"#))));
+    let by = count_by(&Fields::parse(r#"note~"(?s)\d.{200}(\d{7})""#).unwrap());
+    for (number, search) in wide.map(count).into_iter().chain([by]).enumerate() {
+        for source in [Source::Tail { tail: &tail, saved: &[1] }, Source::Segment(&segment)] {
+            let (visible, mut foreseen) = (everything(), Vec::new());
+            let mut searching = Box::pin(source.search(&shelf, &search, &visible));
+            let watched = std::future::poll_fn(|context| {
+                foreseen.push(shelf.progress().unwrap().foresee((STEP * foreseen.len()) as u64) as usize / STEP);
+                searching.as_mut().poll(context)
+            });
+            shelf.run(watched).unwrap();
+            let steps = foreseen.len();
+            let (early, most) = (foreseen[steps / 2], *foreseen.iter().max().unwrap());
+            assert!(early > steps * 3 / 4 && most < 2 * steps, "{number}: {early}, then {most}, of {steps}");
+        }
+    }
 }
 
 #[test]

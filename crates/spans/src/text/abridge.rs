@@ -17,6 +17,11 @@ const TOKEN_END: usize = 5 * query::MAX_BYTES;
 pub struct Abridged(String);
 
 impl Abridged {
+    /// Whether one of its pieces is sure to have all of each token.
+    pub fn is_whole(piece: &[u8]) -> bool {
+        piece.len() < 2 * TOKEN_END
+    }
+
     /// Takes the text of one piece as a person reads it.
     pub fn new(decoded: String) -> Abridged {
         Abridged(if let Cow::Owned(normal) = normal(&decoded) { normal } else { decoded })

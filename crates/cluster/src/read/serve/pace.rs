@@ -5,19 +5,20 @@
 //! scan fits its limit, only so many sources can cost a given amount. It is refused once the sample has far more of those than
 //! chance allows.
 //!
-//! Large sources give no such sample in time, since none has finished. But a sweep or a batch of rows says how far it has come, so what each will cost is foreseen.
+//! Large sources give no such sample in time, since none has finished. But their loops say [how far they have come](Progress), so what each will cost is foreseen.
 
 use std::{
     future::poll_fn,
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use tidewrack_engine::{Class, Engine, LONGEST_READ, Late, Work};
+use tidewrack_index::Progress;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,9 +35,8 @@ const UNMEASURED: Duration = Duration::from_millis(100);
 const MARGINS: (f64, f64) = (1.25, 1.5);
 /// The greatest chance that a scan which fits gives a sample that is refused, for each amount that is tried.
 const CHANCE: f64 = 1e-4;
-/// The same for what is foreseen, of which there are only a few samples. A source says so much about itself before that counts.
+/// The same for what is foreseen, of which there are only a few samples.
 const FORESEEN_CHANCE: f64 = 1e-2;
-const TELLING_SHARE: f32 = 0.01;
 /// Fewer sources than this give no sample that could be refused, so they keep their order.
 const FEWEST: usize = 6;
 
@@ -96,25 +96,21 @@ impl Pace {
         self.sources[at].is_started.load(Relaxed)
     }
 
-    /// Does a source's work, and notes its CPU time. `progress` has the bits of the share that is done.
+    /// Does a source's work, and notes its CPU time.
     pub fn measure<F: Future>(
         self: Arc<Self>,
         work: Work,
-        (at, progress): (usize, Arc<AtomicU32>),
+        (at, progress): (usize, Arc<Progress>),
         operation: F,
     ) -> impl Future<Output = F::Output> {
-        let (mut operation, mut first) = (Box::pin(operation), None);
+        let mut operation = Box::pin(operation);
         poll_fn(move |context| {
             let before = (self.began.elapsed() > UNMEASURED).then(|| work.thread_cpu());
             let polled = operation.as_mut().poll(context);
             let spent = before.map_or(Duration::ZERO, |before| work.thread_cpu().saturating_sub(before));
-            let (cost, share) = (&self.sources[at], f32::from_bits(progress.load(Relaxed)));
+            let cost = &self.sources[at];
             let cpu = cost.cpu.fetch_add(spent.as_nanos() as u64, Relaxed) + spent.as_nanos() as u64;
-            // What it took to begin is not taken again, and a share that falls is that of another pass.
-            first = first.filter(|&(_, before)| before <= share).or((share > 0.0).then_some((cpu, share)));
-            let telling = first.filter(|&(_, before)| share - before >= TELLING_SHARE && polled.is_pending());
-            let rest = telling.map(|(then, before)| (cpu - then) as f32 * (1.0 - share) / (share - before));
-            cost.foreseen.store(rest.map_or(0, |rest| cpu + rest as u64), Relaxed);
+            cost.foreseen.store(if cpu > 0 { progress.foresee(cpu) } else { 0 }, Relaxed);
             polled
         })
     }
@@ -182,8 +178,11 @@ impl Pace {
             let costs = Vec::from_iter(costs);
             let (sum, begun) = (costs.iter().sum::<u64>() as f64, costs.iter().filter(|&&cost| cost > 0).count());
             let is_likely = || sum * costs.len() as f64 > far_over * begun as f64;
-            sources.iter().any(|cost| cost.foreseen.load(Relaxed) > 0)
-                && (sum > far_over || is_likely() && exceeds(&costs, costs.len(), budget, FORESEEN_CHANCE))
+            let dearest = sources.iter().map(|cost| cost.foreseen.load(Relaxed)).max().unwrap_or(0);
+            // No source has more than one core.
+            dearest as f64 > (limit - self.began).as_nanos() as f64 * MARGINS.1
+                || dearest > 0
+                    && (sum > far_over || is_likely() && exceeds(&costs, costs.len(), budget, FORESEEN_CHANCE))
         })
     }
 
@@ -261,8 +260,8 @@ mod tests {
             pace.is_foreseen_beyond(limit, 2.0)
         };
         assert_eq!(
-            [(80, 3), (40, 3), (4, 60), (4, 30)].map(|(all, each)| is_refused(all, each)),
-            [true, false, true, false]
+            [(80, 3), (40, 3), (4, 60), (4, 30), (1, 120), (1, 60)].map(|(all, each)| is_refused(all, each)),
+            [true, false, true, false, true, false]
         );
     }
 

@@ -12,7 +12,7 @@ use tidewrack_spans::query::{Fields, Query, Verdict};
 
 use super::keys::Keys;
 use super::spots::{Judge, Spots};
-use super::values::{MARGIN, State, Stretch, Stretches};
+use super::values::{MARGIN, State, Stretch, Stretches, weight};
 use super::{InspectPlan, Listed};
 use crate::budget::{Claim, Pace, sort};
 use crate::recipe::Owner;
@@ -269,7 +269,7 @@ impl<I: Io> Found<'_, '_, I> {
         stretches: &[Stretch],
         judge: &mut Judge<'_, I>,
     ) -> Result<Vec<Mined>> {
-        let mut mined = Vec::with_capacity(stretches.len());
+        let (mut mined, mut stint) = (Vec::with_capacity(stretches.len()), Stretches::stint(reader.io(), stretches));
         while mined.len() < stretches.len() {
             let (group, pieces) = Stretches::read_first(reader, &stretches[mined.len()..]).await?;
             for (extents, is_cut) in group {
@@ -282,6 +282,7 @@ impl<I: Io> Found<'_, '_, I> {
                 let found = is_told.then(|| (Vec::from_iter(keys), [before, after].map(|it| it.unwrap_or(0))));
                 self.claim.grow(size_of::<Mined>() + found.as_ref().map_or(0, |(keys, _)| 4 * keys.len()))?;
                 mined.push(found);
+                stint.add(weight(extents));
             }
         }
         Ok(mined)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidewrack_spans::query::{Pacer, Pattern, Sweeper, Verdict};
-use tidewrack_spans::text::{Mode, Number, Reading, Tokenizer, strings};
+use tidewrack_spans::text::{Abridged, Mode, Number, Reading, Tokenizer, strings};
 
 use super::keys::{Keys, Miner};
 use super::{Slices, is_text};
@@ -132,10 +132,24 @@ impl<'a, I: Io> Judge<'a, I> {
             }
             return Ok(Verdict::No);
         }
-        if may_be_skeleton(piece) && utf8(&piece.text).is_err() {
+        if may_be_skeleton(piece) && utf8(&piece.text).is_err() || self.lacks_words(piece).await? {
             return Ok(Verdict::No);
         }
         self.verdict(&[piece], [true; 2]).await
+    }
+
+    /// A stand-in has other characters than its value, but the same tokens. So only those can rule it out.
+    async fn lacks_words(&mut self, piece: &PieceText<'_>) -> Result<bool> {
+        let is_told = piece.form.role() == Role::StandIn && Abridged::is_whole(&piece.text);
+        let Some(words) = self.sweeper.words().filter(|_| is_told) else { return Ok(false) };
+        self.claim.cover(self.sweeper.memory() + 8 * piece.text.len())?;
+        let mut list = vec![b'\n'];
+        self.tokenizer.tokens(utf8(&piece.text)?, piece.form.mode(), |token| {
+            list.extend_from_slice(token);
+            list.push(b'\n');
+        });
+        self.slices.spent(100 + 5 * piece.text.len(), 0).await?;
+        Ok(words.find(&list, 0).is_none())
     }
 
     fn is_blank(&mut self, piece: &PieceText) -> Result<bool> {

@@ -12,6 +12,7 @@ use super::{Trial, is_text};
 use crate::budget::{Claim, Pace};
 use crate::codec::utf8;
 use crate::form::Joiner;
+use crate::progress::Stint;
 use crate::search::groups::next_group;
 use crate::search::{PieceText, Pieces, Reader};
 use crate::threshold::Threshold;
@@ -36,6 +37,11 @@ pub(super) enum State {
 
 /// Neighbouring pieces of a value, and whether that goes on before them and after them.
 pub(super) type Stretch = (Vec<Range<u32>>, [bool; 2]);
+
+/// What a stretch costs, in tokens.
+pub(super) fn weight(extents: &[Range<u32>]) -> usize {
+    VALUE_TOKENS + extents.iter().map(Range::len).sum::<usize>()
+}
 
 /// The stretches that are to be read. Values that share one are decided together.
 #[derive(Default)]
@@ -62,6 +68,11 @@ impl Stretches {
         (all.into_iter().map(|(stretch, _)| stretch).collect(), self.uses)
     }
 
+    /// The loop that goes through some, each of which has its [`weight`].
+    pub fn stint<'a>(io: &'a impl Io, stretches: &[Stretch]) -> Stint<'a> {
+        Stint::new(io, stretches.iter().map(|(extents, _)| weight(extents)).sum())
+    }
+
     /// Reads the text of the first few, and returns those too.
     pub async fn read_first<'a, 's, R: Reader>(
         reader: &'a R,
@@ -79,7 +90,7 @@ impl Stretches {
         (mut judge, trial): (Option<&mut Judge<'a, R::Io>>, &mut Trial<'_, R::Io>),
     ) -> Result<impl Iterator<Item = (usize, Verdict)> + use<R>> {
         let (all, uses) = self.finish();
-        let mut verdicts = Vec::with_capacity(all.len());
+        let (mut verdicts, mut stint) = (Vec::with_capacity(all.len()), Self::stint(reader.io(), &all));
         while verdicts.len() < all.len() {
             let (group, pieces) = Self::read_first(reader, &all[verdicts.len()..]).await?;
             for (extents, is_cut) in group {
@@ -88,6 +99,7 @@ impl Stretches {
                     Some(judge) => judge.verdict(&own, *is_cut).await?,
                     None => try_whole(&own, reader.io(), trial).await?,
                 });
+                stint.add(weight(extents));
                 trial.slices.spent(300 + 30 * own.len(), 0).await?;
             }
         }

@@ -43,15 +43,26 @@ enum Side {
 
 impl Side {
     const COUNT: usize = Side::Other as usize + 1;
+    const OF_ASCII: [Side; 128] = {
+        let (mut sides, mut byte) = ([Side::Other; 128], 0_u8);
+        while byte < 128 {
+            sides[byte as usize] = match byte {
+                b'\n' => Side::LineFeed,
+                b'\r' => Side::Return,
+                b'0'..=b'9' | b'A'..=b'Z' | b'a'..=b'z' | b'_' => Side::AsciiWord,
+                _ => Side::Other,
+            };
+            byte += 1;
+        }
+        sides
+    };
 
     #[inline]
     fn of(neighbour: Option<char>) -> Side {
         match neighbour {
             None => Side::Edge,
-            Some('\n') => Side::LineFeed,
-            Some('\r') => Side::Return,
-            Some('0'..='9' | 'A'..='Z' | 'a'..='z' | '_') => Side::AsciiWord,
-            Some(c) if !c.is_ascii() && regex_syntax::is_word_character(c) => Side::OtherWord,
+            Some(c) if c.is_ascii() => Side::OF_ASCII[c as usize],
+            Some(c) if regex_syntax::is_word_character(c) => Side::OtherWord,
             Some(_) => Side::Other,
         }
     }
@@ -143,7 +154,11 @@ impl Automaton {
         let (learning, unread) = (self.learning, scan.left.len());
         let (classes, has_assertions) = (*self.nfa.byte_classes(), !self.nfa.look_set_any().is_empty());
         let (columns, mut state, mut left) = (classes.alphabet_len(), scan.state, scan.left.clone());
-        for _ in 0..SLICE_BYTES {
+        while unread - left.len() < SLICE_BYTES {
+            if self.direction == Direction::Forward {
+                let end = left.end.min(scan.left.start + SLICE_BYTES);
+                (state, left.start) = self.run_ahead(state, &text.as_bytes()[..end], left.start);
+            }
             let (at, next) = match self.direction {
                 Direction::Forward => (left.start, left.next()),
                 Direction::Backward => (left.end, left.next_back()),
@@ -167,6 +182,27 @@ impl Automaton {
         let read = unread - left.len();
         (scan.state, scan.left, self.read) = (state, left, self.read + read);
         BYTE * read + self.learning - learning
+    }
+
+    /// Reads on through ASCII, as far as the transitions are known and nothing happens. Returns the state and the place after that.
+    #[inline]
+    fn run_ahead(&self, mut state: u32, text: &[u8], mut at: usize) -> (u32, usize) {
+        let (classes, has_assertions) = (self.nfa.byte_classes(), !self.nfa.look_set_any().is_empty());
+        let side = |byte: &u8| Side::OF_ASCII.get(usize::from(*byte)).map(|&side| side as usize);
+        let (Some(mut before), columns) = (text[..at].last().and_then(side), classes.alphabet_len()) else {
+            return (state, at);
+        };
+        while let Some((byte, after)) = text.get(at).and_then(|byte| Some((*byte, side(byte)?))) {
+            let Some(table) = (if has_assertions { self.table_between[before][after] } else { Some(0) }) else { break };
+            match self.tables[usize::from(table)]
+                .transitions
+                .get(state as usize * columns + usize::from(classes.get(byte)))
+            {
+                Some(&known) if known < MATCHED && known != DEAD => (state, before, at) = (known, after, at + 1),
+                _ => break,
+            }
+        }
+        (state, at)
     }
 
     #[inline]

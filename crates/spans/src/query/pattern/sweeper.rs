@@ -115,6 +115,11 @@ impl<'a> Sweeper<'a> {
         Some(Sweeper { sieves, anywhere, at_edges: [None, None], matcher: Matcher::new(pattern) })
     }
 
+    /// See [`Pattern::words`].
+    pub fn words(&self) -> Option<&'a Words> {
+        self.sieves.words.as_ref()
+    }
+
     /// Beyond what it tells its pacer.
     pub fn memory(&self) -> usize {
         self.at_edges.iter().flatten().chain([&self.anywhere]).map(Sieve::memory).sum()
