@@ -1,12 +1,13 @@
 //! Jobs: searches that may take hours.
 
+use tidewrack_engine::Charge;
+
 use super::{Error, SearchReply};
 
 /// A team may have so many running.
 pub const MOST_JOBS: usize = 4;
 
 /// A job, as its team sees it.
-#[derive(Debug)]
 pub struct JobStatus {
     /// Names it within its team.
     pub id: u64,
@@ -16,6 +17,8 @@ pub struct JobStatus {
     pub words: String,
     /// How far it is.
     pub state: JobState,
+    /// That of its result, and of what a reply makes of it.
+    pub memory: Option<Charge>,
 }
 
 /// How far a job is.

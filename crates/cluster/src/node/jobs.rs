@@ -4,13 +4,14 @@
 //! ones get a copy of every finished part. Nobody records which is which: the group's leader, or whoever is asked for the job, asks them all, and
 //! picks the one that has most. Two runners can waste work and nothing more.
 
+mod copies;
 mod runner;
 
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use tidewrack_engine::{Charge, Share, Work};
-use tidewrack_mesh::Addr;
+use tidewrack_engine::{Cause, Charge, Share, Work};
+use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, sleep, timeout};
 
 pub(super) use self::runner::{Runs, Tend};
@@ -18,10 +19,7 @@ use self::runner::{Standing, Step};
 use super::{Node, Parts};
 use crate::{
     Caller, Error, JobState, JobStatus, Result, SearchReply, SearchRequest,
-    base::{
-        fault::{Fault, Outcome},
-        peer::frame,
-    },
+    base::fault::{Fault, Outcome},
     ledger::{
         Answer, Query, Refusal, TeamCommand, TeamId,
         searches::{SearchCommand, SearchJob},
@@ -31,12 +29,15 @@ use crate::{
 };
 
 const CANDIDATES: usize = 5;
+/// With the runner, so many nodes that have its parts outlast any minority of five.
+const FOLLOWERS: usize = 2;
 const ROUND: Duration = Duration::from_secs(1);
 /// A candidate that takes longer is passed over.
 const PATIENCE: Duration = Duration::from_millis(800);
 /// The runner is waited for so long at a time, and then chosen again.
 const LOOK: Duration = Duration::from_secs(2);
-/// The result of a job that is done is waited for so long, if it has to be worked out again.
+/// The result of a job that is done is waited for so long, if it has to be worked out again. If that has once been
+/// [in vain](Standing::was_in_vain), it is waited for to its end.
 const RENEWAL: Duration = Duration::from_secs(25);
 
 fn unknown() -> Error {
@@ -88,21 +89,24 @@ impl Node {
     pub async fn job(&self, caller: &Caller, work: Work, id: u64, wait: Duration) -> Result<JobStatus> {
         let (parts, arrived) = (&self.0, Instant::now());
         let mut job = self.known_job(caller, &work, id).await?;
-        let end = arrived + if job.ended.is_some() { wait.max(RENEWAL) } else { wait };
+        let mut end = arrived + if job.ended.is_some() { wait.max(RENEWAL) } else { wait };
         drop(work);
         loop {
             if let Some(error) = job.error.clone() {
                 return Ok(parts.status_of(caller.team, &job, JobState::Failed(error)));
             }
-            let memory = parts.cx.engine.charge(Share::Search, 0);
-            let (progress, reply) = parts.look_at(caller.team, &job, (arrived, end), &memory).await;
-            let is_last = reply.is_some() || Instant::now() >= end;
+            let (standing, result) = parts.look_at(caller.team, &job, arrived, end).await;
+            if standing.was_in_vain {
+                end = end.max(Instant::now() + RENEWAL);
+            }
+            let is_last = result.is_some() || Instant::now() >= end;
             // Its key may have been revoked meanwhile, and the job forgotten.
             let again = parts.cx.engine.work(caller.team, tidewrack_engine::Class::Search);
             job = self.known_job(caller, &again, id).await?;
             if is_last && job.error.is_none() {
-                let state = reply.map_or(JobState::Running(progress), |reply| JobState::Done(Some(reply)));
-                return Ok(parts.status_of(caller.team, &job, state));
+                let (reply, memory) = result.unzip();
+                let state = reply.map_or(JobState::Running(standing.progress), |reply| JobState::Done(Some(reply)));
+                return Ok(JobStatus { memory, ..parts.status_of(caller.team, &job, state) });
             }
         }
     }
@@ -157,7 +161,7 @@ impl Node {
 impl Parts {
     fn status_of(&self, team: TeamId, job: &SearchJob, state: JobState) -> JobStatus {
         let snapshot = self.reading.name_of_snapshot(team, job.snapshot);
-        JobStatus { id: job.id, snapshot, words: job.words.clone(), state }
+        JobStatus { id: job.id, snapshot, words: job.words.clone(), state, memory: None }
     }
 
     pub(super) async fn listed_jobs(&self, team: TeamId, only: Option<u64>) -> Outcome<Vec<Arc<SearchJob>>> {
@@ -178,6 +182,11 @@ impl Parts {
         nodes.sort_by_cached_key(|node| mix(Placement::hash(node), id));
         nodes.truncate(CANDIDATES);
         nodes
+    }
+
+    /// Those that get a copy of each finished part that this node has.
+    fn followers(&self, job: JobName) -> Vec<Addr> {
+        self.candidates(job).into_iter().filter(|node| *node != self.cx.me).take(FOLLOWERS).collect()
     }
 
     async fn tend(&self, node: &Addr, job: JobName, step: Step) -> Option<Standing> {
@@ -201,36 +210,45 @@ impl Parts {
         }
     }
 
-    /// Waits a little for a job's runner. Returns its progress, and its reply if that is right for an instant since the request `arrived`.
+    /// Waits a little for a job's runner. Returns how it stands, and its reply if that is right for an instant since the request `arrived`.
     async fn look_at(
         &self,
         team: TeamId,
         job: &Arc<SearchJob>,
-        (arrived, end): (Instant, Instant),
-        memory: &Charge,
-    ) -> (f32, Option<Box<SearchReply>>) {
+        arrived: Instant,
+        end: Instant,
+    ) -> (Standing, Option<(Box<SearchReply>, Charge)>) {
         let runner = self.runner_of((team, job.id)).await;
         let look = async {
             let wait = end.saturating_duration_since(Instant::now()).min(LOOK);
             let call =
                 Tend { job: (team, job.id), step: Step::Wait { job: job.clone(), age: arrived.elapsed(), wait } };
-            let sent = self.cx.send::<Tend>(&runner.as_ref()?.0, frame(&call, Vec::new()));
+            let work = self.cx.engine.work(team, Cause::Scan);
+            let sent = self.cx.call_for(&work, &runner.as_ref()?.0, Lane::Bulk, &call);
             let (standing, reply) = timeout(wait + LOOK, sent).await.ok()?.ok()?;
-            memory.set(2 * reply.len());
-            Some((standing.0.progress, runner::decoded(&reply)))
+            if reply.is_empty() {
+                return Some((standing.0, None));
+            }
+            let memory = self.cx.engine.charge(Share::Search, 2 * reply.len());
+            Some((standing.0, work.run(async move { runner::decoded(&reply) }).await.zip(Some(memory))))
         };
         match look.await {
             Some(looked) => looked,
             None => {
                 sleep(end.saturating_duration_since(Instant::now()).min(ROUND / 4)).await;
-                (runner.map_or(0.0, |(_, it)| it.progress), None)
+                (runner.map(|(_, it)| it).unwrap_or_default(), None)
             }
         }
     }
 }
 
-/// Sees that the jobs of the groups that this node leads have runners, and drops what it has of jobs that are gone.
+/// All that a node does for jobs in the background.
 pub(super) async fn oversee(parts: Arc<Parts>) {
+    futures::join!(keep_jobs_running(&parts), copies::level(&parts));
+}
+
+/// Sees that the jobs of the groups that this node leads have runners, and drops what it has of jobs that are gone.
+async fn keep_jobs_running(parts: &Parts) {
     for round in 0_u64.. {
         parts.cx.tasks.pause(ROUND).await;
         let led = (0..parts.ledger.group_count).filter_map(|group| parts.ledger.groups.leading(group));

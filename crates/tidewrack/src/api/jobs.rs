@@ -10,7 +10,7 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use tidewrack_cluster::{JobState, JobStatus, MOST_JOBS};
-use tidewrack_engine::{Class, Share, Work};
+use tidewrack_engine::{Charge, Class, Share, Work};
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -184,6 +184,7 @@ pub(super) async fn get(team: &Team, id: &str, wait_ms: Option<u64>) -> Result<(
 
     let work = api.node.engine().work(account, Class::Search);
     let inner = work.clone();
+    work.keep_results(status.memory.as_ref().map_or(0, Charge::bytes));
     let present = async move {
         let mut job = outline(&status);
         let (search, query): (Search, String) = serde_json::from_str(&status.words).map_err(Error::unavailable)?;

@@ -8,7 +8,7 @@ use std::{
 use axum::{body::Body, response::Response};
 use chrono::NaiveDate;
 use serde_json::{Value, value::RawValue};
-use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest, Totals};
+use tidewrack_cluster::{Commonest, CountBy, FieldCursor, SearchReply, SearchRequest};
 use tidewrack_engine::{Charge, Share, Work};
 use tidewrack_index::{self as index, Filter, Scalar};
 use tidewrack_spans::{
@@ -329,10 +329,7 @@ pub fn results(reply: SearchReply, search: &Search, query: String, (work, arrive
     let aggregate = search.aggregate.as_ref().map(|_| Table::of(std::mem::take(&mut totals.aggregated)));
     let bucket = |(start, count): &(u64, u64)| Bucket { start_time_unix_nano: start.to_string(), count: *count };
     let histogram = search.histogram_interval_ms.map(|_| totals.time.iter().map(bucket).collect());
-    let mut by = BTreeMap::new();
-    for dimension in search.count_by.iter().flatten() {
-        by.entry(dimension.clone()).or_insert_with(|| counts(dimension, &totals));
-    }
+    let by = counts(search.count_by.as_deref().unwrap_or_default(), std::mem::take(&mut totals.values));
     let sum = |field: &String| {
         let sum = totals.sums.get(&Fields::parse(field.strip_prefix('@')?).ok()?).cloned().unwrap_or_default();
         Some((field.clone(), RawValue::from_string(sum.to_json()).ok()?))
@@ -381,13 +378,18 @@ fn json(scalar: Scalar) -> Value {
     }
 }
 
-fn counts(named: &Dimension, totals: &Totals) -> Counts {
-    // With and without quotes, two names may mean the same fields.
-    let found = dimension("count_by", named).ok().and_then(|dimension| totals.values.get(&dimension).cloned());
-    let Commonest { values, traces, other } = found.unwrap_or_default();
-    let mut traces = traces.into_iter();
-    let values = values.into_iter().map(|(value, count)| Count { value, count, traces: traces.next() });
-    Counts { values: values.collect(), other }
+fn counts(names: &[Dimension], mut found: BTreeMap<index::Dimension, Commonest>) -> BTreeMap<Dimension, Counts> {
+    let meant = Vec::from_iter(names.iter().map(|named| dimension("count_by", named).ok()));
+    let of = |(at, named): (usize, &Dimension)| {
+        // With and without quotes, two names may mean the same fields. Only then are their values copied.
+        let is_needed_again = meant[at + 1..].contains(&meant[at]);
+        let take = |it| if is_needed_again { found.get(it).cloned() } else { found.remove(it) };
+        let Commonest { values, traces, other } = meant[at].as_ref().and_then(take).unwrap_or_default();
+        let mut traces = traces.into_iter();
+        let values = values.into_iter().map(|(value, count)| Count { value, count, traces: traces.next() });
+        (named.clone(), Counts { values: values.collect(), other })
+    };
+    names.iter().enumerate().map(of).collect()
 }
 
 /// Folds all values after the first `keep` into `other`.

@@ -106,6 +106,18 @@ fn pages_fit_their_budget_and_miss_nothing_however_long_the_text() {
 }
 
 #[test]
+fn only_the_keys_of_a_table_take_little_room() {
+    let team = SHARED.team();
+    team.save((1..=1_246).map(|number| span(number, number, "x")));
+    let asked = json!({"aggregate": {"by": ["@span.trace_id"], "limit": 10_000}, "max_bytes": 50_000});
+    assert!(call(&team, "count", asked.clone())["next"].as_str().unwrap().contains("only_keys"));
+    let listed = call(&team, "count", with(asked, json!({"only_keys": true})));
+    assert_eq!(listed[DATA]["aggregate"], json!({"groups": 1_246, "keys": Vec::from_iter((1..=1_246).map(trace_id))}));
+    let pairs = json!({"aggregate": {"by": ["name", "@absent"]}, "only_keys": true});
+    assert_eq!(call(&team, "count", pairs)[DATA]["aggregate"]["keys"], json!([["step", null]]));
+}
+
+#[test]
 fn counts_stay_exact_when_they_are_cut() {
     let team = SHARED.team();
     team.save(

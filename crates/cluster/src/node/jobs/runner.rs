@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -10,7 +13,7 @@ use bytes::Bytes;
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Cause, Charge, Past, Reused, Share};
+use tidewrack_engine::{Cause, Charge, Past, Permit, Reused, Share};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -32,8 +35,6 @@ use crate::{
     read::{Course, Hidden, JobName},
 };
 
-/// With the runner, so many nodes that have its parts outlast any minority of five.
-const FOLLOWERS: usize = 2;
 /// The pause after a try that has failed: at first, and at most.
 const PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(10));
 /// An answer stays so long in any case, for those who were waiting for it.
@@ -58,6 +59,8 @@ struct Answer {
     began: Instant,
     hidden: Hidden,
     ended: Instant,
+    /// Set while it is a result that was worked out again, and that nobody has got.
+    is_awaited: AtomicBool,
     _charge: Charge,
 }
 
@@ -81,12 +84,14 @@ pub(super) enum Step {
     Forget,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Standing {
     pub is_runner: bool,
     /// How many of its finished parts the node has.
     pub held: u64,
     pub progress: f32,
+    /// Whether its result was last worked out again for nobody, since that had gone before anyone came for it.
+    pub was_in_vain: bool,
 }
 
 impl Call for Tend {
@@ -94,22 +99,28 @@ impl Call for Tend {
     type Server = Parts;
     type Reply = Reserved<Standing>;
 
+    fn permit(reply: &mut Self::Reply) -> Option<Permit> {
+        reply.1.take()
+    }
+
     async fn serve(self, parts: Arc<Parts>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        let (name, mut payload) = (self.job, Vec::new());
+        let (name, mut answer) = (self.job, None);
         match self.step {
             Step::Tell => {}
             Step::Run(job) => _ = parts.run_job(name.0, &job),
-            Step::Wait { job, age, wait } => {
-                let answer = parts.answer_of(name.0, &job, age, Instant::now() + wait).await;
-                payload = answer.map(|answer| answer.encoded.clone()).unwrap_or_default();
-            }
+            Step::Wait { job, age, wait } => answer = parts.answer_of(name.0, &job, age, Instant::now() + wait).await,
             Step::Stop => drop(parts.runs.0.lock().remove(&name)),
             Step::Forget => parts.drop_job(name),
         }
-        let (held, progress) = parts.reading.kept.known_course(name).map_or((0, 0.0), |it| (it.held(), it.progress()));
+        let of = |course: Arc<Course>| (course.held(), course.progress(), course.was_in_vain.load(Relaxed));
+        let (held, progress, was_in_vain) = parts.reading.kept.known_course(name).map(of).unwrap_or_default();
         let is_runner = parts.runs.0.lock().get(&name).is_some_and(Run::is_alive);
-        let (work, standing) = (parts.cx.engine.work(name.0, Cause::Scan), Standing { is_runner, held, progress });
-        Ok((Reserved::new(&work, (Share::Replies, None), standing, &payload).await?, payload))
+        let standing = Standing { is_runner, held, progress, was_in_vain };
+        let Some(answer) = answer else { return Ok((Reserved(standing, None), Vec::new())) };
+        let work = parts.cx.engine.work(name.0, Cause::Scan);
+        let reply = Reserved::new(&work, (Share::Replies, None), standing, &answer.encoded).await?;
+        answer.is_awaited.store(false, Relaxed);
+        Ok((reply, answer.encoded.clone()))
     }
 }
 
@@ -168,12 +179,23 @@ impl Parts {
         let mut runs = self.runs.0.lock();
         if runs.get(&job).is_some_and(|run| run.answer.borrow().as_ref().is_some_and(|it| Arc::ptr_eq(it, answer))) {
             runs.remove(&job);
+            let course = self.reading.kept.known_course(job);
+            course.iter().for_each(|course| course.was_in_vain.store(answer.is_awaited.load(Relaxed), Relaxed));
         }
     }
 
-    fn drop_job(&self, job: JobName) {
+    pub(super) fn drop_job(&self, job: JobName) {
         self.runs.0.lock().remove(&job);
         self.reading.kept.forget_job(job);
+    }
+
+    /// The ids of a team's jobs whose parts may still be needed, if the ledger answers.
+    pub(super) async fn unfailed_jobs(&self, team: TeamId) -> Option<BTreeSet<u64>> {
+        match self.listed_jobs(team, None).await {
+            Ok(jobs) => Some(jobs.iter().filter(|job| job.error.is_none()).map(|job| job.id).collect()),
+            Err(Fault::Ledger(Refusal::NoTeam)) => Some(BTreeSet::new()),
+            Err(_) => None,
+        }
     }
 
     /// Drops the jobs that the ledger has forgotten, and the answers that no longer stand or that take too much room.
@@ -181,11 +203,7 @@ impl Parts {
         let mut known = BTreeMap::<TeamId, Vec<u64>>::new();
         self.reading.kept.jobs().into_iter().for_each(|(team, id)| known.entry(team).or_default().push(id));
         let forget = async |(team, ids): (TeamId, Vec<u64>)| {
-            let listed = match self.listed_jobs(team, None).await {
-                Ok(jobs) => BTreeSet::from_iter(jobs.iter().filter(|job| job.error.is_none()).map(|job| job.id)),
-                Err(Fault::Ledger(Refusal::NoTeam)) => BTreeSet::new(),
-                Err(_) => return,
-            };
+            let Some(listed) = self.unfailed_jobs(team).await else { return };
             ids.into_iter().filter(|id| !listed.contains(id)).for_each(|id| self.drop_job((team, id)));
         };
         join_all(Vec::from_iter(known.into_iter().map(forget))).await;
@@ -241,8 +259,7 @@ impl Parts {
         course.begin_try(&work);
         let follow = async {
             loop {
-                let others = self.candidates((team, job.id)).into_iter().filter(|node| *node != self.cx.me);
-                *course.followers.lock() = others.take(FOLLOWERS).collect();
+                *course.followers.lock() = self.followers((team, job.id));
                 sleep(ROUND / 4).await;
             }
         };
@@ -256,12 +273,12 @@ impl Parts {
         let encode = async move {
             let whole = (&reply, reply.stats.reused);
             let len = postcard::serialize_with_flavor(&whole, postcard::ser_flavors::Size::default()).unwrap_or(0);
-            charge.set(2 * len);
+            charge.set(len);
             (tidewrack_format::encode(&whole, Vec::with_capacity(len + 1)), charge)
         };
         let (encoded, charge) = work.run(encode).await;
         let encoded = encoded.map_err(Fault::unavailable)?;
-        charge.set(encoded.capacity());
-        Ok(Answer { encoded, snapshot: job.snapshot, began, hidden, ended: Instant::now(), _charge: charge })
+        let (ended, is_awaited) = (Instant::now(), job.ended.is_some().into());
+        Ok(Answer { encoded, snapshot: job.snapshot, began, hidden, ended, is_awaited, _charge: charge })
     }
 }

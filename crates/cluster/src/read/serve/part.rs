@@ -25,8 +25,8 @@ use crate::{
     read::{
         Reading,
         wire::{
-            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, VolumeVisit, is_plain,
-            keep_long_hits, places,
+            Ask, Cost, Gathered, Kind, Question, Response, Stored, Target, Visit, VolumeVisit, is_plain, keep_if_long,
+            places,
         },
     },
     tails::Lender,
@@ -160,7 +160,7 @@ impl Part {
             let operation = async move {
                 let (snapshot, deleted, lender) = (question.snapshot, &question.deleted, &Lender::default());
                 let on = |source| question.operation.on(Visit { source, io: &io, target: &target, snapshot, deleted });
-                let response = match (&target.stored, tail.as_deref()) {
+                let mut response = match (&target.stored, tail.as_deref()) {
                     (Stored::Extent { .. }, Some((pinned, saved))) => {
                         pinned.lend(lender, on(Source::Tail { tail: lender, saved })).await?
                     }
@@ -173,7 +173,7 @@ impl Part {
                     }
                     (Stored::Extent { .. }, None) => unreachable!("an extent's tail was just fetched"),
                 };
-                keep_long_hits(&part.work, &response);
+                keep_if_long(&part.work, &mut response);
                 part.memory.store((part.memory.load(Relaxed) * 7 + io.reserved()) / 8, Relaxed);
                 Ok(response)
             };

@@ -13,6 +13,8 @@ use crate::{
 
 /// A later page of traces lists more hits than its request reserved.
 const COVERED_HITS: usize = 30_000;
+/// Counts that take less memory are covered by their request's place at the door.
+const LONG_COUNTS: usize = COVERED.0 / 4;
 
 /// The results so far. Of the hits it keeps only those that can still enter the page.
 pub struct Gathered<'a> {
@@ -35,6 +37,9 @@ impl<'a> Gathered<'a> {
 
     pub fn add(&mut self, mut one: Response) -> Outcome<()> {
         self.added += memory(&one);
+        // Counts are copied as they are added, and all of them again if they are then sorted.
+        let copies = if one.facets.groups.is_empty() { 0 } else { self.measured + 2 * self.added };
+        let _copies = (copies > COVERED.0).then(|| self.work.charge(copies));
         self.best.iter_mut().for_each(|best| best.add(std::mem::take(&mut one.hits)));
         self.response.add(one);
         // Sources mostly repeat each other's names, and measuring after each would take quadratic time.
@@ -54,8 +59,9 @@ impl<'a> Gathered<'a> {
     }
 }
 
-/// Charges a step's hits before its reservation ends, if they are large. They may wait long for the turn in which they are gathered.
-pub fn keep_long_hits(work: &Work, response: &Response) {
+/// Charges a step's hits and counts before its reservation ends, if they are large. They may wait long for the turn in which they are gathered.
+pub fn keep_if_long(work: &Work, response: &mut Response) {
+    response.charge = Some(response.facets.memory()).filter(|&bytes| bytes > LONG_COUNTS).map(|it| work.charge(it));
     let bytes = hits_memory(&response.hits);
     if bytes > COVERED.0 + response.hits.len() * COVERED.1 {
         work.keep_results(bytes);

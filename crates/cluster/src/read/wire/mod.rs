@@ -9,7 +9,7 @@ mod target;
 
 pub use self::{
     ask::{Ask, Question},
-    gathered::{Gathered, keep_long_hits, memory, origin_sizes},
+    gathered::{Gathered, keep_if_long, memory, origin_sizes},
     operators::{
         Bounds, Cost, Count, FieldNames, FirstWave, Kind, OfTails, Operation, Operator, Page, PageOfEach, Preview,
         Previewed, SHORT_PAGE, Snippets, Spans, ValuesOf, Visit, VolumeVisit, is_plain,

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::RangeInclusive, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidewrack_engine::Stats;
+use tidewrack_engine::{Charge, Stats};
 use tidewrack_index::{Counts, Facets, Hit, Preview, Snippet, Values};
 use tidewrack_spans::{
     SpanKey,
@@ -37,6 +37,9 @@ pub struct Response {
     pub bounds: Vec<(u32, RangeInclusive<u64>)>,
     #[serde(with = "tidewrack_index::stored::since_7")]
     pub previews: Vec<(u32, Preview)>,
+    /// The memory of one source's result, from the end of its step until it is gathered.
+    #[serde(skip)]
+    pub charge: Option<Charge>,
 }
 
 impl Response {

@@ -61,6 +61,8 @@ pub fn tools() -> Vec<Tool> {
     let trace = ("trace_id".to_owned(), text("The trace's id: 32 hex digits."));
     let team = ("team".to_owned(), text("With a key across teams: the team to read, as a hit names it."));
     let ids = [trace.clone(), team.clone(), ("span_id".to_owned(), text("The span's id: 16 hex digits."))];
+    let about_keys = "True gives aggregate.keys in place of aggregate.rows: each row's key, or the list of its keys, without measures.";
+    let only_keys = ("only_keys".to_owned(), json!({"type": "boolean", "description": about_keys}));
     let search = |more: &[&str]| {
         let wanted = |name: &str| FILTERS.contains(&name) || name == "teams" || more.contains(&name);
         properties::<Search>().filter(|(name, _)| wanted(name)).collect::<Vec<_>>()
@@ -88,9 +90,10 @@ pub fn tools() -> Vec<Tool> {
                  For a table, such as tokens or latency by model and day, pass aggregate={{\"by\": [\"@call.model\"], \
                  \"interval_ms\": 86400000, \"measures\": [\"sum(@call.input_tokens)\", \"p95(@span.duration_ms)\"]}}. \
                  For when each thing began, with a span to read, use the measures [\"traces\", \"first\", \"last\"]; for the longest runs, \
-                 {{\"by\": [\"@span.trace_id\"], \"measures\": [\"duration_ms\"]}}. {SYNTAX}"
+                 {{\"by\": [\"@span.trace_id\"], \"measures\": [\"duration_ms\"]}}. \
+                 To list the matching runs, pass aggregate={{\"by\": [\"@span.trace_id\"], \"limit\": 10000}} and only_keys=true: each takes 35 bytes. {SYNTAX}"
             ),
-            search(&["histogram_interval_ms", "count_by", "sum", "aggregate"]),
+            search(&["histogram_interval_ms", "count_by", "sum", "aggregate"]).into_iter().chain([only_keys.clone()]),
             &[],
         ),
         tool(
@@ -111,6 +114,7 @@ pub fn tools() -> Vec<Tool> {
             [
                 ("id".to_owned(), text("The id that start_job returned.")),
                 ("wait_ms".to_owned(), json!({"type": "integer", "description": "The longest wait for its end, up to 30,000. The default is 20,000."})),
+                only_keys,
             ],
             &["id"],
         ),

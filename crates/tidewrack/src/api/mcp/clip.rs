@@ -42,8 +42,7 @@ pub fn fitting_text(text: &str, room: usize) -> usize {
 pub fn clip(text: &mut String, room: usize) {
     let keep = fitting_text(text, room);
     if keep < text.len() {
-        text.truncate(keep);
-        text.push_str(CUT);
+        *text = [&text[..keep], CUT].concat();
     }
 }
 
@@ -108,12 +107,16 @@ pub struct Answer {
 
 /// How many of the first items fit in `room` bytes of JSON.
 pub fn fitting<T: Serialize>(items: &[T], room: usize) -> usize {
+    within(items.iter(), room).count()
+}
+
+/// The first items, as far as they fit in `room` bytes of JSON.
+pub fn within<T: Serialize>(items: impl Iterator<Item = T>, room: usize) -> impl Iterator<Item = T> {
     let mut used = 0;
-    let fits = |item: &&T| {
+    items.take_while(move |item| {
         used += json_len(item) + 1;
         used <= room
-    };
-    items.iter().take_while(fits).count()
+    })
 }
 
 #[cfg(test)]

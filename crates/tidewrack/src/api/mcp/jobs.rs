@@ -5,7 +5,7 @@ use serde_json::json;
 
 use super::{
     clip::{Answer, clip, fitting},
-    tools::{too_many, totals, with_short_snippets},
+    tools::{Rows, too_many, totals, with_short_snippets},
 };
 use crate::api::{
     error::{Error, Result},
@@ -34,13 +34,13 @@ pub async fn start(team: &Team, mut search: Search) -> Result<Answer> {
     Ok(Answer { about: json!(jobs::start(team, search, None).await?), next, data: json!({}) })
 }
 
-pub async fn get(team: &Team, given: GetArguments, room: usize) -> Result<Answer> {
+pub async fn get(team: &Team, given: GetArguments, rows: Rows, room: usize) -> Result<Answer> {
     let (work, job) = jobs::get(team, &given.id, given.wait_ms.or(Some(DEFAULT_WAIT_MS))).await?;
     let Job { id, state, progress, search, result, error, .. } = job;
     let mut answer = match (search.zip(result), error) {
         (Some((search, mut results)), _) => {
             let (hits, cursor) = (std::mem::take(&mut results.hits), results.next_cursor.take());
-            let mut answer = totals(results, &search, if hits.is_empty() { room } else { room / 2 })?;
+            let mut answer = totals(results, &search, rows, if hits.is_empty() { room } else { room / 2 })?;
             let left = room.saturating_sub(json_len(&answer.data) + json_len(&answer.about) + json_len(&cursor));
             let mut hits = with_short_snippets(team, &work, &search, hits, left).await?;
             too_many(&mut hits, left);

@@ -8,7 +8,7 @@ use tidewrack_cluster::FieldCursor;
 use tidewrack_engine::{Share, Work};
 
 use super::{
-    clip::{Answer, CUT, are_too_long, clip, clip_snippets, fitting, fitting_text, shown_conditions},
+    clip::{Answer, CUT, are_too_long, clip, clip_snippets, fitting, fitting_text, shown_conditions, within},
     jobs, notes,
 };
 use crate::api::{
@@ -49,11 +49,18 @@ pub struct Call {
     room: usize,
 }
 
+/// What is shown of an aggregate's rows.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rows {
+    Whole,
+    OnlyKeys,
+}
+
 enum Task {
     Search(Search),
-    Count(Search),
+    Count(Search, Rows),
     StartJob(Search),
-    GetJob(jobs::GetArguments),
+    GetJob(jobs::GetArguments, Rows),
     Outline(OutlineArguments),
     ListValues(Ids, ValueListOptions),
     ReadValue(Ids, ValueOptions),
@@ -83,11 +90,12 @@ pub fn read(tool: &Tool, mut given: JsonObject) -> Result<Call> {
         return Err(Error::invalid(format!("max_bytes is from {MIN_BUDGET} to {MAX_BUDGET}")));
     }
     let (team, trace) = (take(&mut given, "team")?, given.get("trace_id").and_then(Value::as_str).map(clipped));
+    let rows = if take::<Option<bool>>(&mut given, "only_keys")? == Some(true) { Rows::OnlyKeys } else { Rows::Whole };
     let task = match &*tool.name {
         "search" => Task::Search(search::compact(arguments(given)?)),
-        "count" => Task::Count(search::compact(arguments(given)?)),
+        "count" => Task::Count(search::compact(arguments(given)?), rows),
         "start_job" => Task::StartJob(search::compact(arguments(given)?)),
-        "get_job" => Task::GetJob(arguments(given)?),
+        "get_job" => Task::GetJob(arguments(given)?, rows),
         "outline" => Task::Outline(arguments(given)?),
         "list_values" => Task::ListValues(take_ids(&mut given)?, arguments(given)?),
         "read_value" => Task::ReadValue(take_ids(&mut given)?, arguments(given)?),
@@ -112,13 +120,13 @@ pub async fn run(
         team.enter(&name).await?;
     }
     let covers_several =
-        matches!(task, Task::Search(_) | Task::Count(_) | Task::StartJob(_) | Task::GetJob(_) | Task::ListFields(_));
+        matches!(task, Task::Search(_) | Task::Count(..) | Task::StartJob(_) | Task::GetJob(..) | Task::ListFields(_));
     let team = &if covers_several { team } else { team.only_one().await? };
     let answer = match task {
         Task::Search(given) => search(team, given, room).await,
-        Task::Count(given) => count(team, given, room).await,
+        Task::Count(given, rows) => count(team, given, rows, room).await,
         Task::StartJob(given) => jobs::start(team, given).await,
-        Task::GetJob(given) => jobs::get(team, given, room).await,
+        Task::GetJob(given, rows) => jobs::get(team, given, rows, room).await,
         Task::Outline(given) => outline(team, given, room).await,
         Task::ListValues(ids, options) => list_values(team, ids, options, room).await,
         Task::ReadValue(ids, options) => read_value(team, ids, options, room).await,
@@ -224,14 +232,15 @@ pub async fn with_short_snippets(
     team.within(work, work.run(shorten)).await
 }
 
-async fn count(team: &Team, search: Search, room: usize) -> Result<Answer> {
-    let (_, results) =
+async fn count(team: &Team, search: Search, rows: Rows, room: usize) -> Result<Answer> {
+    // The work has the memory of its results.
+    let (_work, results) =
         search::run(team, Search { limit: Some(0), count: Some(true), hint: Some(true), ..search.clone() }).await?;
-    totals(results, &search, room)
+    totals(results, &search, rows, room)
 }
 
 /// All of an answer but its hits.
-pub fn totals(mut results: SearchResults, search: &Search, room: usize) -> Result<Answer> {
+pub fn totals(mut results: SearchResults, search: &Search, shown: Rows, room: usize) -> Result<Answer> {
     // A number that most clients would round is given as a string.
     let sum = |sum: &RawValue| {
         sum.get()
@@ -251,16 +260,18 @@ pub fn totals(mut results: SearchResults, search: &Search, room: usize) -> Resul
     };
     let each = left / (results.counts.len() + usize::from(results.aggregate.is_some())).max(1);
     let table = results.aggregate.take().map(|table| {
-        let rows = table.rows.into_iter().take(each / 20).map(|mut row| {
+        let rows = table.rows.into_iter().map(|mut row| {
             row.by.iter_mut().flatten().for_each(|key| clip(key, LONGEST_NAME));
+            if shown == Rows::OnlyKeys {
+                row.by.extend(row.start_time_unix_nano.map(Some));
+                return if let [key] = &row.by[..] { json!(key) } else { json!(row.by) };
+            }
             let values = Vec::from_iter(row.values.drain(..).map(|value| sum(&value)));
             let mut row = json!(row);
             row["values"] = values.into();
             row
         });
-        let mut rows = Vec::from_iter(rows);
-        rows.truncate(fitting(&rows, each.saturating_sub(60)));
-        (table.groups, rows)
+        (table.groups, Vec::from_iter(within(rows, each.saturating_sub(60))))
     });
     let mut are_values_cut = false;
     for counts in results.counts.values_mut() {
@@ -273,9 +284,13 @@ pub fn totals(mut results: SearchResults, search: &Search, room: usize) -> Resul
     let has_other = results.counts.values().any(|counts| counts.other > 0);
     let limit = search.aggregate.as_ref().and_then(|aggregate| aggregate.limit).unwrap_or(DEFAULT_ROWS);
     let offset = search.aggregate.as_ref().and_then(|aggregate| aggregate.offset).unwrap_or(0);
+    let wanted = |groups: u64| groups.saturating_sub(offset).min(limit as u64);
+    let is_cut_by_room =
+        shown == Rows::Whole && table.as_ref().is_some_and(|(groups, rows)| (rows.len() as u64) < wanted(*groups));
     let notes = [
         has_other.then(|| format!("Rarer values are summed as `other`. To see them, narrow the query{or_raise}.")),
         table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, (offset, rows.len()), limit, room)),
+        is_cut_by_room.then(|| "only_keys=true lists more, without their measures.".into()),
     ];
     let next = Some(Vec::from_iter(notes.into_iter().flatten()).join(" ")).filter(|next| !next.is_empty());
     let mut about = about(&mut results, search);
@@ -290,7 +305,8 @@ pub fn totals(mut results: SearchResults, search: &Search, room: usize) -> Resul
     }
     let mut data = json!({"counts": results.counts});
     if let Some((groups, rows)) = table {
-        data["aggregate"] = json!({"groups": groups, "rows": rows});
+        data["aggregate"] = json!({"groups": groups});
+        data["aggregate"][if shown == Rows::Whole { "rows" } else { "keys" }] = rows.into();
     }
     Ok(Answer { about, next, data: with_recorded_hint(data, results.hint) })
 }

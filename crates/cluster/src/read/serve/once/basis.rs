@@ -9,6 +9,7 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
+use serde::{Deserialize, Serialize};
 use tidewrack_index::{Filter, Search};
 use tidewrack_spans::{
     SpanKey,
@@ -31,6 +32,8 @@ pub struct Asked {
     notes: Option<RangeInclusive<u64>>,
     pub bytes: usize,
     pub request: u32,
+    /// The encoded question, if it is a job's, whose results are copied to other nodes.
+    pub question: Option<Vec<u8>>,
     /// Whether that request has been told what its results cost.
     pub is_reported: AtomicBool,
 }
@@ -39,13 +42,19 @@ pub struct Asked {
 #[derive(Clone)]
 pub struct Basis {
     pub asked: Arc<Asked>,
+    pub subject: Subject,
+}
+
+/// What was searched.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Subject {
     pub object: u128,
     /// A digest of [which rows are visible](Target::shown).
     shown: u128,
     until: Option<SpanKey>,
 }
 
-pub fn encoded(value: &impl serde::Serialize) -> Vec<u8> {
+pub fn encoded(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("messages have no type that postcard refuses")
 }
 
@@ -58,7 +67,7 @@ impl Asked {
         let distinct = BTreeSet::from_iter(sets.iter().map(|set| (set.as_ptr(), size_of_val(&**set))));
         let bytes = size_of::<Self>() + size_of_val(&*sets) + distinct.iter().map(|(_, bytes)| bytes).sum::<usize>();
         let name = (question.team, xxh3_128(&encoded(&search)));
-        Self { name, sets, notes: search.filter.notes, bytes, request, is_reported: false.into() }
+        Self { name, sets, notes: search.filter.notes, bytes, request, question: None, is_reported: false.into() }
     }
 
     pub fn has_sets_of(&self, other: &Self) -> bool {
@@ -109,12 +118,14 @@ impl Basis {
                 (volume.index, encoded(&Vec::from_iter(each)))
             }
         };
-        Some(Self { asked: asked.clone(), object: object.id, shown: xxh3_128(&shown), until: search.until })
+        let subject = Subject { object: object.id, shown: xxh3_128(&shown), until: search.until };
+        Some(Self { asked: asked.clone(), subject })
     }
 
     /// Whether a result on this basis serves another of the same name and segment, as far as their sets of traces [agree](Asked::compare).
     pub fn serves(&self, other: &Self) -> bool {
-        self.shown == other.shown && (self.until.is_none() || self.until == other.until)
+        let (own, other) = (&self.subject, &other.subject);
+        own.shown == other.shown && (own.until.is_none() || own.until == other.until)
     }
 }
 
@@ -171,7 +182,9 @@ pub mod tests {
         fn serves(&self, case: Case) -> Option<Set> {
             let (notes, earlier, (question, now)) =
                 (case.search.filter.notes.clone(), self.clone().asked().1, case.asked());
-            if (earlier.asked.name, earlier.object) != (now.asked.name, now.object) || !earlier.serves(&now) {
+            if (earlier.asked.name, earlier.subject.object) != (now.asked.name, now.subject.object)
+                || !earlier.serves(&now)
+            {
                 return None;
             }
             let doubt = match now.asked.compare(&earlier.asked, &question) {

@@ -2,28 +2,19 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tidewrack_engine::{Reused, Work};
+use tidewrack_engine::{Charge, Share, Work};
 use tidewrack_mesh::Addr;
 use tokio::sync::watch;
 
-use super::{
-    Kept,
-    basis::{Asked, Basis},
-};
-use crate::{
-    base::{
-        fault::{Fault, Outcome},
-        peer::{Call, Service},
-    },
-    ledger::TeamId,
-    read::wire::{Question, Target},
-};
+use super::{Kept, basis::Asked};
+use crate::ledger::TeamId;
+
+/// The memory of a part's number in a set.
+const NUMBER: usize = 16;
 
 /// A job's team and its id.
 pub type JobName = (TeamId, u64);
@@ -38,14 +29,16 @@ pub enum Leave {
     Any,
 }
 
-#[derive(Default)]
 pub struct Course {
     pub leave: watch::Sender<Leave>,
     /// Is held by the part that is under way, if there may be only one.
     pub alone: tokio::sync::Mutex<()>,
     /// The nodes that get copies.
     pub followers: Mutex<Vec<Addr>>,
+    /// Whether its last answer was worked out again, and dropped before anyone had got it.
+    pub was_in_vain: AtomicBool,
     tally: Mutex<Tally>,
+    memory: Charge,
 }
 
 #[derive(Default)]
@@ -55,8 +48,9 @@ struct Tally {
     known: u64,
     finished: u64,
     progress: f32,
-    /// How many results this node has been given, and the last search of each name that they were for.
-    held: u64,
+    /// The numbers of the parts that this node has been given. One that it has dropped stays among them, so that it is never sent again.
+    held: BTreeSet<u64>,
+    /// The last search of each name that they were for.
     asked: BTreeMap<u128, Weak<Asked>>,
 }
 
@@ -84,13 +78,33 @@ impl Course {
 
     /// How many finished parts this node has got.
     pub fn held(&self) -> u64 {
-        self.tally.lock().held
+        self.tally.lock().held.len() as u64
     }
 
-    /// Counts a result, and returns the same search as it is known here.
-    pub(super) fn note(&self, asked: Arc<Asked>) -> Arc<Asked> {
+    pub(super) fn numbers(&self) -> Vec<u64> {
+        self.tally.lock().held.iter().copied().collect()
+    }
+
+    pub(super) fn has(&self, number: u64) -> bool {
+        self.tally.lock().held.contains(&number)
+    }
+
+    /// Notes parts that it has got from a node which had come so far.
+    pub(super) fn got(&self, numbers: &[u64], progress: f32) {
         let mut tally = self.tally.lock();
-        tally.held += 1;
+        tally.held.extend(numbers);
+        tally.progress = tally.progress.max(progress);
+        self.memory.set(NUMBER * tally.held.len());
+    }
+
+    /// Those of its searches.
+    pub(super) fn names(&self) -> Vec<u128> {
+        self.tally.lock().asked.keys().copied().collect()
+    }
+
+    /// The same search as it is known here.
+    pub(super) fn known(&self, asked: Arc<Asked>) -> Arc<Asked> {
+        let mut tally = self.tally.lock();
         let last = tally.asked.entry(asked.name.1).or_default();
         let known = last.upgrade().filter(|last| last.has_sets_of(&asked)).unwrap_or(asked);
         *last = Arc::downgrade(&known);
@@ -100,63 +114,45 @@ impl Course {
 
 impl Kept {
     pub fn course(&self, job: JobName) -> Arc<Course> {
-        self.courses.lock().entry(job).or_default().clone()
+        self.known_course(job).unwrap_or_else(|| {
+            let (leave, alone, followers, was_in_vain, tally) = Default::default();
+            let memory = self.engine.charge(Share::Kept, 0);
+            let mut course = Arc::new(Course { leave, alone, followers, was_in_vain, tally, memory });
+            self.courses.send_modify(|courses| course = courses.entry(job).or_insert(course.clone()).clone());
+            course
+        })
     }
 
     pub fn known_course(&self, job: JobName) -> Option<Arc<Course>> {
-        self.courses.lock().get(&job).cloned()
+        self.courses.borrow().get(&job).cloned()
     }
 
     /// The job of which this is a try.
     pub fn course_of(&self, work: &Work) -> Option<(JobName, Arc<Course>)> {
-        let courses = self.courses.lock();
+        let courses = self.courses.borrow();
         let mut own = courses.range((work.team(), 0)..=(work.team(), u64::MAX));
         own.find(|(_, it)| it.tally.lock().request == Some(work.request())).map(|(&job, it)| (job, it.clone()))
     }
 
     pub fn jobs(&self) -> Vec<JobName> {
-        self.courses.lock().keys().copied().collect()
+        self.courses.borrow().keys().copied().collect()
+    }
+
+    pub async fn until_it_has_jobs(&self) {
+        _ = self.courses.subscribe().wait_for(|courses| !courses.is_empty()).await;
     }
 
     /// Its results then go as those of any search do.
     pub fn forget_job(&self, job: JobName) {
-        self.courses.lock().remove(&job);
+        self.courses.send_if_modified(|courses| courses.remove(&job).is_some());
     }
 
     /// The questions whose results stay however long nobody asks for them.
     pub(super) fn of_jobs(&self) -> BTreeSet<(TeamId, u128)> {
         let mut names = BTreeSet::new();
-        for (&(team, _), course) in self.courses.lock().iter() {
-            names.extend(course.tally.lock().asked.keys().map(|&name| (team, name)));
+        for (&(team, _), course) in self.courses.borrow().iter() {
+            names.extend(course.names().into_iter().map(|name| (team, name)));
         }
         names
-    }
-}
-
-/// One segment's result for a job. It travels encoded, as the payload.
-#[derive(Serialize, Deserialize)]
-pub struct KeepPart {
-    pub job: JobName,
-    pub question: Arc<Question>,
-    pub target: Arc<Target>,
-    pub cost: Reused,
-}
-
-impl KeepPart {
-    pub fn keep(&self, kept: &Kept, response: Vec<u8>) -> Option<()> {
-        let search = self.question.operation.search()?;
-        let asked = kept.course(self.job).note(Arc::new(Asked::new(&self.question, search, 0)));
-        kept.adopt(Basis::new(&asked, (self.question.snapshot, search), &self.target)?, response, self.cost);
-        Some(())
-    }
-}
-
-impl Call for KeepPart {
-    const SERVICE: Service = Service::KeepPart;
-    type Server = Kept;
-    type Reply = ();
-
-    async fn serve(self, kept: Arc<Kept>, response: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
-        self.keep(&kept, response.to_vec()).map(|()| ((), Vec::new())).ok_or_else(Fault::garbled)
     }
 }

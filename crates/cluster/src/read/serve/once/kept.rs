@@ -26,7 +26,8 @@ pub struct Kept {
     /// The most that finished results may take.
     pub room: usize,
     state: Mutex<State>,
-    pub(super) courses: Mutex<BTreeMap<JobName, Arc<Course>>>,
+    pub(super) courses: watch::Sender<BTreeMap<JobName, Arc<Course>>>,
+    pub(super) engine: Engine,
 }
 
 struct State {
@@ -104,11 +105,12 @@ impl State {
     fn find(&mut self, basis: &Basis) -> Option<Earlier> {
         if let Some(results) = self.finished.get_mut(&basis.asked.name) {
             results.used = Instant::now();
-            if let Some(finished) = results.by_object.get(&basis.object).filter(|it| it.basis.serves(basis)) {
+            if let Some(finished) = results.by_object.get(&basis.subject.object).filter(|it| it.basis.serves(basis)) {
                 return Some(Earlier::Finished(finished.clone()));
             }
         }
-        let other = self.under_way.get(&(basis.asked.name, basis.object)).filter(|it| it.basis.serves(basis))?;
+        let other =
+            self.under_way.get(&(basis.asked.name, basis.subject.object)).filter(|it| it.basis.serves(basis))?;
         Some(Earlier::UnderWay(other.basis.asked.clone(), other.news.subscribe(), other.work.clone()))
     }
 
@@ -138,7 +140,8 @@ impl Kept {
     pub fn new(engine: &Engine) -> Arc<Self> {
         let state =
             State { finished: BTreeMap::new(), under_way: BTreeMap::new(), charge: engine.charge(Share::Kept, 0) };
-        Arc::new(Self { room: engine.shares().search / 2, state: Mutex::new(state), courses: Mutex::default() })
+        let (room, state) = (engine.shares().search / 2, Mutex::new(state));
+        Arc::new(Self { room, state, courses: Default::default(), engine: engine.clone() })
     }
 
     pub fn find(&self, basis: &Basis) -> Option<Earlier> {
@@ -159,18 +162,18 @@ impl Kept {
         }
         let news = News::new(None);
         let own = UnderWay { basis: basis.clone(), news: news.clone(), work: work.without_place() };
-        let replaced = state.under_way.insert((basis.asked.name, basis.object), own);
+        let replaced = state.under_way.insert((basis.asked.name, basis.subject.object), own);
         // That may be the end of an account, which then presents its bill.
         drop((state, replaced));
         Ok(Begun { kept: self.clone(), basis: basis.clone(), news })
     }
 
-    /// Keeps a result that was worked out elsewhere.
-    pub(super) fn adopt(&self, basis: Basis, response: Vec<u8>, cost: Reused) {
-        self.keep(Arc::new(Finished { basis, response, cost }));
+    /// All results of one question.
+    pub(super) fn results_of(&self, name: Name) -> Vec<Arc<Finished>> {
+        self.state.lock().finished.get(&name).map(|it| it.by_object.values().cloned().collect()).unwrap_or_default()
     }
 
-    fn keep(&self, finished: Arc<Finished>) {
+    pub(super) fn keep(&self, finished: Arc<Finished>) {
         let (state, asked) = (&mut *self.state.lock(), finished.basis.asked.clone());
         let before = state.finished.get(&asked.name).map_or(0, Results::bytes);
         if before + QUESTION + finished.bytes() + asked.bytes > self.room / 4 * 3 {
@@ -179,7 +182,7 @@ impl Kept {
         let new = || Results { by_object: BTreeMap::new(), asked: Vec::new(), bytes: 0, used: Instant::now() };
         let results = state.finished.entry(asked.name).or_insert_with(new);
         results.bytes += finished.bytes();
-        results.bytes -= results.by_object.insert(finished.basis.object, finished).map_or(0, |old| old.bytes());
+        results.bytes -= results.by_object.insert(finished.basis.subject.object, finished).map_or(0, |old| old.bytes());
         if !results.asked.iter().any(|known| Arc::ptr_eq(known, &asked)) {
             results.tidy();
             results.asked.push(asked);
@@ -221,7 +224,7 @@ impl Begun {
 
 impl Drop for Begun {
     fn drop(&mut self) {
-        let (mut state, key) = (self.kept.state.lock(), (self.basis.asked.name, self.basis.object));
+        let (mut state, key) = (self.kept.state.lock(), (self.basis.asked.name, self.basis.subject.object));
         let is_listed = state.under_way.get(&key).is_some_and(|listed| listed.news.same_channel(&self.news));
         let own = is_listed.then(|| state.under_way.remove(&key));
         drop((state, own));

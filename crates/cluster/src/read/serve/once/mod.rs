@@ -4,6 +4,7 @@
 //! way. See `journal/work-done-once.md`.
 
 mod basis;
+mod copying;
 mod course;
 mod kept;
 
@@ -19,11 +20,12 @@ use tidewrack_index::Search;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
-    basis::{Asked, Basis, Likeness, encoded},
+    basis::{Asked, Basis, Likeness},
     kept::{Begun, Earlier, Finished, News},
 };
 pub use self::{
-    course::{Course, JobName, KeepPart, Leave},
+    copying::KeepPart,
+    course::{Course, JobName, Leave},
     kept::Kept,
 };
 use super::pace::Pace;
@@ -32,7 +34,7 @@ use crate::{
         cpu::cpu_if,
         fault::{Fault, Outcome},
     },
-    read::wire::{Question, Response, Target, memory},
+    read::wire::{Question, Response, Target, keep_if_long, memory},
 };
 
 /// A segment that nobody waits for any more has this long to finish, since its request is likely to come again. That is to save
@@ -111,17 +113,18 @@ impl<'a> Once<'a> {
         }
     }
 
-    /// A target's result, if this node has it. `ask` puts a question to the target.
+    /// A target's result, if this node has it. `ask` puts a question to the target. One that is no job's yet comes with its cost.
     pub async fn finished_before<F: Future<Output = Outcome<Response>>>(
         &self,
         target: &Target,
         ask: impl Fn(Arc<Question>) -> F,
-    ) -> Outcome<Option<Response>> {
+    ) -> Outcome<Option<(Response, Option<Reused>)>> {
         let basis = Basis::new(&self.asked, (self.question.snapshot, self.search), target);
         let Some(Earlier::Finished(finished)) = basis.and_then(|basis| self.kept.find(&basis)) else { return Ok(None) };
         let prepare = |question| ask(question).map(|outcome| std::future::ready(outcome).boxed());
         let holds = self.holds(&finished.basis.asked, target, prepare).await?;
-        holds.then(|| self.take_over(&finished, target)).transpose()
+        let cost = finished.basis.asked.question.is_none().then_some(finished.cost);
+        holds.then(|| Ok((self.take_over(&finished, target)?, cost))).transpose()
     }
 
     /// A result, and the same as it is kept unless it is too large.
@@ -150,6 +153,7 @@ impl<'a> Once<'a> {
             self.work.reuse(finished.cost);
         }
         let mut response: Response = postcard::from_bytes(&finished.response).map_err(Fault::elsewhere)?;
+        keep_if_long(self.work, &mut response);
         // Sources have other numbers in another view.
         response.hits.iter_mut().for_each(|(tag, _)| *tag = target.tag);
         response.bounds.iter_mut().zip(target.columns()).for_each(|((tag, _), (_, segment))| *tag = segment.tag);
@@ -219,9 +223,11 @@ async fn to_keep(response: Response, room: usize, work: &Work) -> (Response, Opt
     if bytes > room / 4 {
         return (response, None);
     }
+    let copy = (bytes > SMALL).then(|| work.charge(bytes));
     let encode = async move {
-        let encoded = encoded(&response);
-        (response, Some(encoded))
+        let (len, _copy) = (postcard::serialize_with_flavor(&response, postcard::ser_flavors::Size::default()), copy);
+        let encoded = len.and_then(|len| postcard::to_extend(&response, Vec::with_capacity(len))).ok();
+        (response, encoded)
     };
     cpu_if(bytes > SMALL, work, encode).await
 }

@@ -101,6 +101,60 @@ fn a_job_goes_on_from_its_finished_parts_whichever_node_dies() {
 }
 
 #[test]
+fn a_job_keeps_its_finished_parts_while_each_node_restarts_in_turn() {
+    play_slow_counts(async |world, _| {
+        world.start_job(1, count(1)).await.unwrap();
+        world.result_of(1).await;
+        for machine in world.machines().iter().chain(world.machines().iter().rev()) {
+            world.sim.power_loss(&machine.addr);
+            world.start_all().await;
+        }
+        let SearchReply { total, stats, .. } = world.result_of(1).await;
+        assert_eq!((total, stats.reused.segments), (Some(SPANS), SEGMENTS));
+    });
+}
+
+#[test]
+fn a_result_that_takes_long_to_work_out_again_is_delivered_under_steady_deletions() {
+    play(3, Config { segment_max_spans: 1, ..calm() }, async |world| {
+        for first in [1, 101, 201] {
+            world.save_unmarked((first..first + 100).map(dated)).await;
+            world.flush().await;
+        }
+        world.start_job(1, count(1)).await.unwrap();
+        assert_eq!(world.result_of(1).await.total, Some(300));
+        world.machines().iter().for_each(|machine| machine.caches.set(Some(false)));
+        world.restart_all().await;
+        world.bucket.set_weather(500..600, 0.0);
+        let _taken = world.take_step_memory(256 << 10).await;
+        let deleted = Cell::new(0);
+        let delete = async {
+            loop {
+                deleted
+                    .set(deleted.get() + u64::from(world.delete(TEAM, &world.any(), trace(deleted.get() + 1)).await));
+                wait(10_000).await;
+            }
+        };
+        let get = async {
+            wait(1_000).await;
+            for tries in 0..20 {
+                let before = deleted.get();
+                if let Ok(JobState::Done(reply)) = world.job_via(&world.any(), 1, Duration::ZERO).await {
+                    let hidden = 300 - reply.unwrap().total.unwrap();
+                    return assert!(tries > 0 && (before..=deleted.get() + 1).contains(&hidden), "{tries}, {hidden}");
+                }
+            }
+            panic!("it is never done");
+        };
+        tokio::select! {
+            biased;
+            () = delete => {}
+            () = get => {}
+        }
+    });
+}
+
+#[test]
 fn a_job_outlives_a_restart_of_all_nodes_and_keeps_its_snapshot() {
     play_slow_counts(async |world, _| {
         let snapshot = world.start_job(1, count(1)).await.unwrap().snapshot;
