@@ -26,6 +26,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::Notify,
     task::{JoinHandle, JoinSet},
     time::{Instant, sleep, sleep_until},
 };
@@ -48,6 +49,8 @@ use crate::{
 
 /// A cold cluster opens thousands of connections at once, and one that is dropped from the queue waits a second.
 const BACKLOG: u32 = 65_535;
+/// The part of its open files that connections may take. Past that, each new one ends the oldest, once that has no request.
+const FOR_CONNECTIONS: f64 = 0.85;
 /// Query parameters that leave a request about the object itself. Any other names a part of S3 that is not served.
 const OBJECT_PARAMETERS: [&str; 5] = ["x-id", "uploads", "uploadId", "partNumber", "versionId"];
 
@@ -66,6 +69,8 @@ struct Store {
     faults: Mutex<(Faults, fastrand::Rng)>,
     partitions: Mutex<Partitions>,
     stats: Stats,
+    /// Tells the oldest connection to end.
+    crowded: Notify,
 }
 
 #[derive(Default, Serialize)]
@@ -97,6 +102,7 @@ impl Server {
             faults: Mutex::new((args.faults, fastrand::Rng::with_seed(args.seed))),
             partitions: Mutex::default(),
             stats: Stats::default(),
+            crowded: Notify::new(),
         });
         Ok(Server { address: listener.local_addr()?, accepting: tokio::spawn(accept(listener, store.clone())), store })
     }
@@ -137,8 +143,12 @@ fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 
 async fn accept(listener: TcpListener, store: Arc<Store>) {
     let mut connections = JoinSet::new();
+    let most = FOR_CONNECTIONS * getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) as f64;
     loop {
         while connections.try_join_next().is_some() {}
+        if connections.len() as f64 > most {
+            store.crowded.notify_one();
+        }
         match listener.accept().await {
             Ok((socket, _)) => _ = connections.spawn(store.clone().converse(socket)),
             Err(error) => {
@@ -178,7 +188,12 @@ impl Store {
                 io::Result::Ok(if like_s3 && is_last { with_header(reply, CONNECTION, "close") } else { reply })
             }
         };
-        Ok(http.serve_connection(TokioIo::new(stream), service_fn(serve)).await?)
+        let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service_fn(serve)));
+        tokio::select! {
+            ended = &mut connection => return Ok(ended?),
+            () = self.crowded.notified() => connection.as_mut().graceful_shutdown(),
+        }
+        Ok(connection.await?)
     }
 
     /// An error closes the connection without a reply.

@@ -28,6 +28,9 @@ const STEPS_TO_FILL: usize = 32;
 const AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// A plain connection is not worth opening ahead if its handshake takes less.
 const NEAR: Duration = Duration::from_micros(500);
+/// So many nodes each keep all that a burst needs. More of them share that number, since a burst is spread over them too, and a
+/// store takes only so many connections. See `journal/a-thousand-machines.md`.
+const CROWD: usize = 128;
 
 pub(super) struct Connections {
     dialer: Dialer,
@@ -46,6 +49,8 @@ struct State {
     /// A moving mean of the first round trip of a connection.
     handshake: Duration,
     opened: u64,
+    /// The nodes that use the store, if that is known.
+    nodes: usize,
 }
 
 impl Connections {
@@ -61,6 +66,10 @@ impl Connections {
     /// Whether a read that needs a new one would have to wait for its turn at that.
     pub fn are_short(&self) -> bool {
         self.handshakes.available_permits() == 0 && self.state.lock().idle.is_empty()
+    }
+
+    pub fn share_with(&self, nodes: usize) {
+        self.state.lock().nodes = nodes;
     }
 
     pub fn opened(&self) -> u64 {
@@ -133,11 +142,14 @@ impl Connections {
     /// Closes those that have expired, and opens others until so many are idle. A burst comes after a quiet time, and would
     /// spend its first moments on handshakes. These send no request, so they are not billed.
     pub async fn tend(self: &Arc<Self>, wanted: usize) {
-        let idle = {
-            let idle = &mut self.state.lock().idle;
+        let (idle, wanted) = {
+            let State { idle, nodes, .. } = &mut *self.state.lock();
+            let share = CROWD as f64 / CROWD.max(*nodes) as f64;
+            let (wanted, spare_limit) = ((wanted as f64 * share).ceil() as usize, self.idle_limit.mul_f64(share));
+            while idle.len() > wanted && idle.pop_front_if(|(since, _)| since.elapsed() > spare_limit).is_some() {}
             // The server too closes the oldest first.
             while idle.pop_front_if(|(since, connection)| !self.is_open(*since, connection)).is_some() {}
-            idle.len()
+            (idle.len(), wanted)
         };
         // A few at a time, so that they don't all expire together.
         let open = async |_| match self.open().await {
@@ -175,6 +187,20 @@ mod tests {
         let read = async |_| connections.keep(connections.take().await.unwrap());
         tokio::join!(join_all((0..100).map(read)), async { connections.keep(free) });
         assert!(connections.opened() == 0 && !connections.are_short());
+    }
+
+    #[tokio::test]
+    async fn a_thousand_nodes_keep_as_many_ready_as_a_few_and_let_the_rest_go_sooner() {
+        let (_listener, connections) = to_a_listener().await;
+        let kept_of = async |nodes| {
+            connections.share_with(nodes);
+            connections.state.lock().idle.iter_mut().for_each(|(since, _)| *since -= LONGEST_DIAL / 4);
+            for _ in 0..STEPS_TO_FILL {
+                connections.tend(32).await;
+            }
+            connections.state.lock().idle.len()
+        };
+        assert_eq!([kept_of(1_024).await, kept_of(100).await, kept_of(1_024).await], [4, 32, 4]);
     }
 
     #[tokio::test]

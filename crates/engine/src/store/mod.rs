@@ -381,6 +381,11 @@ impl Store {
         }
     }
 
+    /// Says how many nodes use this store. Each of very many keeps fewer connections ready.
+    pub fn share_with(&self, nodes: usize) {
+        self.endpoints.iter().flat_map(|endpoint| &endpoint.ranged).for_each(|it| it.connections.share_with(nodes));
+    }
+
     /// Whether reads of an object's endpoint wait for their turns to open a connection.
     pub(crate) fn lacks_connections(&self, id: u128) -> bool {
         self.endpoints[self.endpoint_of(id)].ranged.as_ref().is_some_and(|client| client.connections.are_short())

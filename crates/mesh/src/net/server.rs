@@ -42,6 +42,8 @@ const MAX_HANDSHAKES: usize = 1_024;
 /// So many idle connections are kept, which is three lanes from each node of the largest home. The dialers of others are asked to
 /// close them: only they can do that without failing a call that is on its way.
 const MAX_IDLE: usize = 384;
+/// But only once they have been idle for this long. Each of a thousand gateways calls a large team's writer a few times a minute.
+const UNUSED: Duration = Duration::from_secs(30);
 
 const _: () = {
     assert!(2 * REMINDER.as_millis() < SILENT_CALLER.as_millis(), "a caller may miss a reminder");
@@ -193,6 +195,10 @@ impl Connection {
                 () = &mut silence => {
                     if !self.calls.lock().is_empty() {
                         return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    if let Ok(ready) = timeout(UNUSED - SILENT_CALLER, reader.readable()).await {
+                        ready?;
+                        continue;
                     }
                     let place = self.services.idle.try_acquire();
                     if place.is_err() {
