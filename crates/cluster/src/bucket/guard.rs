@@ -22,7 +22,7 @@ use tidewrack_engine::{Store, StoreError};
 use tidewrack_format::{OLDEST, current, reached};
 use tidewrack_mesh::Addr;
 use tokio::{
-    sync::{Mutex, Notify, watch},
+    sync::{Mutex, Notify, Semaphore, watch},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
@@ -69,6 +69,8 @@ pub struct Bucket {
     doubts: AtomicUsize,
     /// Whether it is the one that the other nodes have and not a copy of it, once they have said so.
     shared: watch::Sender<Option<bool>>,
+    /// For looks at other nodes' tokens.
+    token_turns: Semaphore,
     /// The roster has no place for the node yet.
     is_stranger: AtomicBool,
     /// That of the last accepted loss that this node has gone through.
@@ -126,6 +128,7 @@ impl Bucket {
             is_unanswered: false.into(),
             doubts: 0.into(),
             shared: Default::default(),
+            token_turns: Semaphore::new(tokens::LOOKS_AT_ONCE),
             is_stranger: false.into(),
             mark: Default::default(),
             challenged: Notify::new(),

@@ -140,6 +140,7 @@ impl Members {
                 return Err(Fault::unavailable("waiting for the seeds to found the cluster"));
             }
             self.found().await?;
+            self.growth.lock().note_founding();
             futures::try_join!(
                 self.ledger.query_all(Query::Durable),
                 self.ledger.root.query(0, ()).map(|roster| Ok(roster?))

@@ -7,6 +7,7 @@ mod discovery;
 mod dozing;
 mod draining;
 mod founding;
+mod growth;
 mod health;
 mod heartbeat;
 mod homes;
@@ -84,6 +85,7 @@ pub struct Members {
     /// Whether the cluster has been founded. Nothing is saved before.
     pub formed: watch::Sender<bool>,
     placement: Mutex<Arc<Placement>>,
+    growth: Mutex<growth::Growth>,
     /// The first step of starting that is not done yet.
     starting: Mutex<Option<String>>,
     arrival: Mutex<Option<protection::Arrival>>,
@@ -139,6 +141,7 @@ impl Members {
             placement: Mutex::new(Arc::new(Placement::new(assumed, charter.replicas))),
             starting: Mutex::new(Some("starting".into())),
             arrival: Mutex::new(Some(protection::Arrival::at(0))),
+            growth: Mutex::default(),
             rule_found: Mutex::default(),
             seats_taken: Mutex::default(),
             spared_by: Mutex::default(),
@@ -266,6 +269,7 @@ impl Members {
     fn absorb(&self, mut placement: MutexGuard<Arc<Placement>>, news: Roster) {
         let mut roster = if placement.roster.version == 0 { Roster::default() } else { placement.roster.clone() };
         roster.absorb(news);
+        self.cx.engine.store().share_with(roster.members.len());
         let must_apply = placement.roster.version == 0 && !self.may_enter(&roster);
         self.bucket.note_stranger(must_apply);
         *self.applied_to.lock() = must_apply.then(|| Arc::new(Placement::new(roster.clone(), self.charter.replicas)));
@@ -273,6 +277,9 @@ impl Members {
             return;
         }
         self.note_listing(&roster);
+        if placement.roster.version > 0 {
+            self.growth.lock().note_members(placement.roster.members.len(), roster.members.len());
+        }
         self.cx.metrics.count_nodes(&roster);
         let far = roster.members.iter().filter(|(_, member)| member.profile.zone != self.cx.config.zone);
         self.cx.metrics.calls.note_far(far.map(|(node, _)| node.clone()).collect());

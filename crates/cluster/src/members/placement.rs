@@ -44,6 +44,8 @@ pub struct Placement {
     rankings: Mutex<Cache<(TeamId, Basis), Ranking>>,
     /// Whether the serving nodes that are not gateways can take all copies.
     spares_gateways: bool,
+    /// Those of the median node that ingests, once any has said.
+    pub writers_cores: Option<usize>,
 }
 
 /// Indexes into [`Placement::serving`].
@@ -116,8 +118,12 @@ impl Placement {
         let rule = Arc::new(Rule::of(&roster, replicas));
         let workers = serving.iter().filter(|node| !node.roles.is_gateway());
         let spares_gateways = rule.fits_on(workers.map(|node| &node.addr));
+        let writers = serving.iter().filter(|node| node.roles.ingest);
+        let mut cores = Vec::from_iter(writers.map(|node| roster.members[&node.addr].profile.cores));
+        cores.sort_unstable();
         serving.iter_mut().for_each(|node| node.follow(&roster));
         Self {
+            writers_cores: cores.get(cores.len().saturating_sub(1) / 2).copied().filter(|&cores| cores > 0),
             roster,
             replicas: rule.copies,
             rule,
@@ -423,6 +429,20 @@ pub(crate) mod tests {
         }
         let placement = weighed(Placement::new(roster, None), &only, 0);
         assert_eq!(placement.writers(1).filter(|node| **node != only).count(), placement.replicas);
+    }
+
+    /// One node in ten has two cores, and the others one.
+    pub fn of_two_sizes(nodes: usize) -> Placement {
+        let mut roster = placement(nodes, 3, 16).roster;
+        for (at, member) in Arc::make_mut(&mut roster.members).values_mut().enumerate() {
+            member.profile.cores = 1 + usize::from(at < nodes / 10);
+        }
+        Placement::new(roster, None)
+    }
+
+    #[test]
+    fn writers_are_sized_by_the_usual_node() {
+        assert_eq!([of_two_sizes(100).writers_cores, placement(3, 1, 1).writers_cores], [Some(1), None]);
     }
 
     #[test]

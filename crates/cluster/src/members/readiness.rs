@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewrack_mesh::{Addr, Lane};
 use tokio::time::{Instant, timeout};
 
-use super::{Members, Placement, founding::other_setting, health::Echo};
+use super::{HEARTBEAT, Members, Placement, founding::other_setting, health::Echo};
 use crate::{
     base::{
         fault::Outcome,
@@ -74,7 +74,10 @@ impl Members {
 
     /// What an operator can do while a ledger group lacks its majority. The roster can't say who is down then, so this asks.
     pub async fn advice(&self) -> Option<String> {
-        let is_joining = *self.formed.borrow() && !self.is_listed();
+        // One that the root leader answers only waits for its turn, and a crowd of those would keep the voters busy with echoes.
+        let has_roster = self.placement().roster.version > 0 || self.applied_to.lock().is_some();
+        let is_queued = has_roster && self.answered.lock().elapsed() < 3 * HEARTBEAT;
+        let is_joining = *self.formed.borrow() && !self.is_listed() && !is_queued;
         let waits = self.ledger_waits_for(&[]).is_some() || is_joining;
         if !waits && !self.is_cut_off() {
             return None;

@@ -1,11 +1,15 @@
 //! Chooses each group's voters: healthy, spread over zones, and few groups to a node.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tidewrack_mesh::Addr;
 
 use super::{Placement, mix, seats::same};
 use crate::ledger::{root::Standing, rule::Spread};
+
+/// A node with more other seats than this gives them up at once where every seat could have a node. The founders of a large
+/// cluster can't serve hundreds of newcomers from all groups.
+const MANY_SEATS: usize = 2;
 
 /// Whether the voters are too few, or too many in one zone, and the working nodes allow better.
 pub fn can_be_mended(placement: &Placement, voters: &[Addr]) -> bool {
@@ -57,6 +61,7 @@ pub fn next(
     let mut all = Vec::clone(&placement.roster.voters);
     let mut load = BTreeMap::<Addr, usize>::new();
     all.iter().flatten().for_each(|voter| *load.entry(voter.clone()).or_default() += 1);
+    let is_large = members.values().filter(|member| member.takes_work()).count() >= load.values().sum();
     for (group, voters) in all.iter_mut().enumerate() {
         let leaving = |node: &Addr| members.get(node).is_none_or(|member| member.standing != Standing::Serving);
         let reports = || seated.iter().filter(|(of, _)| *of as usize == group).map(|(_, voters)| voters);
@@ -83,10 +88,11 @@ pub fn next(
             let stuck = members.get(node).is_some_and(|member| member.profile.sick) && !has_vote(node);
             Cost { leaving: leaving(node), stuck, dead: dead(node), crowds, lacks_role, neighbours, load }
         };
-        // Only the best of each zone can win a seat, whoever has the others.
+        // Only the best of each zone can win a seat, whoever has the others. A leader has calls from all nodes, so the larger go first.
         let mut best_of_zones = BTreeMap::new();
         for (node, member) in members.iter().filter(|(node, member)| member.takes_work() && !voters.contains(node)) {
-            let rank = (cost(node, &[]), mix(Placement::hash(node), group as u64), node);
+            let lot = (Reverse(member.profile.cores), mix(Placement::hash(node), group as u64));
+            let rank = (cost(node, &[]), lot, node);
             let best = best_of_zones.entry(&member.profile.zone).or_insert(rank);
             *best = rank.min(*best);
         }
@@ -95,7 +101,8 @@ pub fn next(
         };
         let mut worst_first: Vec<_> = voters.iter().map(|voter| (cost(voter, voters), voter.clone())).collect();
         worst_first.sort_by(|a, b| b.cmp(a));
-        let may_move = settled && (calm || can_be_mended(placement, voters));
+        let is_burdened = is_large && worst_first.iter().any(|(cost, _)| cost.load > MANY_SEATS);
+        let may_move = settled && (calm || is_burdened || can_be_mended(placement, voters));
         let movable = worst_first.into_iter().filter(|(cost, _)| cost.leaving || cost.stuck || cost.dead || may_move);
         let mut swaps = movable.clone().filter_map(|(own, voter)| {
             let rest: Vec<_> = voters.iter().filter(|other| **other != voter).cloned().collect();
@@ -129,7 +136,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::members::placement::tests::{gateways_among, placement, with_gateways};
+    use crate::members::placement::tests::{gateways_among, of_two_sizes, placement, with_gateways};
 
     fn all_seated(placement: &Placement) -> Vec<(u32, Vec<Addr>)> {
         (0..).zip(placement.roster.voters.iter().cloned()).collect()
@@ -156,6 +163,26 @@ mod tests {
         for voters in placement.roster.voters.iter() {
             assert!(voters.iter().all(|voter| placement.neighbours(voter, voters) < 2));
         }
+    }
+
+    #[test]
+    fn the_founders_of_a_large_cluster_shed_most_seats_while_it_grows() {
+        for (nodes, seats) in [(80, 17..18), (100, 1..8)] {
+            let mut placement = placement(nodes, 3, 16);
+            for _ in 0..20 {
+                placement.roster.voters = Arc::new(next(&placement, &all_seated(&placement), |_| false, false));
+            }
+            let own = placement.roster.voters.iter().flatten().filter(|voter| voter.as_str() == "n0000").count();
+            assert!(seats.contains(&own), "{own} among {nodes}");
+        }
+    }
+
+    #[test]
+    fn free_seats_go_to_the_larger_nodes() {
+        let mut placement = of_two_sizes(1_000);
+        converge(&mut placement, |_| false);
+        let roster = &placement.roster;
+        assert!(roster.voters.iter().flatten().all(|voter| roster.members[voter].profile.cores == 2));
     }
 
     #[test]

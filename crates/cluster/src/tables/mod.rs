@@ -46,9 +46,11 @@ const UNLISTED: Duration = Duration::from_secs(20);
 /// How often a coordinator brings a large team's view up to date.
 const BETWEEN_VIEWS: Duration = Duration::from_secs(60);
 
-/// It keeps its connections to so many nodes open, with an echo to each in that time. Those that are idle close after two minutes.
-const CONNECTED: usize = 128;
-const BETWEEN_ECHOES: Duration = Duration::from_millis(200);
+/// It keeps its connections to so many nodes open, and to all of a cluster of the second size.
+const CONNECTED: (usize, usize) = (200, 128);
+/// Each gets an echo in the first of these, and at least the second lies between two. A crowded node has connections closed that have
+/// been idle for half a minute, and tunnels forget them as soon.
+const ECHOES: (Duration, Duration) = (Duration::from_secs(25), Duration::from_millis(100));
 
 pub struct Tables {
     cx: Arc<Context>,
@@ -184,24 +186,27 @@ impl Tables {
         }
     }
 
-    /// A burst after a quiet hour would otherwise begin with a thousand handshakes. A coordinator calls its teams' writers and
-    /// searchers, and as a gateway any node.
+    /// A burst after a quiet hour would otherwise begin with a thousand handshakes. A coordinator calls its teams' leaders,
+    /// writers and searchers, and as a gateway any node.
     async fn keep_connected(self: Arc<Self>) {
         loop {
-            self.cx.tasks.pause(ROUND).await;
             let (teams, placement, began) = (self.teams_with_views(), self.members.placement(), Instant::now());
             if teams.is_empty() {
+                self.cx.tasks.tick(ROUND).await;
                 continue;
             }
-            let writers = teams.iter().filter_map(|&team| placement.roster.assignment.writers(team)).flatten().cloned();
+            let (roster, ledger) = (&placement.roster, &self.views.ledger);
+            let voters = teams.iter().filter_map(|&team| roster.voters.get(ledger.group_of(team) as usize)).flatten();
+            let writers = teams.iter().filter_map(|&team| roster.assignment.writers(team)).flatten();
             let searchers = teams.iter().flat_map(|&team| placement.searchers(team));
             let mut known = BTreeSet::from([self.cx.me.clone()]);
-            let nodes = writers.chain(searchers).chain(placement.roster.members.keys().cloned());
+            let others = roster.members.keys().filter(|_| roster.members.len() <= CONNECTED.1);
+            let nodes = voters.chain(writers).cloned().chain(searchers).chain(others.cloned());
             let nodes = nodes.filter(|node| placement.is_fit(node) && known.insert(node.clone()));
-            for node in Vec::from_iter(nodes.take(CONNECTED)) {
-                futures::join!(timeout(BETWEEN_ECHOES, self.members.echo(&node)), sleep(BETWEEN_ECHOES)).0.ok();
+            for node in Vec::from_iter(nodes.take(CONNECTED.0)) {
+                futures::join!(timeout(ECHOES.1, self.members.echo(&node)), sleep(ECHOES.1)).0.ok();
             }
-            sleep((BETWEEN_VIEWS - ROUND).saturating_sub(began.elapsed())).await;
+            sleep(ECHOES.0.saturating_sub(began.elapsed())).await;
         }
     }
 

@@ -1,7 +1,8 @@
 //! A leader's duty of telling each node its lists for the group's teams.
 //!
 //! A node hears only of its lists that have changed, so a quiet cluster sends nothing. It hears all of them from a new leader, after
-//! its own restart, and after a message that may have been lost.
+//! its own restart, and after a message that may have been lost. A new leader of a large cluster takes some rounds over that, since
+//! each first call is a handshake, and it has its gateways' to answer.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -33,8 +34,13 @@ use crate::{
 };
 
 const ROUND: Duration = Duration::from_secs(2);
+/// A huge team's lists follow its objects after so many at most. Owners keep a job's outputs meanwhile.
+const MOST_ROUNDS: u64 = 6;
+const _: () = assert!(ROUND.as_secs() * (MOST_ROUNDS + 2) < super::UNLISTED.as_secs());
 /// A node that has not taken its lists is left alone for this long. It may be of a release that has none.
 const REST: Duration = Duration::from_secs(10);
+/// A round tells so many nodes all their lists. Of those that have none, and may only have to drop earlier ones, it tells the second.
+const ANEW: (usize, usize) = (128, 32);
 
 /// Some of a node's lists for one group.
 #[derive(Serialize, Deserialize)]
@@ -95,6 +101,8 @@ struct Listener {
     boot: u64,
     /// That of the last message, if the node is known to have taken it.
     stamp: Option<u64>,
+    /// Whether it has started under this leader, and has been told nothing.
+    is_blank: bool,
     /// The teams whose lists have changed since.
     untold: BTreeSet<TeamId>,
     is_called: bool,
@@ -106,6 +114,7 @@ struct Listener {
 
 #[derive(Default)]
 struct Teller {
+    round: u64,
     teams: BTreeMap<TeamId, Team>,
     nodes: BTreeMap<Addr, Listener>,
     /// For each team whose home has changed, the nodes that gain or lose tables.
@@ -122,7 +131,7 @@ pub async fn tell_lists(
     loop {
         let (placement, views, patience) = (members.placement(), views(), members.patience_with_owners());
         // A leader that has no views yet would empty every list.
-        if !views.is_empty() {
+        if !views.is_empty() && members.has_its_size() {
             let now = placement.clone();
             let renew = async move {
                 teller.renew(&now, &views, patience);
@@ -148,20 +157,23 @@ pub async fn tell_lists(
 impl Teller {
     /// Makes the lists anew of the teams whose objects or holders have changed. A node that has been down for `patience` has none.
     fn renew(&mut self, placement: &Placement, views: &[View], patience: Duration) {
+        let has_looked = self.nodes.values().any(|listener| listener.boot != 0);
         self.nodes.retain(|node, _| placement.roster.members.contains_key(node));
         for (node, member) in placement.roster.members.iter() {
             let listener = self.nodes.entry(node.clone()).or_default();
             if std::mem::replace(&mut listener.boot, member.profile.boot) != member.profile.boot {
-                (listener.stamp, listener.failed) = (None, None);
+                (listener.stamp, listener.failed, listener.is_blank) = (None, None, has_looked);
             }
             listener.down_since = (!member.up).then(|| listener.down_since.unwrap_or_else(Instant::now));
         }
         let mut former = std::mem::take(&mut self.teams);
+        self.round += 1;
         for view in views.iter().filter(|view| !view.layout.segments.is_empty()) {
             let is_gone = |node: &Addr| self.nodes[node].down_since.is_some_and(|since| since.elapsed() > patience);
             let holders = Holders::of(placement, view.team, is_gone);
+            let is_resting = !self.round.is_multiple_of(view.layout.rounds_per_walk().min(MOST_ROUNDS));
             let team = match former.remove(&view.team) {
-                Some(team) if team.layout == view.layout.version && team.holders == holders => team,
+                Some(team) if team.holders == holders && (team.layout == view.layout.version || is_resting) => team,
                 earlier => {
                     if earlier.as_ref().is_none_or(|team| team.holders != holders) {
                         self.nodes.values_mut().for_each(|listener| _ = listener.shortfalls.remove(&view.team));
@@ -210,7 +222,7 @@ impl Teller {
 
     /// The messages that are due.
     fn calls(&mut self, group: u32, stamp: u64) -> Vec<(Addr, Lists)> {
-        let mut calls = Vec::new();
+        let (mut calls, mut left) = (Vec::new(), ANEW);
         for (node, listener) in &mut self.nodes {
             let moving = Vec::from_iter(self.moving.iter().filter(|(_, it)| it.contains(node)).map(|(&team, _)| team));
             let is_resting = listener.failed.is_some_and(|at| at.elapsed() < REST);
@@ -219,13 +231,20 @@ impl Teller {
                 continue;
             }
             let list = |team: TeamId| (team, self.teams.get(&team).and_then(|it| it.lists.get(node)).cloned());
-            let (after, untold) = (listener.stamp.take(), std::mem::take(&mut listener.untold));
-            let lists = match after {
-                Some(_) => untold.into_iter().map(list).collect(),
+            let lists: Vec<_> = match listener.stamp {
+                Some(_) => listener.untold.iter().copied().map(list).collect(),
                 None => self.teams.keys().copied().map(list).filter(|(_, list)| list.is_some()).collect(),
             };
-            listener.is_called = true;
-            calls.push((node.clone(), Lists { group, after, stamp, lists, moving }));
+            if listener.stamp.is_none() {
+                if listener.is_blank && lists.is_empty() {
+                    continue;
+                }
+                let left = if lists.is_empty() { &mut left.1 } else { &mut left.0 };
+                let Some(fewer) = left.checked_sub(1) else { continue };
+                *left = fewer;
+            }
+            (listener.is_called, listener.is_blank, listener.untold) = (true, false, BTreeSet::new());
+            calls.push((node.clone(), Lists { group, after: listener.stamp.take(), stamp, lists, moving }));
         }
         calls
     }
@@ -236,4 +255,21 @@ impl Teller {
         let shortfalls = reply.flatten();
         (listener.stamp, listener.shortfalls) = (shortfalls.as_ref().map(|_| stamp), shortfalls.unwrap_or_default());
     }
+}
+
+#[tokio::test]
+async fn a_new_leader_calls_a_large_cluster_in_turns_and_no_newcomer_without_lists() {
+    let placement = |nodes| {
+        let mut roster = crate::members::some_placement(nodes, 3, 1).roster;
+        Arc::make_mut(&mut roster.members).values_mut().for_each(|member| member.profile.boot = 1);
+        Placement::new(roster, None)
+    };
+    let mut teller = Teller::default();
+    let rounds = [100, 100, 100, 100, 1_000].map(|nodes| {
+        teller.renew(&placement(nodes), &[], REST);
+        let calls = teller.calls(0, 1);
+        calls.iter().for_each(|(node, _)| teller.note(node, 1, Some(Some(BTreeMap::new()))));
+        calls.len()
+    });
+    assert_eq!(rounds, [32, 32, 32, 4, 0]);
 }

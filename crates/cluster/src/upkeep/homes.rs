@@ -72,7 +72,7 @@ async fn report_demands(upkeep: &Upkeep, group: u32, warmed: &Warmed) {
                 demands.push((team, demand));
             }
         }
-        upkeep.members.note_demands(group, demands);
+        upkeep.members.note_demands(group, if upkeep.members.is_growing() { Vec::new() } else { demands });
     }
 }
 

@@ -62,11 +62,11 @@ pub async fn plan(upkeep: Arc<Upkeep>, group: u32, obstacles: Arc<Obstacles>) {
     };
     let merges = async {
         let (mut settled, mut failures) = Default::default();
-        loop {
+        for round in 0.. {
             sleep(ROUND).await;
             upkeep.start_archiving(group).await;
             upkeep.note_failures(group, &mut failures, &obstacles);
-            upkeep.start_merges(group, &mut settled, &mut failures).await;
+            upkeep.start_merges((group, round), &mut settled, &mut failures).await;
         }
     };
     futures::join!(seals, merges);
@@ -228,7 +228,7 @@ impl Upkeep {
     /// `settled` remembers the states in which a team had nothing due, so that its plan is not made again.
     async fn start_merges(
         &self,
-        group: u32,
+        (group, round): (u32, u64),
         settled: &mut BTreeMap<TeamId, [u64; 11]>,
         failures: &mut BTreeMap<TeamId, Failures>,
     ) {
@@ -253,6 +253,7 @@ impl Upkeep {
         };
         let mut views = self.ledger.led_views(group);
         views.retain(|view| settled.get(&view.team) != Some(&state(view)) && view.settings.lost.is_empty());
+        views.retain(|view| round.is_multiple_of(view.layout.rounds_per_walk()));
         if views.is_empty() {
             return;
         }

@@ -74,9 +74,11 @@ impl Inflow {
 }
 
 impl Writing {
+    /// It is the same on all nodes, since the leader that sizes a team's writers may be larger than they are.
     pub fn writer_rate(&self) -> u64 {
         let config = &self.cx.config;
-        let usual = config.writer_rate.unwrap_or((WRITER_RATE.0 * config.cores as u64).min(WRITER_RATE.1));
+        let cores = self.members.placement().writers_cores.unwrap_or(config.cores);
+        let usual = config.writer_rate.unwrap_or((WRITER_RATE.0 * cores as u64).min(WRITER_RATE.1));
         if config.ingests_on_few { 2 * usual } else { usual }
     }
 

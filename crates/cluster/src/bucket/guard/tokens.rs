@@ -11,6 +11,9 @@ use crate::{
     bucket::{endpoints::offer, loss::Loss},
 };
 
+/// Every newcomer asks the root voters, and each look takes a connection to every endpoint.
+pub(super) const LOOKS_AT_ONCE: usize = 32;
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Token {
     pub number: u64,
@@ -59,7 +62,7 @@ impl Bucket {
         if self.loss().is_some_and(|loss| loss != Loss::Copy) {
             return Err(Fault::elsewhere("this node has no bucket to compare"));
         }
-        let name = self.token_name(token);
+        let (name, _turn) = (self.token_name(token), self.token_turns.acquire().await);
         let sees = async |endpoint: Store| match endpoint.get_named(&name).await {
             Err(StoreError::Corrupt(_)) => Ok(true),
             found => found.map(|found| found.is_some()),

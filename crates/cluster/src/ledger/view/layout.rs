@@ -6,6 +6,9 @@ use tidewrack_index::{Object, directory::Directory};
 
 use super::{Listing, Sealed, Shelved, Swap};
 
+/// A leader's loop looks at about so many segments of one team in a round, and at all of them within so many rounds.
+const WALKED: (usize, usize) = (8_192, 10);
+
 /// A team's segments, directories and volumes, by their objects' ids. Cloning it is cheap.
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Layout {
@@ -31,6 +34,11 @@ impl Layout {
             swap.objects.iter().for_each(|id| drop(volumes.remove(id)));
             volumes.extend(swap.new_volumes.iter().map(|shelved| (shelved.id(), shelved.clone())));
         }
+    }
+
+    /// A loop that walks over all segments does so only once in so many rounds. So it costs no more for a month than for three days.
+    pub fn rounds_per_walk(&self) -> u64 {
+        (self.segments.len() / WALKED.0).clamp(1, WALKED.1) as u64
     }
 
     /// Which columns of a directory or a volume still have their segments.
