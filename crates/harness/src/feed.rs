@@ -151,11 +151,16 @@ impl Feed {
 
     /// The same. With a clock, spans are moved to start when their request is due, so that retention can expire them.
     pub fn start_dated(sources: Vec<Source>, shape: Shape, clock: Option<Clock>) -> Feed {
-        Feed::start_by(Senders::Collectors, sources, shape, clock)
+        Feed::start_by((Senders::Collectors, Duration::ZERO), sources, shape, clock)
     }
 
-    /// The same, by either kind of sender.
-    pub fn start_by(senders: Senders, sources: Vec<Source>, shape: Shape, clock: Option<Clock>) -> Feed {
+    /// The same, by either kind of sender, and with rates that rise evenly from nothing in so long.
+    pub fn start_by(
+        (senders, ramp): (Senders, Duration),
+        sources: Vec<Source>,
+        shape: Shape,
+        clock: Option<Clock>,
+    ) -> Feed {
         let (places, (held, lag)) = (Arc::new(Semaphore::new(shape.in_flight)), Default::default());
         let manifests = sources.iter().map(|_| Mutex::default()).collect();
         let shared = Arc::new(Shared { shape, clock, senders, manifests, places, held, lag });
@@ -163,6 +168,7 @@ impl Feed {
         let ahead = (shape.in_flight / sources.len().max(1)).clamp(1, 16);
         for (index, source) in sources.into_iter().enumerate() {
             let (log, pace) = (Log::default(), Pace::new(source.rate, shape, ahead, Rng::new(&[index as u64]).unit()));
+            let pace = Pace { ramp, ..pace };
             feed.logs.push(log.clone());
             feed.tasks.push(tokio::spawn(run((index, source), pace, feed.shared.clone(), log, feed.stop.subscribe())));
         }
@@ -264,7 +270,10 @@ struct Pace {
     request_bytes: u64,
     /// How many requests are made beforehand.
     ahead: usize,
-    due: Instant,
+    began: Instant,
+    /// How long its requests so far take at the whole rate, and how long that takes to be reached.
+    passed: Duration,
+    ramp: Duration,
 }
 
 impl Pace {
@@ -273,13 +282,20 @@ impl Pace {
         let request_bytes =
             rate.map_or(shape.request_bytes, |rate| shape.request_bytes.min((SENDER_DELAY * rate) as u64)).max(1);
         let ahead = rate.map_or(ahead, |rate| ((AHEAD * rate) as u64 / request_bytes).clamp(1, 1024) as usize);
-        let mut pace = Pace { rate, request_bytes, ahead, due: Instant::now() };
+        let (passed, ramp) = Default::default();
+        let mut pace = Pace { rate, request_bytes, ahead, began: Instant::now(), passed, ramp };
         pace.pass(phase * request_bytes as f64);
         pace
     }
 
     fn pass(&mut self, bytes: f64) {
-        self.due += Duration::from_secs_f64(self.rate.map_or(0.0, |rate| bytes / rate));
+        self.passed += Duration::from_secs_f64(self.rate.map_or(0.0, |rate| bytes / rate));
+    }
+
+    fn due(&self) -> Instant {
+        let rising = self.passed.min(self.ramp / 2);
+        let risen = Duration::from_secs_f64((2.0 * self.ramp.as_secs_f64() * rising.as_secs_f64()).sqrt());
+        self.began + risen + (self.passed - rising)
     }
 }
 
@@ -318,7 +334,7 @@ async fn prepare(
         };
         let needles = word.as_ref().map(|word| text(NEEDLE_FIELD, format!("{word} {}", needle(word, number))));
         spans.iter_mut().for_each(|record| record.span.attributes.extend(needles.clone()));
-        if let Some(start) = shared.clock.map(|clock| clock.at(pace.due)) {
+        if let Some(start) = shared.clock.map(|clock| clock.at(pace.due())) {
             for Record { span, .. } in &mut spans {
                 span.end_time_unix_nano = start + (span.end_time_unix_nano - span.start_time_unix_nano);
                 span.start_time_unix_nano = start;
@@ -326,7 +342,7 @@ async fn prepare(
         }
         let (size, compress) = (Size { spans: spans.len() as u64, bytes }, shared.shape.compress);
         let export = spawn_blocking(move || Export::new(&spans, compress));
-        place.send(Prepared { ends, connection, size, due: pace.due, export });
+        place.send(Prepared { ends, connection, size, due: pace.due(), export });
         pace.pass(passed as f64);
     }
     Ok(())
@@ -420,4 +436,14 @@ pub async fn load(client: &Client, teams: &[(Team, &Spans)], shape: Shape) -> an
     }))
     .await?;
     Ok(feed.finish().await?.concat())
+}
+
+#[test]
+fn a_ramp_sends_half_of_what_its_time_would() {
+    let seconds = |ramp, bytes| {
+        let mut pace = Pace { ramp: Duration::from_secs(ramp), ..Pace::new(Some(1.0), Shape::BULK, 1, 0.0) };
+        pace.pass(bytes);
+        (pace.due() - pace.began).as_secs()
+    };
+    assert_eq!([seconds(0, 7.0), seconds(40, 5.0), seconds(40, 20.0), seconds(40, 27.0)], [7, 20, 40, 47]);
 }

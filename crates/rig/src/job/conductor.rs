@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidewrack_cluster::stock::MadeUp;
 use tidewrack_harness::bench::team_name;
@@ -34,8 +34,11 @@ use crate::layout::Layout;
 /// How long a step may take, and how long the last tenth of the machines get once the others have finished.
 const PATIENCE: Duration = Duration::from_secs(150);
 const GRACE: Duration = Duration::from_secs(20);
-/// Caches are warm once each node reads less than so many bytes a second, for so many seconds.
-const QUIET: (f64, u64) = (300_000.0, 6);
+/// The nodes' start gets so much more for each.
+const FOR_EACH_START: Duration = Duration::from_millis(150);
+/// Caches are warm once each node reads less than so many bytes a second, for so many seconds. No more nodes than the third count,
+/// or the few that have most to read would be lost among them.
+const QUIET: (f64, u64, usize) = (300_000.0, 6, 100);
 /// Nodes begin to fill them only once the roster has settled.
 const LEAST_WARMING: u64 = 28;
 
@@ -67,7 +70,7 @@ struct History {
     answers: Option<Answers>,
 }
 
-/// The nodes that were ready.
+/// The nodes that were ready, as far as they get clients' requests.
 struct Cluster {
     nodes: Vec<usize>,
     client: Client,
@@ -138,7 +141,11 @@ impl Conductor {
 
     /// Ends a phase once enough of these machines have finished a step, and returns those.
     async fn step(&mut self, name: &'static str, step: Step, machines: &[usize]) -> anyhow::Result<Vec<usize>> {
-        let patience = if step == Step::Here { Duration::from_secs(self.job.options.roll_for) } else { PATIENCE };
+        let patience = match step {
+            Step::Here => Duration::from_secs(self.job.options.roll_for),
+            Step::Ready => PATIENCE + FOR_EACH_START * machines.len() as u32,
+            _ => PATIENCE,
+        };
         let finished = self.members.wait(step, machines, patience, GRACE).await;
         let done = Vec::from_iter(BTreeSet::from_iter(finished.iter().map(|it| it.1)));
         self.members.require(step, machines, &done)?;
@@ -189,14 +196,10 @@ impl Conductor {
             secret: secret.clone(),
             seed,
         });
-        let measuring = tokio::spawn(measure_stores(job.clone()));
         let key = |team| async move { client.team(secret, &team_name(team)).await };
         let teams: Vec<Team> =
             stream::iter(0..bursts::searching_teams(&job)).map(key).buffered(8).try_collect().await?;
         let asks = drawing.await??;
-        let stores = measuring.await?;
-        self.record.remarks.extend(stores.iter().flatten().next().cloned());
-        self.record.problems.extend(stores.into_iter().filter_map(Result::err).inspect(|why| self.members.say(why)));
         self.step("teams, keys and searches", Step::Prepared, &loads).await?;
         self.record.loads = loads;
         if history.is_some() {
@@ -276,9 +279,16 @@ impl Conductor {
         let mut nodes = self.members.present(Role::Node);
         nodes.retain(|&node| !job.is_held_back(node));
         let founders = [5, 3, 1].into_iter().find(|&count| count <= nodes.len()).context("no node is left")?;
-        let seeds = nodes[..founders].to_vec();
-        self.members.cue_all(&Cue::Start(Founding { secret: secret.clone(), seeds, segment_max_spans, certificates }));
-        let nodes = self.step("the nodes' start", Step::Ready, &nodes).await?;
+        let (seeds, measured) = (nodes[..founders].to_vec(), job.clone());
+        let start = Cue::Start(Founding { secret: secret.clone(), seeds, segment_max_spans, certificates });
+        self.tasks.spawn(self.members.clone().start_in_turn(start, nodes.clone()));
+        // The stores have their faults by then, and few nodes read yet.
+        let measuring = tokio::spawn(sleep(Duration::from_secs(1)).then(move |()| measure_stores(measured)));
+        let mut nodes = self.step("the nodes' start", Step::Ready, &nodes).await?;
+        let stores = measuring.await?;
+        self.record.remarks.extend(stores.iter().flatten().next().cloned());
+        self.record.problems.extend(stores.into_iter().filter_map(Result::err).inspect(|why| self.members.say(why)));
+        nodes.truncate(job.options.gateways.map_or(usize::MAX, usize::from));
         let client = Client::new(nodes.iter().map(|&node| job.places[node].url(Port::Clients)));
         let cluster = Cluster { nodes, client, secret };
         if segment_max_spans.is_some() {
@@ -312,7 +322,7 @@ impl Conductor {
 
     /// Waits until the nodes, which were ready at this time, have stopped filling their caches.
     async fn warm(&mut self, ready: u64) {
-        let (most, nodes) = (self.job.options.warm_for, self.job.all(Role::Node).count() as f64);
+        let (most, nodes) = (self.job.options.warm_for, self.job.all(Role::Node).count().min(QUIET.2) as f64);
         let is_quiet = loop {
             let now = self.job.now();
             let read = self.members.view().bytes_read(&(now - (QUIET.1 + 1) * SECOND..now - SECOND));

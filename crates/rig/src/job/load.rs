@@ -61,7 +61,7 @@ pub async fn play(machine: &Machine, cues: &mut Cues) -> anyhow::Result<()> {
 
     let at = cues.until(|cue| if let Cue::Ingest(at) = cue { Some(at) } else { None }).await;
     job.sleep_until(at).await;
-    let (start, feed) = (job.clock.instant(at), load.start(sources));
+    let (start, feed) = (job.clock.instant(at), load.start(sources, Duration::from_secs(job.options.ramp)));
     let (ending, end) = watch::channel(());
     let end = || {
         let mut end = end.clone();

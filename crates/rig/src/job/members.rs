@@ -123,6 +123,20 @@ impl Members {
         self.lock().iter().for_each(|member| member.cue(cue.clone()));
     }
 
+    /// Gives these nodes their cue as earlier ones become ready, and all other machines at once.
+    pub async fn start_in_turn(self: Arc<Self>, start: Cue, nodes: Vec<usize>) {
+        (0..self.job.places.len()).filter(|at| !nodes.contains(at)).for_each(|at| self.lock()[at].cue(start.clone()));
+        let mut started = 0;
+        while started < nodes.len() {
+            sleep(GLANCE).await;
+            let View { all, now, .. } = self.view();
+            let ended =
+                nodes[..started].iter().filter(|&&at| all[at].is_ready() || all[at].absence(now).is_some()).count();
+            let allowed = nodes.len().min(self.job.options.start_at_once as usize + ended + ended / 4).max(started);
+            nodes[std::mem::replace(&mut started, allowed)..allowed].iter().for_each(|&at| all[at].cue(start.clone()));
+        }
+    }
+
     /// Those of a role that are in the run.
     pub fn present(&self, role: Role) -> Vec<usize> {
         let (all, now) = (self.lock(), self.job.now());

@@ -154,7 +154,8 @@ async fn become_ready(machine: &Machine) {
             Ok(Err(why)) => machine.tell(Note::Waiting(why.to_string())),
             Err(_) => machine.tell(Note::Waiting("it does not answer".into())),
         }
-        sleep(Duration::from_millis(250)).await;
+        // A node that is waiting asks the voters why at each probe.
+        sleep(Duration::from_millis(250).max(Duration::from_millis(machine.job.places.len() as u64))).await;
     }
 }
 

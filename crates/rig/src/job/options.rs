@@ -73,6 +73,9 @@ pub struct Options {
     /// The seconds of ingest before the first search beside it. By 65 a cluster has its writers, but not yet its large merges.
     #[arg(long, alias = "lead-in", default_value_t = 65, help_heading = "Course")]
     pub quiet: u64,
+    /// Of those, the seconds in which ingest rises to its rate. Otherwise every gateway dials its leaders and writers at once.
+    #[arg(long, default_value_t = 0, help_heading = "Course")]
+    pub ramp: u64,
     /// The bursts beside ingest, separated by commas, each as its number of searches. That may be followed by `:no-counts`,
     /// and by `:narrowed`, which narrows a third of them.
     #[arg(long, value_delimiter = ',', action = Set, num_args = 0.., default_value = "600,600,600", help_heading = "Course")]
@@ -101,10 +104,19 @@ pub struct Options {
     /// The most seconds that the conductor waits for the other machines. A tenth of the nodes and loads may be missing.
     #[arg(long, default_value_t = 45, help_heading = "Course")]
     pub roll_for: u64,
+    /// How many nodes may be starting at once. Each four that are ready allow one more.
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(5..), help_heading = "Course")]
+    pub start_at_once: u32,
+    /// The seconds between readings in the timed phases. Many parts on one machine can't afford one a second.
+    #[arg(long, default_value = "1", help_heading = "Course")]
+    pub read_every: NonZero<u64>,
 
     /// How many zones there are.
     #[arg(long, default_value = "3", help_heading = "Cluster")]
     zones: NonZero<usize>,
+    /// Only so many nodes, the first, get clients' requests. By default all do.
+    #[arg(long, help_heading = "Cluster")]
+    pub gateways: Option<NonZero<usize>>,
     /// How many Raft groups the teams are spread over.
     #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Cluster")]
     pub ledger_groups: u32,
@@ -262,6 +274,7 @@ impl Job {
     fn validate(&self) -> anyhow::Result<()> {
         let Options { faults, rig, traffic, idle_bursts, .. } = &self.options;
         ensure!(self.all(Role::Store).count() > 0 && traffic.teams > 0, "a run needs a store and a team");
+        ensure!(self.options.ramp <= self.options.quiet, "the ramp must end before the first burst");
         ensure!(traffic.whole_rate() > 0, "for a run without ingest, leave --loads out");
         let has_spans = self.all(Role::Load).count() > 0 && idle_bursts.is_empty();
         ensure!(rig.is_some() || has_spans, "without --rig, searches need --loads, and can't come before ingest");

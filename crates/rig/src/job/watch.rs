@@ -23,6 +23,7 @@ const STATES: [&str; 8] = ["user", "nice", "system", "idle", "iowait", "irq", "s
 pub const NODE_CPU: &str = "node_cpu_seconds";
 pub const OWN_CPU: &str = "own_cpu_seconds";
 pub const NODE_PEAK: &str = "node_peak_bytes";
+pub const SOCKETS: &str = "sockets";
 pub const MEMORY: &str = "memory_bytes";
 /// These have a series for each device.
 pub const DISK_BUSY: &str = "disk_busy_seconds";
@@ -67,6 +68,8 @@ fn of_machine(node: u32) -> Vec<(String, f64)> {
             _ => {}
         }
     }
+    let sockets = rows("/proc/net/sockstat", 1).into_iter().next();
+    add(SOCKETS, "", sockets.as_ref().and_then(|(_, numbers)| numbers.first()), 1.0);
     add(OWN_CPU, "", process::cpu_seconds(std::process::id()).as_ref(), 1.0);
     add(NODE_CPU, "", process::cpu_seconds(node).as_ref(), 1.0);
     add(NODE_PEAK, "", process::memory(node, "VmHWM").map(|bytes| bytes as f64).as_ref(), 1.0);
@@ -93,7 +96,7 @@ pub async fn run(machine: Arc<Machine>) -> anyhow::Result<()> {
     let watch = async |source: Source| {
         let mut recorder = Recorder::default();
         loop {
-            let second = job.now() / SECOND + 1;
+            let second = (job.now() / SECOND + 1).next_multiple_of(job.options.read_every.get());
             job.sleep_until(second * SECOND).await;
             let (is_due, node) =
                 (machine.attends.load(Relaxed) || second.is_multiple_of(AT_LEISURE), machine.node.load(Relaxed));

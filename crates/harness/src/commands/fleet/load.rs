@@ -147,10 +147,10 @@ impl Load {
         self.lanes.iter().map(|lane| self.traffic.agents(lane.share)).sum()
     }
 
-    /// Starts sending those sources.
-    pub fn start(&self, sources: Vec<Source>) -> Feed {
+    /// Starts sending those sources, which reach their rates after the `ramp`.
+    pub fn start(&self, sources: Vec<Source>, ramp: Duration) -> Feed {
         let (request_bytes, in_flight) = (self.traffic.request_size, self.connections().max(64));
-        Feed::start_by(self.traffic.senders, sources, Shape { request_bytes, compress: true, in_flight }, None)
+        Feed::start_by((self.traffic.senders, ramp), sources, Shape { request_bytes, compress: true, in_flight }, None)
     }
 
     /// Counts a word that was planted in some of a lane's requests.

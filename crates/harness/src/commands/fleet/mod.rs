@@ -377,7 +377,7 @@ async fn measure(options: &Options) -> anyhow::Result<Report> {
     println!("ready: {} lanes, {connections} connections, {:.0?} to wait", sources.len(), start - Instant::now());
     sleep_until(start.into()).await;
     let own_cpu = || process::cpu_seconds(std::process::id()).unwrap_or(0.0);
-    let (cpu, feed) = (own_cpu(), machine.load.start(sources));
+    let (cpu, feed) = (own_cpu(), machine.load.start(sources, Duration::ZERO));
     let (end, quiet) = (start + Duration::from_secs(seconds), machine.quiet(&phases));
     let (shots, flood, needles, deleted, watched, readings, footprint, frozen, (), ()) = tokio::join!(
         try_join_all(phases.iter().map(|phase| machine.fire(phase, start, &report))),

@@ -8,7 +8,7 @@ use super::{Page, cell, cells, seconds, windows};
 use crate::job::conductor::Record;
 use crate::job::members::{Member, View};
 use crate::job::options::{Role, SECOND};
-use crate::job::watch::{DISK_BUSY, MEMORY, NODE_CPU, NODE_PEAK, OWN_CPU, SENT, cpu_series};
+use crate::job::watch::{DISK_BUSY, MEMORY, NODE_CPU, NODE_PEAK, OWN_CPU, SENT, SOCKETS, cpu_series};
 
 /// A store is named as slow if a tenth of its round trips took over so many milliseconds, and so many times the others'.
 const SLOW_STORE: (f64, f64) = (50.0, 5.0);
@@ -121,12 +121,22 @@ pub fn memory(view: &View, problems: &mut Vec<String>) -> Option<String> {
     Some(format!("Peak memory was {median:.0} MiB at the median, and **{peak:.0} MiB of {limit:.0}** on {name}."))
 }
 
+/// A process may have only so many files.
+pub fn sockets(view: &View) -> String {
+    let most = |role| {
+        let peak = |member: &Member| member.machine.values(SOCKETS, &(0..u64::MAX)).fold(0.0, f64::max);
+        highest(view, view.of(role).map(|(at, member)| (at, peak(member))), 0)
+    };
+    format!("The most sockets of a node's machine: {}. Of a store's: {}.", most(Role::Node), most(Role::Store))
+}
+
 /// For a line of the log.
 pub fn at_a_glance(view: &View, window: &Range<u64>) -> String {
     let median =
         |role, figure: fn(&Use) -> f64| percentile(uses(view, role, window).iter().map(|it| figure(&it.1)), 0.5);
     format!(
-        "medians: a node computes {} cores and idles {}, a store sends {} MB/s; slowest round trips, ms: {}",
+        "{} nodes are ready; medians: a node computes {} cores and idles {}, a store sends {} MB/s; slowest round trips, ms: {}",
+        view.of(Role::Node).filter(|(_, member)| member.is_ready()).count(),
         cell(median(Role::Node, |it| it.computing), 2),
         cell(median(Role::Node, |it| it.idle), 2),
         cell(median(Role::Store, |it| it.sent), 0),

@@ -127,7 +127,8 @@ fn ingest(page: &mut Page, view: &View, record: &Record, problems: &mut Vec<Stri
         )
     });
     let taken = view.of(Role::Load).map(|(_, member)| member.report.acknowledged.bytes).sum();
-    let (rate, asked) = (mb(taken) / seconds(&time), mb(view.job.options.traffic.whole_rate()));
+    let lost_to_ramp = (view.job.options.ramp as f64).min(seconds(&time)) / 2.0;
+    let (rate, asked) = (mb(taken) / (seconds(&time) - lost_to_ramp), mb(view.job.options.traffic.whole_rate()));
     let lag = view.of(Role::Load).map(|(_, member)| member.report.lag_seconds).fold(0.0, f64::max);
     let [p50, p99, most] = [0.5, 0.99, 1.0].map(|p| whole.percentile(p));
     let legend = format!(
@@ -225,6 +226,7 @@ pub fn render(view: &View, record: &Record) -> (String, Vec<String>) {
     series::gauges(&mut body, view, record);
     remarks.extend(checks(view, record, &mut problems));
     remarks.extend(machines::memory(view, &mut problems));
+    remarks.push(machines::sockets(view));
     for (place, member) in view.job.places.iter().zip(view.all.iter()) {
         // A machine that was never there, or is cut off, tells nothing of the build. A node that dies does.
         let list = if member.gone.is_some() && place.role == Role::Node { &mut problems } else { &mut remarks };
