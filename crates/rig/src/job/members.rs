@@ -132,7 +132,7 @@ impl Members {
             let View { all, now, .. } = self.view();
             let ended =
                 nodes[..started].iter().filter(|&&at| all[at].is_ready() || all[at].absence(now).is_some()).count();
-            let allowed = nodes.len().min(self.job.options.start_at_once as usize + ended + ended / 4).max(started);
+            let allowed = nodes.len().min(self.job.options.start_at_once as usize + ended).max(started);
             nodes[std::mem::replace(&mut started, allowed)..allowed].iter().for_each(|&at| all[at].cue(start.clone()));
         }
     }

@@ -104,7 +104,7 @@ pub struct Options {
     /// The most seconds that the conductor waits for the other machines. A tenth of the nodes and loads may be missing.
     #[arg(long, default_value_t = 45, help_heading = "Course")]
     pub roll_for: u64,
-    /// How many nodes may be starting at once. Each four that are ready allow one more.
+    /// How many nodes may be starting at once. The founders lead all groups meanwhile, and a hundred keep them busy.
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(5..), help_heading = "Course")]
     pub start_at_once: u32,
     /// The seconds between readings in the timed phases. Many parts on one machine can't afford one a second.
