@@ -61,6 +61,8 @@ pub struct Reading {
     /// The same for calls that need no reads. Those differ far more, so they get more times their median.
     first_waves: Arc<scatter::Usual>,
     echoes: Arc<scatter::Usual>,
+    /// When the hedges that it has made under overload will have been earned.
+    hedges_paid_by: parking_lot::Mutex<tokio::time::Instant>,
 }
 
 impl Reading {
@@ -83,6 +85,7 @@ impl Reading {
             awaiting_writers: scatter::Usual::new(4),
             first_waves: Arc::new(scatter::Usual::new(4)),
             echoes: Arc::new(scatter::Usual::new(6)),
+            hedges_paid_by: tokio::time::Instant::now().into(),
         }
     }
 

@@ -224,7 +224,7 @@ impl<'a> Directories<'a> {
             if !is_given_up.load(Relaxed) {
                 reading.first_waves.until_late(Some(&keeper), sent, KEEPER_PATIENCE).await;
             }
-            while !is_given_up.load(Relaxed) && !work.may_hedge() {
+            while !is_given_up.load(Relaxed) && !reading.may_hedge(&keeper, work) {
                 sleep(KEEPER_PATIENCE).await;
             }
         };

@@ -21,6 +21,10 @@ use crate::{
 /// A hedge would gain little over waiting for the call to fail, and a rebuilt tail or a second count is dear.
 const OVERLOADED: (Duration, Duration) = (Duration::from_millis(440), Duration::from_millis(30));
 
+/// Under overload many calls take twice the median, and a stand-in is cold. So a node then hedges only one late call in this time, and
+/// saves up so many.
+const SPARING: (Duration, u32) = (Duration::from_secs(2), 3);
+
 /// A node *lags* if it takes this long to answer an echo. A call needs its event loop several times, so another that is as warm wins.
 pub const LAG: Duration = Duration::from_millis(50);
 
@@ -47,6 +51,17 @@ impl Reading {
     pub fn is_overloaded_beside(&self, node: Option<&Addr>) -> bool {
         [&self.coordinating, &self.searching].iter().any(|usual| usual.beside(node) > OVERLOADED.0)
             || self.echoes.beside(node) > OVERLOADED.1
+    }
+
+    /// Whether the work of a call that is late may be asked for elsewhere too. If so, that is paid for.
+    pub fn may_hedge(&self, node: &Addr, work: &Work) -> bool {
+        if !self.is_overloaded_beside(Some(node)) {
+            return work.may_hedge();
+        }
+        let (mut paid, now) = (self.hedges_paid_by.lock(), Instant::now());
+        let may = *paid <= now + SPARING.0 * SPARING.1 && work.may_hedge();
+        *paid = now.max(*paid) + SPARING.0 * u32::from(may);
+        may
     }
 
     /// Waits for a sign that a node is in trouble. Under overload it means nothing.
@@ -113,7 +128,7 @@ impl Reading {
                 () = self.unless_overloaded(node, self.until_lagging(node, lag)) => {}
             }
             // A node that is only late is doing the work. One that is quiet is not, so its hedge adds no load, and needs no leave.
-            if !work.may_hedge() {
+            if !self.may_hedge(node, work) {
                 pending().await
             }
         };

@@ -17,8 +17,14 @@ const ASSUMED: usize = 3;
 pub struct Usual {
     /// A call is late once it has taken so many times the median.
     times: u32,
-    /// Each has the hash of its node, when it began, and how long it took or has taken so far.
-    calls: Mutex<VecDeque<(u64, Instant, Duration)>>,
+    calls: Mutex<VecDeque<Call>>,
+}
+
+struct Call {
+    /// The hash of its node.
+    node: u64,
+    began: Instant,
+    ended: Option<Instant>,
 }
 
 impl Usual {
@@ -26,21 +32,27 @@ impl Usual {
         Self { times, calls: Mutex::default() }
     }
 
-    /// Notes that a call has lasted until now, in place of what was known of it.
+    /// Notes that a call has just ended.
     pub fn note(&self, node: &Addr, began: Instant) {
-        let (node, mut calls) = (Placement::hash(node), self.calls.lock());
-        calls.retain(|&(other, at, _)| (other, at) != (node, began));
+        self.replace(Call { node: Placement::hash(node), began, ended: Some(Instant::now()) });
+    }
+
+    fn replace(&self, call: Call) {
+        let mut calls = self.calls.lock();
+        calls.retain(|other| (other.node, other.began) != (call.node, call.began));
         if calls.len() == KEPT.0 {
             calls.pop_front();
         }
-        calls.push_back((node, began, began.elapsed()));
+        calls.push_back(call);
     }
 
     /// The median of the calls to all nodes but one, however many that one has had.
     pub fn beside(&self, node: Option<&Addr>) -> Duration {
         let (own, now, mut times) = (node.map(Placement::hash), Instant::now(), vec![Duration::ZERO; ASSUMED]);
-        let counts = |&&(other, at, took): &&(u64, Instant, Duration)| Some(other) != own && now < at + took + KEPT.1;
-        times.extend(self.calls.lock().iter().filter(counts).map(|&(.., took)| took));
+        for call in self.calls.lock().iter().filter(|call| Some(call.node) != own) {
+            let ended = call.ended.unwrap_or(now);
+            times.extend((now < ended + KEPT.1).then(|| ended - call.began));
+        }
         let middle = (times.len() - 1) / 2;
         *times.select_nth_unstable(middle).1
     }
@@ -49,16 +61,15 @@ impl Usual {
         least.max(self.times * self.beside(node))
     }
 
-    /// Returns once a call is late. It is noted on the way, since an overload ends no call for a long time.
+    /// Returns once a call is late. From the `least` on it counts among the others with its age, since an overload ends none for a long time.
     pub async fn until_late(&self, node: Option<&Addr>, began: Instant, least: Duration) {
-        let mut due = began + least;
-        loop {
+        sleep_until(began + least).await;
+        let _counted = node.map(|node| {
+            self.replace(Call { node: Placement::hash(node), began, ended: None });
+            scopeguard::guard(node, |node| self.note(node, began))
+        });
+        while let Some(due) = Some(began + self.late_after(node, least)).filter(|&due| due > Instant::now()) {
             sleep_until(due).await;
-            node.inspect(|node| self.note(node, began));
-            due = began + self.late_after(node, least);
-            if due <= Instant::now() {
-                return;
-            }
         }
     }
 }
@@ -84,9 +95,11 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_node_is_late_however_many_calls_it_has() {
+    async fn one_node_is_late_however_many_calls_it_has_but_not_all_nodes() {
         let usual = Usual::new(4);
         assert_eq!(late(&usual, 1).await, 20);
+        sleep(KEPT.1).await;
+        assert_eq!(late(&usual, 20).await, ASSUMED + 1);
     }
 
     #[tokio::test(start_paused = true)]
