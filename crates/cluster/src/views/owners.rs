@@ -17,7 +17,8 @@ use crate::{
 
 /// A segment has at most one owner for each so many bytes.
 const LEAST_SHARE: u64 = 64 << 20;
-/// Nearly every search starts on the team's newest segments, of which up to this many are hot.
+/// Nearly every search starts on the team's newest segments, of which up to this many are hot. Those of under half the mean length
+/// don't count: a team that is sending has dozens, and searches go on past them.
 const HOT_SEGMENTS: usize = 16;
 /// A hot segment has an owner for each so many searchers, and two at least.
 const SEARCHERS_PER_COPY: usize = 16;
@@ -97,12 +98,15 @@ impl Searchers {
         let seats =
             last_shelf.into_iter().flat_map(|(last, team)| seats(&nodes, team).take(last as usize + 1)).collect();
         let hot_owners = (nodes.len() / SEARCHERS_PER_COPY).max(2);
-        let (room, mut taken) = (stored / HOT_PART / (hot_owners as u64 - 1), 0);
-        let first_cold = segments.filter(|segment| segment.object.len <= room).enumerate().find(|(at, segment)| {
+        let (room, mean) =
+            (stored / HOT_PART / (hot_owners as u64 - 1), stored / segments.clone().count().max(1) as u64);
+        let (mut taken, mut large) = (0, 0);
+        let first_cold = segments.filter(|segment| segment.object.len <= room).find(|segment| {
             taken += segment.object.len;
-            *at == HOT_SEGMENTS || taken > room
+            large += usize::from(segment.object.len >= mean / 2);
+            large > HOT_SEGMENTS || taken > room
         });
-        let hot = (first_cold.map_or(0, |(_, segment)| segment.last_start), room);
+        let hot = (first_cold.map_or(0, |segment| segment.last_start), room);
         Self { share: (stored / nodes.len().max(1) as u64).max(LEAST_SHARE), nodes, hot, hot_owners, seats }
     }
 
@@ -248,6 +252,14 @@ mod tests {
         }
         let few = searchers(6, 16);
         assert_eq!([16, 15, 14].map(|time| few.owners(segment(1, time)).len()), [2, 2, 1]);
+    }
+
+    #[test]
+    fn the_small_segments_of_a_team_that_is_sending_take_no_owners_from_its_newest_large_ones() {
+        let small = |time| Placed { object: Object { id: u128::from(time), len: 100 << 20 }, ..segment(0, time) };
+        let segments = (5_001..=5_040).rev().map(small).chain((1..=5_000).rev().map(|time| segment(1, time)));
+        let all = Searchers::new((0..96).map(|node| (format!("{node}:1").into(), node % 3)), segments);
+        assert_eq!([small(5_001), segment(1, 4_985), segment(1, 4_984)].map(|it| all.count(it)), [6, 6, 1]);
     }
 
     #[test]

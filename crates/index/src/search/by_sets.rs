@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::plan::{Leaf, Plan};
 use super::subjects::RowSet;
-use super::{Bits, Reader, stretch_of};
+use super::{Bits, Effort, Reader, stretch_of};
 use crate::Result;
 use crate::budget::{Claim, Pace};
 
@@ -42,6 +42,20 @@ pub(super) async fn rows<R: Reader>(
         }
     }
     Ok(sets)
+}
+
+/// Whether a page reads its phrases' sets with its first lists. What a `NOT` excludes often goes together with the rest.
+pub(super) fn are_early(plan: &Plan) -> bool {
+    plan.leaves.len() <= MOST_LEAVES && plan.excludes_a_set()
+}
+
+/// Brings those into the cache, so that [`narrow`] takes no round.
+pub(super) async fn ready(reader: &impl Reader, plan: &Plan, effort: Effort) -> Result<()> {
+    if effort != Effort::Exhaustive && are_early(plan) {
+        let sets = Vec::from_iter(plan.phrases().filter_map(|(_, phrase)| phrase.set));
+        Box::pin(reader.sets(&sets, &mut Claim::empty(reader.io()))).await?;
+    }
+    Ok(())
 }
 
 /// Cuts a scope down to the rows that the sets leave. Unless a mask has cut it before, that takes two sets, and they must leave at most `few`.

@@ -29,8 +29,11 @@ pub(super) async fn matches<R: Reader>(reader: &R, plan: &Plan, gate: &Gate<'_>)
     let (of_phrases, phrases): (Vec<usize>, Vec<&PhrasePlan>) = plan.phrases().unzip();
     let (of_sets, sets): (Vec<usize>, Vec<u32>) = plan.sets().unzip();
     let mark = async {
-        let ranges =
-            if phrases.is_empty() { Vec::new() } else { reach(reader, gate, &scope, plan.positions()).await? };
+        let ranges = if phrases.is_empty() {
+            Vec::new()
+        } else {
+            reach(reader, gate, &scope, (plan.positions(), super::Effort::Exhaustive)).await?
+        };
         let (schedule, mut marks) =
             (Schedule::new(&phrases, &ranges, reader.positions(), Effort::Exhaustive), Claim::empty(reader.io()));
         for window in schedule.windows(ranges) {

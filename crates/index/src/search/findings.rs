@@ -45,6 +45,8 @@ pub(super) struct Owners {
     pub shown: Option<u32>,
     /// If snippets are wanted, subjects with their likely anchors, whose text can be read before their recipes are known.
     anchors: Vec<(Subject, u32)>,
+    /// As in [its plan](PhrasePlan::window_of).
+    window_of: Option<(usize, i32)>,
     pub clues: Clues,
     pub swept: Swept,
 }
@@ -97,6 +99,17 @@ impl<'a, I: Io> Findings<'a, I> {
     #[inline]
     pub fn note(&mut self, leaf: usize, subjects: impl IntoIterator<Item = Subject>, evidence: Evidence) {
         let (subjects, owners) = (subjects.into_iter(), &mut self.leaves[leaf]);
+        if let Some((passage, to_anchor)) = owners.window_of {
+            // If the passage crosses a seam, its text is here too. Only a recipe would say so, a round later.
+            let (Evidence::Sure { last: place } | Evidence::Maybe { anchor: place }) = evidence;
+            return subjects.for_each(|subject| {
+                let Owners { sure, maybe, .. } = &mut self.leaves[leaf];
+                let noted = if matches!(evidence, Evidence::Sure { .. }) { sure } else { maybe };
+                if noted.insert(subject) {
+                    self.expect_text(passage, subject, place.saturating_add_signed(to_anchor));
+                }
+            });
+        }
         match evidence {
             Evidence::Sure { last } if owners.shown.is_some() => {
                 subjects.for_each(|subject| self.prove(leaf, subject, last, None))
@@ -155,8 +168,9 @@ impl<'a, I: Io> Findings<'a, I> {
         self.leaves.iter().any(|owners| owners.shown.is_some())
     }
 
-    pub fn is_shown(&self, leaf: usize) -> bool {
-        self.leaves[leaf].shown.is_some()
+    /// Whether it matters where a subject holds a leaf.
+    pub fn needs_places(&self, leaf: usize) -> bool {
+        self.leaves[self.leaves[leaf].window_of.map_or(leaf, |(passage, _)| passage)].shown.is_some()
     }
 
     /// Fails if something that was proved could not be noted.
@@ -317,7 +331,9 @@ impl<'a, I: Io> Findings<'a, I> {
             pace.spent(findings.subjects() / 32).await;
             findings.leaves.push(Owners::default());
             match leaf {
-                Leaf::Phrase(phrase) => findings.leaves[index].shown = phrase.shown,
+                Leaf::Phrase(phrase) => {
+                    (findings.leaves[index].shown, findings.leaves[index].window_of) = (phrase.shown, phrase.window_of)
+                }
                 Leaf::Set(_) => findings.make_room(index)?,
                 Leaf::Rows(rows) | Leaf::Column(rows) => {
                     findings.make_room(index)?;
@@ -360,15 +376,18 @@ impl<'a, I: Io> Findings<'a, I> {
             let ranges = if phrases.is_empty() {
                 Vec::new()
             } else {
-                reach(reader, gate, &self.scope, plan.positions()).await?
+                reach(reader, gate, &self.scope, (plan.positions(), effort)).await?
             };
             let schedule = Schedule::new(&phrases, &ranges, reader.positions(), effort);
             let windows = schedule.windows(ranges);
             let first = windows.first().map_or(&[][..], Vec::as_slice);
             Ok((candidates::load_early(reader, &phrases, &schedule, first).await?, schedule, windows))
         };
-        let (sets, (first, schedule, windows)) =
-            futures::try_join!(by_sets::rows(reader, &sets, &self.rows, &mut claim), first_window)?;
+        let (sets, (first, schedule, windows), ()) = futures::try_join!(
+            by_sets::rows(reader, &sets, &self.rows, &mut claim),
+            first_window,
+            by_sets::ready(reader, plan, effort)
+        )?;
         for (leaf, set) in of_sets.into_iter().zip(sets) {
             self.leaves[leaf].sure.rows.unite(|word| set.word(word));
         }

@@ -155,11 +155,11 @@ async fn follow<R: Reader>(
     let (mut most, few) = (rows / 4, (search.limit as u64).saturating_mul(12));
     // Sets take a round of their own, so they are asked only once matches have proved scarce: by a mask, in other sources or in this one.
     let (mut may_ask_sets, mut is_decided) = (!every_row, false);
+    let of_decided = (search.limit as u64).saturating_mul(2).saturating_mul(one_in);
     if is_cut && !scope.is_empty() && std::mem::take(&mut may_ask_sets) {
         is_decided = Box::pin(by_sets::narrow(reader, plan, &mut scope, None)).await?;
         if is_decided {
-            size = (search.limit as u64).saturating_mul(2).saturating_mul(one_in);
-            most = count(&scope) / 2;
+            (size, most) = (of_decided, count(&scope) / 2);
         }
     } else if u64::from(search.spacing) > rows && std::mem::take(&mut may_ask_sets) {
         Box::pin(by_sets::narrow(reader, plan, &mut scope, Some(few))).await?;
@@ -213,8 +213,13 @@ async fn follow<R: Reader>(
         }
         let guess = size.saturating_mul(8).saturating_mul(missing.div_ceil(count.max(1)));
         size = if count > 0 && std::mem::take(&mut is_first) { guess } else { u64::MAX };
-        if size > most && !scope.is_empty() && walk.wants_more() && std::mem::take(&mut may_ask_sets) {
-            Box::pin(by_sets::narrow(reader, plan, &mut scope, Some(few))).await?;
+        let has_sets = by_sets::are_early(plan);
+        if (size > most || has_sets) && !scope.is_empty() && walk.wants_more() && std::mem::take(&mut may_ask_sets) {
+            let is_decided =
+                Box::pin(by_sets::narrow(reader, plan, &mut scope, Some(few).filter(|_| !has_sets))).await?;
+            if is_decided && has_sets {
+                (size, most) = (of_decided, self::count(&scope) / 2);
+            }
         }
     }
     walk.finish().await
@@ -234,8 +239,8 @@ async fn load_whole(reader: &impl Reader, plan: &Plan, zones: &[Range<u32>]) -> 
     let phrases = Vec::from_iter(plan.phrases().map(|(_, phrase)| phrase));
     let schedule = Schedule::new(&phrases, zones, reader.positions(), Effort::Lazy);
     let (sets, mut claim) = (Vec::from_iter(plan.sets().map(|(_, set)| set)), Claim::empty(reader.io()));
-    futures::try_join!(candidates::load_early(reader, &phrases, &schedule, zones), reader.sets(&sets, &mut claim))
-        .map(drop)
+    let lists = candidates::load_early(reader, &phrases, &schedule, zones);
+    futures::try_join!(lists, reader.sets(&sets, &mut claim), by_sets::ready(reader, plan, Effort::Lazy)).map(drop)
 }
 
 /// What a wave is for, which decides what is worth reading.

@@ -89,6 +89,8 @@ pub(super) struct PhrasePlan {
     pub has_classes: bool,
     /// The windows all over a passage that are read at once, if it is [found by those](scout).
     pub windows: Arc<[Window]>,
+    /// If it is one of those: the passage's leaf, and where that one's anchor stands from its own.
+    pub window_of: Option<(usize, i32)>,
 }
 
 impl PhrasePlan {
@@ -118,6 +120,7 @@ impl PhrasePlan {
             lists,
             has_classes: false,
             windows: Arc::default(),
+            window_of: None,
         };
         plan.found_by(window)
     }
@@ -277,6 +280,11 @@ impl Plan {
         })
     }
 
+    /// Whether holding the phrase of some set can keep a row from matching.
+    pub fn excludes_a_set(&self) -> bool {
+        self.root.has_negated(false, &|leaf| matches!(self.leaves[leaf], Leaf::Set(_)))
+    }
+
     /// The set that is its whole answer, if there is one.
     pub fn only_set(&self) -> Option<u32> {
         let mut node = &self.root;
@@ -383,6 +391,15 @@ impl Plan {
 }
 
 impl Node {
+    fn has_negated(&self, is_negated: bool, test: &impl Fn(usize) -> bool) -> bool {
+        match self {
+            Node::Leaf(leaf) => is_negated && test(*leaf),
+            Node::Never => false,
+            Node::Not(inner) => inner.has_negated(!is_negated, test),
+            Node::And(parts) | Node::Or(parts) => parts.iter().any(|part| part.has_negated(is_negated, test)),
+        }
+    }
+
     fn replace(&mut self, leaf: usize, by: &Node) {
         match self {
             Node::Leaf(own) if *own == leaf => *self = by.clone(),

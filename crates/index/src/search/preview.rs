@@ -21,6 +21,8 @@ pub struct Preview {
     pub first: Option<u64>,
     /// For each of the first rows that are likely to match, a start time that it does not come after. Some may prove to be hidden.
     pub likely: Vec<u64>,
+    /// What its lists take from the store if they are not cached: one for each request, and one for each 32 KB.
+    pub cost: u32,
 }
 
 impl Preview {
@@ -66,6 +68,7 @@ impl Segment {
             return Ok(Preview::default());
         }
         let reader = &SegmentReader::open(io, self).await?;
+        reader.tally_lists();
         Box::pin(find(reader, &Source::Segment(self).updated(reader, search), &gate, Some(&mut foreseen))).await?;
         let index = reader.footer.index(Table::Rows);
         let starts = |row: u32| {
@@ -80,7 +83,7 @@ impl Segment {
         let is_timely = |(near, far): &(u64, u64)| gate.times.contains(near) && gate.times.contains(far);
         let likely = foreseen.likely.into_iter().map(starts).filter(is_timely).map(|(_, far)| far);
         let likely = likely.take(Preview::enough(search.limit)).collect();
-        Ok(Preview { first: foreseen.first.map(|row| starts(row).0), likely })
+        Ok(Preview { first: foreseen.first.map(|row| starts(row).0), likely, cost: reader.cost_of_lists()? })
     }
 
     /// The same as [`Source::search`], but its `until` has no say in which lists are read. So they are those of its [preview](Self::preview).

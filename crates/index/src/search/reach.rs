@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use super::{Gate, Reader};
+use super::schedule::SHORT_LIST;
+use super::{Effort, Gate, Reader};
 use crate::Result;
 use crate::budget::Claim;
 use crate::recipe::{Owner, Run};
@@ -20,7 +21,7 @@ pub(super) async fn reach<R: Reader>(
     reader: &R,
     gate: &Gate<'_>,
     rows: &[Range<u32>],
-    listed: u64,
+    (listed, effort): (u64, Effort),
 ) -> Result<Vec<Range<u32>>> {
     let total = |ranges: &[Range<u32>]| ranges.iter().map(|range| range.len()).sum::<usize>();
     let zones = reader.zones(rows);
@@ -34,6 +35,7 @@ pub(super) async fn reach<R: Reader>(
     // Few of a block's rows are of one trace, which only they tell.
     let known = if gate.filter.trace.is_none() { Box::pin(reader.owners_of(rows)).await? } else { None };
     let owners = match known {
+        Some(owners) if listed_there < price(reader.lacking_recipes(&owners)?, effort) => return Ok(zones),
         Some(owners) => owners,
         None => Box::pin(admitted_owners(reader, gate, &Vec::from_iter(rows.iter().cloned().flatten()))).await?,
     };
@@ -50,6 +52,12 @@ pub(super) async fn reach<R: Reader>(
     Box::pin(reader.visit_recipes(&owners, add)).await?;
     coalesce(&mut ranges, reader.hole());
     Ok(if is_whole { ranges } else { zones })
+}
+
+/// How many positions of lists cost as much as so many bytes of recipes from the store. Scattered rows take a block of those each,
+/// and then about as much of the lists. A page pays for the round too.
+fn price(recipes: u64, effort: Effort) -> u64 {
+    if recipes == 0 || effort == Effort::Exhaustive { recipes } else { recipes + SHORT_LIST.get() }
 }
 
 /// The spans among some rows that the gate admits, and their origins.

@@ -14,7 +14,7 @@ use crate::threshold::Threshold;
 /// With no more candidates than this, their text is read in place of the lists that were put off. Snippets need it anyway.
 pub(super) const FEW_CANDIDATES: Threshold<u64> = Threshold::new(24, 0);
 /// A list with no more positions than this is read at once: a round costs more than reading it.
-const SHORT_LIST: Threshold<u64> = Threshold::new(1 << 20, 4);
+pub(super) const SHORT_LIST: Threshold<u64> = Threshold::new(1 << 20, 4);
 /// The same for a count, which reads so many sources that bytes matter more, and for a passage, whose text is read anyway.
 const TINY_LIST: Threshold<u64> = Threshold::new(32 << 10, 2);
 /// With a candidate for every so many of a list's positions, reading it near them is reading nearly all of it.

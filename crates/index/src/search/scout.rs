@@ -77,7 +77,7 @@ pub(super) async fn improve<R: Reader>(reader: &R, gate: &Gate<'_>, plan: &mut P
     for leaf in Vec::from_iter(passages(plan)) {
         let Leaf::Phrase(phrase) = &mut plan.leaves[leaf] else { continue };
         if !phrase.windows.is_empty() {
-            let guards = choose_window(reader, phrase, &zones).await?;
+            let guards = choose_window(reader, (leaf, phrase), &zones).await?;
             plan.guard(leaf, guards.into_iter());
             continue;
         }
@@ -98,7 +98,7 @@ pub(super) async fn improve<R: Reader>(reader: &R, gate: &Gate<'_>, plan: &mut P
 /// Has a passage found by the rarest of its windows. Returns the others that are rare, as phrases that may leave tokens out.
 async fn choose_window<R: Reader>(
     reader: &R,
-    phrase: &mut PhrasePlan,
+    (leaf, phrase): (usize, &mut PhrasePlan),
     zones: &[Range<u32>],
 ) -> Result<Vec<PhrasePlan>> {
     let alone = |Window { tokens, lists }: &Window| {
@@ -112,7 +112,11 @@ async fn choose_window<R: Reader>(
     let best = (0..found.len()).min_by_key(|&at| found[at].whole.len()).unwrap_or(0);
     *phrase = vouched(phrase, &phrase.windows, best);
     let is_guard = |at: usize| at != best && !found[best].is_empty() && found[at].whole.len() <= MOST_PLACES.get();
-    Ok(each.into_iter().enumerate().filter(|&(at, _)| is_guard(at)).map(|(_, guard)| guard).collect())
+    let guard = |(at, window): (usize, PhrasePlan)| {
+        let to_anchor = phrase.before as i32 + 1 - phrase.windows[at].tokens.end as i32;
+        PhrasePlan { window_of: Some((leaf, to_anchor)), ..window }
+    };
+    Ok(each.into_iter().enumerate().filter(|&(at, _)| is_guard(at)).map(guard).collect())
 }
 
 /// A window in each of so many parts of a passage, as far as those have short lists.

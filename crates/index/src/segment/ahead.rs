@@ -4,6 +4,7 @@
 //! rounds. But a small table also has each row's recipe, and the postings have already said where the text is, so all
 //! three are read at once. The reader keeps them, since a small cache would lose them before they are used.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -29,6 +30,9 @@ const MOST_ORIGIN_BLOCKS: usize = 64;
 /// With so many blocks at hand, text that is checked is no longer kept.
 const MOST_BLOCKS: Threshold = Threshold::new(1024, 3);
 
+/// So many bytes cost as much as a request.
+const REQUEST_BYTES: u64 = 32 << 10;
+
 /// The blocks that were read ahead, and the memory that is claimed for them.
 #[derive(Default)]
 pub(super) struct Ahead {
@@ -40,6 +44,8 @@ pub(super) struct Ahead {
     keeps_text: bool,
     /// Whether the hits are likely to stay on their page, so that no second call should be needed for their snippets.
     are_hits_wanted: bool,
+    /// The blocks of lists that it has asked for, if those are tallied.
+    pub lists: Option<BTreeSet<u32>>,
 }
 
 impl<I: Io> Drop for SegmentReader<'_, I> {
@@ -52,6 +58,21 @@ impl<I: Io> SegmentReader<'_, I> {
     /// From now on it always reads its hits' text with their rows.
     pub(crate) fn want_hits(&self) {
         self.ahead.lock().are_hits_wanted = true;
+    }
+
+    /// From now on it notes which blocks of lists it needs.
+    pub(crate) fn tally_lists(&self) {
+        self.ahead.lock().lists = Some(BTreeSet::new());
+    }
+
+    /// What those cost, in requests.
+    pub(crate) fn cost_of_lists(&self) -> Result<u32> {
+        let (index, blocks) =
+            (self.footer.index(Table::Terms), Vec::from_iter(self.ahead.lock().lists.take().into_iter().flatten()));
+        let cost = |run: &[u32]| {
+            Ok(1 + index.place(run[run.len() - 1])?.end.saturating_sub(index.place(run[0])?.start) / REQUEST_BYTES)
+        };
+        Ok(blocks.chunk_by(|a, b| a + 1 == *b).map(cost).sum::<Result<u64>>()?.try_into().unwrap_or(u32::MAX))
     }
 
     /// Reads some rows, their recipes and the text at some positions together, if that spares a round.

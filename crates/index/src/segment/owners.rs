@@ -78,7 +78,9 @@ impl<I: Io> SegmentReader<'_, I> {
             let lacks_holders = || self.lacks(Table::Holders, &self.holder_blocks(std::slice::from_ref(judge)));
             match judge.plain_matches() {
                 Some(_) if !self.footer.is_led_by_map && !lacks_holders()? => judged.push(*judge),
-                Some(matches) if matches.len() > FEW.get() && !findings.is_shown(judge.leaf) => gathered.push(*judge),
+                Some(matches) if matches.len() > FEW.get() && !findings.needs_places(judge.leaf) => {
+                    gathered.push(*judge)
+                }
                 Some(_) => mapped.push(*judge),
                 None if findings.is_rough => mapped.push(*judge),
                 None if !findings.is_exhaustive

@@ -239,6 +239,18 @@ fn long_lists_are_read_only_in_part_unless_counted() {
 }
 
 #[test]
+fn a_page_reads_no_scattered_recipes_to_spare_lists_that_cost_less() {
+    let large = large();
+    let (shelf, segment) = (&large.shelf, &large.segment);
+    let search = Search { snippets: true, spacing: u32::MAX, ..newest("seldom \"of the\"") };
+    large.ask(&search);
+    shelf.cache_only(Some((segment.object, segment.hottest())));
+    let (_, cost) = shelf.measure(Source::Segment(segment).search(shelf, &search, &everything()));
+    // The rare word's list; the long ones; the hits.
+    assert_eq!(cost.rounds, 3, "{cost:?}");
+}
+
+#[test]
 fn searches_in_waves_match_the_oracle() {
     let large = large();
     let (tail, _) = tail_of(&large.shelf, &large.batches);

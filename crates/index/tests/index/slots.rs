@@ -209,3 +209,16 @@ fn narrowed_searches_match_the_oracle_beside_dead_rows_and_after_a_rewrite() {
     }
     assert!(matched > 100, "{matched}");
 }
+
+#[test]
+fn a_page_that_a_set_all_but_empties_reads_the_other_sets_with_its_first_lists() {
+    let Chats { shelf, slotted, copies, .. } = &*chats();
+    for (query, most) in [("w2 NOT (w1 OR w2)", 1), ("(w2 OR w3) NOT w1", 3), ("w3 NOT w2", 3)] {
+        let (search, source) = (page(query, Filter::default()), Source::Segment(slotted));
+        shelf.cache_essentials(slotted);
+        check_as_cached(shelf, source, copies, &search, &everything());
+        shelf.cache_essentials(slotted);
+        let (_, cost) = shelf.measure(source.search(shelf, &search, &everything()));
+        assert!(cost.rounds <= most, "{query}: {cost:?}");
+    }
+}

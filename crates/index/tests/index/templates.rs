@@ -1,7 +1,7 @@
 //! Passages of templated text, which many spans nearly hold, against the oracle.
 
 use fastrand::Rng;
-use tidewrack_index::{Filter, Keep, Order, Search, Segment, Source, merge, with_shrunk_thresholds};
+use tidewrack_index::{Filter, Keep, Order, Preview, Search, Segment, Source, merge, with_shrunk_thresholds};
 use tidewrack_spans::{otlp::Span, query::Query};
 
 use crate::corpus::{draft, json_array, prose, sealed, spans, tail_of, text};
@@ -87,7 +87,9 @@ fn a_passage_of_common_parts_takes_one_round_to_preview_and_few_more_to_find() {
         shelf.cache_essentials(&segment);
         let (preview, first) = shelf.measure(segment.preview(&shelf, &search, &everything()));
         let (found, second) = shelf.measure(segment.search_previewed(&shelf, &search, &everything()));
-        assert!(preview.unwrap().first.is_some() && found.unwrap().hits.iter().any(|hit| hit.key == copy.span.key));
+        let Preview { first: start, cost, .. } = preview.unwrap();
+        assert!((first.requests / 2..=first.requests + 2).contains(&(cost as usize)), "{cost}: {first:?}");
+        assert!(start.is_some() && found.unwrap().hits.iter().any(|hit| hit.key == copy.span.key));
         assert!(first.rounds == 1 && second.rounds <= 2 && second.requests <= 12, "{first:?} {second:?}");
     }
 }

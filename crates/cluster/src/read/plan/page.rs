@@ -310,22 +310,16 @@ impl Plan<'_> {
             if !step.tails.is_empty() {
                 events.push(self.ask_tails(Search { until, spacing: step.spacing, ..search.clone() }, step.tails));
             }
-            if let Some(directories) = &self.directories {
-                if !step.directories.is_empty() {
-                    let others: BTreeSet<_>;
-                    (kept, others) = step.directories.iter().partition(|&&at| directories.waits_for_keeper(at));
-                    events.extend(others.into_iter().map(|at| look(directories, at)));
-                    for call in directories.by_call(step.directories) {
-                        events.push(async { Ok(Event::Sifted(directories.sifted(&call).await, call)) }.boxed());
-                        keepers += 1;
-                    }
-                    if keepers == 0 {
-                        events.push(ready(Ok(Event::KeepersAnswered)).boxed());
-                    }
+            if let Some(directories) = self.directories.as_ref().filter(|_| !step.directories.is_empty()) {
+                let others: BTreeSet<_>;
+                (kept, others) = step.directories.iter().partition(|&&at| directories.waits_for_keeper(at));
+                events.extend(others.into_iter().map(|at| look(directories, at)));
+                for call in directories.by_call(step.directories) {
+                    events.push(async { Ok(Event::Sifted(directories.sifted(&call).await, call)) }.boxed());
+                    keepers += 1;
                 }
-                for (at, stake) in waves.doubted(|stake| directories.lookup.is_worth_again(stake)) {
-                    let again = directories.look_again(at, stake);
-                    events.push(again.map(move |passes| Ok(Event::Narrowed(at, passes?))).boxed());
+                if keepers == 0 {
+                    events.push(ready(Ok(Event::KeepersAnswered)).boxed());
                 }
             }
             let mut event = tokio::select! {
@@ -349,9 +343,10 @@ impl Plan<'_> {
                         continue;
                     }
                     Event::Previewed(previews) => {
-                        for (segment, index::Preview { first, mut likely }) in previews {
-                            likely.iter_mut().for_each(|start| *start = rank(search.order, *start));
-                            waves.previewed(segment, first.map(|start| rank(search.order, start)), &likely);
+                        for (segment, mut preview) in previews {
+                            let starts = preview.first.iter_mut().chain(&mut preview.likely);
+                            starts.for_each(|start| *start = rank(search.order, *start));
+                            waves.previewed(segment, &preview);
                         }
                     }
                     Event::Searched(sources, mut hits) => {
@@ -396,6 +391,12 @@ impl Plan<'_> {
                     Event::Bounded(segments, bounds) => waves.bounded(&segments, &bounds),
                 }
                 event = events.next().now_or_never().flatten();
+            }
+            if let Some(directories) = &self.directories {
+                for (at, stake) in waves.doubted(|stake| directories.lookup.is_worth_again(stake)) {
+                    let again = directories.look_again(at, stake);
+                    events.push(again.map(move |passes| Ok(Event::Narrowed(at, passes?))).boxed());
+                }
             }
         }
         failures.check(&waves)?;

@@ -9,6 +9,7 @@
 
 mod odds;
 mod previews;
+mod prices;
 #[cfg(test)]
 mod tests;
 mod unread;
@@ -16,11 +17,12 @@ mod volumes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewrack_index::{Search, directory::Lookup};
+use tidewrack_index::{Preview, Search, directory::Lookup};
 
 use self::{
     odds::{Ahead, Odds},
     previews::Previews,
+    prices::Prices,
     unread::Unread,
 };
 
@@ -39,6 +41,8 @@ const BUDGET: f64 = 16_000.0;
 const OVERLAP: usize = 8;
 /// Sources that all end at nearly the same moment do overlap. So none is taken to be stretched more than so many times.
 const MOST_STRETCH: u64 = 25;
+/// A passage of more tokens has more keys left for a second look than the first has taken.
+const LONG_PASSAGE: usize = 24;
 /// A segment that was passed need not wait for the directories of so many that come before it, or for any if matches are scarce.
 const OVERTAKEN: usize = 256;
 
@@ -100,7 +104,11 @@ pub fn visit_cost(text: u64) -> f64 {
 
 /// Whether the query has a phrase that can be in every segment, and yet be rare in each.
 pub fn may_be_rare(search: &Search) -> bool {
-    search.query.positive_phrases().iter().any(|phrase| phrase.tokens.len() > 2)
+    longest_phrase(search) > 2
+}
+
+fn longest_phrase(search: &Search) -> usize {
+    search.query.positive_phrases().iter().map(|phrase| phrase.tokens.len()).max().unwrap_or(0)
 }
 
 /// What to start now, beside all that is under way.
@@ -158,6 +166,9 @@ pub struct Waves {
     is_telling: bool,
     /// The directories that have answered, until they are asked again.
     trusted: BTreeSet<u32>,
+    /// Whether nothing else is asked while they are, since that is likely to rule out far more for its cost.
+    awaits_second_looks: bool,
+    second_looks: usize,
     is_head_start: bool,
     has_asked_directories: bool,
     have_keepers_answered: bool,
@@ -189,13 +200,15 @@ impl Waves {
             unread: Unread::new(unread),
             scarce: Vec::new(),
             asked: Vec::new(),
-            previews: Previews::default(),
+            previews: Previews::new(Prices::new(search)),
             searched: Vec::new(),
             blind: 0.0,
             is_past_blind: false,
             may_be_rare: may_be_rare(search),
             is_telling: Lookup::is_telling(&search.query),
             trusted: BTreeSet::new(),
+            awaits_second_looks: !odds.is_narrowed && longest_phrase(search) > LONG_PASSAGE,
+            second_looks: 0,
             is_head_start: true,
             has_asked_directories: false,
             have_keepers_answered: false,
@@ -222,11 +235,12 @@ impl Waves {
         self.asked[before..].iter().for_each(|source| self.previews.ask(source, spacing));
     }
 
-    /// A preview has come, with the least rank that a match can have and those of the likely ones.
-    pub fn previewed(&mut self, id: u32, first: Option<u64>, likely: &[u64]) {
+    /// A preview has come, with ranks in place of its start times.
+    pub fn previewed(&mut self, id: u32, preview @ Preview { first, likely, .. }: &Preview) {
         let at = self.asked.iter().position(|source| source.id == id).filter(|_| self.previews.is_awaited(id));
         if let Some(source) = at.map(|at| self.asked.remove(at)) {
-            self.is_past_blind |= self.previews.answered(source, first, likely) && self.odds.is_large(&source);
+            self.previews.prices.note(&source, preview);
+            self.is_past_blind |= self.previews.answered(source, *first, likely) && self.odds.is_large(&source);
             self.searched
                 .push(Source { matches: Matches::Exactly(likely.len().max(first.iter().len()) as u64), ..source });
             self.last_rank().into_iter().for_each(|last| self.end_at(last));
@@ -314,11 +328,16 @@ impl Waves {
     /// The directories to ask again with more keys, each with the cost of the segments that it may spare. That is only
     /// done once those that were passed have proved to be mostly in vain.
     pub fn doubted(&mut self, is_worth: impl Fn(f64) -> bool) -> Vec<(u32, f64)> {
-        if !self.is_disappointed() || !is_worth(f64::INFINITY) {
+        // Keys know nothing of what narrows a search, and volumes do.
+        let is_for_volumes = self.odds.is_narrowed && !self.bounding.is_empty();
+        if is_for_volumes || !self.is_disappointed() || !is_worth(f64::INFINITY) {
             return Vec::new();
         }
         let stake = |directory| (directory, self.unread.of(directory).map(Source::cost).sum());
-        std::mem::take(&mut self.trusted).into_iter().map(stake).filter(|&(_, stake)| is_worth(stake)).collect()
+        let trusted = std::mem::take(&mut self.trusted).into_iter().map(stake);
+        let doubted = Vec::from_iter(trusted.filter(|&(_, stake)| is_worth(stake)));
+        self.second_looks += doubted.len();
+        doubted
     }
 
     fn is_disappointed(&self) -> bool {
@@ -327,6 +346,7 @@ impl Waves {
 
     /// A directory that was doubted has answered again.
     pub fn narrowed(&mut self, directory: u32, passes: &[bool]) {
+        self.second_looks = self.second_looks.saturating_sub(1);
         let is_passed = |column: u32| passes.get(column as usize) != Some(&false);
         self.unread.retain_of(directory, |(_, column), _| is_passed(column));
         let ruled_out = self.unread.all_of(directory).filter(|&(column, _)| !is_passed(column));
@@ -368,14 +388,23 @@ impl Waves {
                     }
                 }
             }
-            step.volumes = self.ask_volumes(odds);
-            for (place, is_previewed) in self.wave(odds) {
-                self.ask(place, is_previewed, &mut step);
+            if !self.may_yet_be_ruled_out(odds) {
+                step.volumes = self.ask_volumes(odds);
+                for (place, is_previewed) in self.wave(odds) {
+                    self.ask(place, is_previewed, &mut step);
+                }
             }
         }
         let is_over =
             self.asked.is_empty() && self.tails.is_empty() && self.unread.is_empty() && self.previews.ready.is_empty();
         (!is_over).then_some(step)
+    }
+
+    /// Whether second looks are worth waiting for: they are under way, or the segments that are will call for them if they fail too.
+    fn may_yet_be_ruled_out(&self, odds: &Odds) -> bool {
+        let is_failing = odds.seen.hits == 0.0 && odds.seen.passed > 0.5 && !self.is_disappointed();
+        let is_pending = self.second_looks > 0 || (is_failing && self.asked.iter().any(Source::is_passed));
+        self.awaits_second_looks && is_pending && self.unread.iter().nth(volumes::SAMPLE).is_some()
     }
 
     fn ask(&mut self, place: u32, is_previewed: bool, step: &mut Step) {
@@ -393,7 +422,7 @@ impl Waves {
         if self.previewing == Previewing::Never || source.text.is_none() {
             source.cost()
         } else {
-            1.0 + source.cost() / 8.0
+            self.previews.prices.of(source)
         }
     }
 

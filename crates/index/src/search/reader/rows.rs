@@ -35,6 +35,11 @@ pub(crate) trait Rows: Opened {
         async { Ok(None) }
     }
 
+    /// How many bytes of some sorted owners' recipes would have to come from the store.
+    fn lacking_recipes(&self, _owners: &[Owner]) -> Result<u64> {
+        Ok(0)
+    }
+
     /// The origin of each row.
     fn origins_of(&self, rows: Range<u32>) -> impl Future<Output = Result<Vec<u32>>> + Send;
 

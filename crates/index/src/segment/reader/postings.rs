@@ -75,6 +75,7 @@ impl<I: Io> Postings for SegmentReader<'_, I> {
         }
         numbers.sort_unstable();
         numbers.dedup();
+        self.ahead.lock().lists.iter_mut().for_each(|lists| lists.extend(&numbers));
         let read = self.blocks(Table::Terms, &numbers, &mut blocks.claim).await?;
         blocks.by_number.extend(numbers.into_iter().zip(read));
         Ok(())

@@ -130,6 +130,18 @@ impl<I: Io> Rows for SegmentReader<'_, I> {
         Ok(Some(owners))
     }
 
+    fn lacking_recipes(&self, owners: &[Owner]) -> Result<u64> {
+        let spans =
+            owners.iter().filter_map(|owner| if let Owner::Span(recipe) = *owner { Some(recipe) } else { None });
+        let (index, mut bytes) = (self.footer.index(Table::Recipes), 0);
+        for block in self.recipe_blocks(Table::Recipes, spans) {
+            if self.lacks(Table::Recipes, &[block])? {
+                bytes += index.place(block).map(|place| place.end - place.start)?;
+            }
+        }
+        Ok(bytes)
+    }
+
     async fn origins_of(&self, rows: Range<u32>) -> Result<Vec<u32>> {
         if self.origins() == 1 {
             return Ok(vec![0; rows.len()]);

@@ -125,7 +125,7 @@ impl Odds {
         let mut likely = own * self.rate();
         if self.may_be_rare || self.is_narrowed {
             // At a rate of `r` for each segment, a share of `exp(-r)` lack it.
-            let lacking = (self.ruled_out.0 as f64 + 0.5) / (self.passed.0 + self.ruled_out.0 + 1) as f64;
+            let lacking = (self.ruled_out.1 + 0.5) / (self.passed.1 + self.ruled_out.1 + 1.0);
             likely = likely.min((-lacking.ln() * self.hits_per_occurrence).max(own * hits / spans.max(1.0)));
         }
         // One that was passed has an occurrence, as far as the others had.

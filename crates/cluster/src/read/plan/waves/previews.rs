@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use tidewrack_index::Preview;
 
-use super::Source;
+use super::{Source, prices::Prices};
 
-#[derive(Default)]
 pub struct Previews {
+    pub prices: Prices,
     /// The spacing that each was asked with, which its page must be asked with too.
     spacings: BTreeMap<u32, u32>,
     /// Those that have not answered, each with whether it was asked before its directory had answered.
@@ -23,6 +23,11 @@ pub struct Previews {
 }
 
 impl Previews {
+    pub fn new(prices: Prices) -> Self {
+        let (spacings, awaited, blind, ready, likely, cuts) = Default::default();
+        Self { prices, spacings, awaited, blind, ready, likely, cuts }
+    }
+
     pub fn ask(&mut self, source: &Source, spacing: u32) {
         self.spacings.insert(source.id, spacing);
         self.awaited.insert(source.id, !source.is_passed());

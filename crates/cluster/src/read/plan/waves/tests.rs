@@ -20,6 +20,8 @@ struct Modelled {
     passes: bool,
     /// The ranks of rows that its preview takes for matches too.
     hidden: Vec<u64>,
+    /// What its preview says that it has cost.
+    cost: u32,
 }
 
 #[derive(Default)]
@@ -65,7 +67,8 @@ fn team(count: u32, (spans, text): (u64, u64), density: f64, vain: f64, seed: u6
             is_kept: false,
             matches: Matches::Unknown,
         };
-        Modelled { source, passes: !hits.is_empty() || uniform(seed, u64::MAX) < vain, hits, hidden: Vec::new() }
+        let passes = !hits.is_empty() || uniform(seed, u64::MAX) < vain;
+        Modelled { source, passes, hits, hidden: Vec::new(), cost: 0 }
     };
     (0..count).map(segment).collect()
 }
@@ -128,11 +131,11 @@ fn run_for(search: &Search, previewing: Previewing, team: &[Modelled], seed: u64
                 waves.landed(&wave, run.page.clone());
             }
             Event::Preview(id) => {
-                let Modelled { hits, hidden, .. } = &team[id as usize];
+                let Modelled { hits, hidden, cost, .. } = &team[id as usize];
                 let mut likely = [&hits[..], hidden].concat();
                 likely.sort_unstable();
-                likely.truncate(tidewrack_index::Preview::enough(PAGE));
-                waves.previewed(id, likely.first().copied(), &likely);
+                likely.truncate(Preview::enough(PAGE));
+                waves.previewed(id, &Preview { first: likely.first().copied(), likely, cost: *cost });
             }
             Event::Volumes(segments) => {
                 let counts = segments.iter().map(|&id| (id, team[id as usize].hits.len() as u64));
@@ -274,6 +277,70 @@ fn a_narrowed_page_takes_one_round_more_however_many_segments_pass_in_vain() {
         // A plain search asks no volume in its first round.
         assert!(sample_previewed("word other", vain).0[0] < 5.1, "{density}");
     }
+}
+
+fn passage() -> String {
+    format!("\"{}\"", "word ".repeat(40))
+}
+
+#[test]
+fn boilerplate_is_previewed_in_few_segments_although_many_new_ones_lack_it() {
+    let ([_, segments, _], most) = sample_previewed(&passage(), |seed| {
+        // Forty small segments come first, and then directories of six and of all the other large ones.
+        let mut team = team(600, LARGE, 10_000.0, 0.0, seed);
+        for (it, at) in team.iter_mut().zip(0..) {
+            let (directory, first) = [(0, 0), (1, 40), (2, 46)].into_iter().rfind(|it| it.1 <= at).unwrap();
+            (it.source.column, it.cost) = (Some((directory, at - first)), 14);
+            if directory == 0 {
+                (it.source.spans, it.passes, it.hits) = (LARGE.0 / 50, false, Vec::new());
+            }
+        }
+        team
+    });
+    assert!(most == 3 && segments < 10.0);
+}
+
+#[test]
+fn dear_previews_that_show_no_match_make_the_next_wave_narrow() {
+    let next_wave = |cost| {
+        let sources = team(600, LARGE, 0.0, 1.0, 1).iter().map(|it| Source { column: None, ..it.source }).collect();
+        let search = Search::new(Query::parse("word NOT other").unwrap(), PAGE);
+        let mut waves = Waves::new(&search, sources, Previewing::Cut);
+        waves
+            .step()
+            .unwrap()
+            .previews
+            .into_iter()
+            .for_each(|id| waves.previewed(id, &Preview { cost, ..Preview::default() }));
+        waves.step().unwrap().previews.len()
+    };
+    assert!(3 * next_wave(100) < next_wave(4), "{} and {}", next_wave(100), next_wave(4));
+}
+
+#[test]
+fn a_narrowed_passage_without_a_match_asks_all_volumes_at_once() {
+    let ([_, segments, _], most) = sample_previewed(&format!("@name:{}", passage()), |seed| {
+        team(4_900, LARGE, 0.0, 1.0, seed).into_iter().map(|it| Modelled { cost: 14, ..it }).collect()
+    });
+    assert!(most <= 5 && segments < 30.0);
+}
+
+#[test]
+fn a_passage_that_disappoints_waits_for_a_second_look() {
+    let team = with_volumes(team(COLUMNS, LARGE, 0.0, 1.0, 1));
+    let search = Search::new(Query::parse(&passage()).unwrap(), PAGE);
+    let mut waves = Waves::new(&search, team.iter().map(|it| it.source).collect(), Previewing::Cut);
+    waves.step();
+    waves.listed(0, &[]);
+    let mut doubted = Vec::new();
+    for id in waves.step().unwrap().previews {
+        waves.previewed(id, &Preview::default());
+        doubted.extend(waves.doubted(|_| true));
+        assert!(waves.step().is_some_and(|step| step.previews.len() + step.wave.len() + step.volumes.len() == 0));
+    }
+    assert_eq!(doubted.len(), 1);
+    waves.narrowed(0, &[]);
+    assert!(!waves.step().unwrap().volumes.is_empty());
 }
 
 #[test]
@@ -437,6 +504,8 @@ fn the_page_is_exact_however_sources_overlap_and_answers_come() {
         let listed = team.iter_mut().filter_map(|it| it.source.column.as_mut());
         listed.zip(0..).for_each(|(column, at)| *column = (at % 3, at / 3));
         let query = Query::parse(["word", "\"of the same\"", "@name:word"][draw(2, 3) as usize]).unwrap();
+        team.iter_mut().for_each(|it| it.cost = draw(1_000_000, 100) as u32);
+        run_for(&Search::new(Query::parse(&passage()).unwrap(), PAGE), Previewing::Cut, &team, seed);
         for previewing in [Previewing::Never, Previewing::Uncut, Previewing::Cut] {
             run_for(&Search::new(query.clone(), PAGE), previewing, &team, seed);
         }

@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 use super::{Matches, OVERLAP, Source, Waves, odds::Odds};
 
 /// Volumes are asked if the next so many segments are likely to have under so many times the missing hits. They stand in for a wave if
-/// those have under the second number.
+/// those have under the second number. They are fewer if their previews are dear.
 const NEAR: (usize, f64, f64) = (48, 3.0, 1.0);
 /// They are asked about at least so many segments, and about those that should have so many times the missing hits. If all
 /// that are left are under so many times those, they are asked about all.
 const REACH: (usize, f64, usize) = (256, 4.0, 4);
 /// A volume with so many of the next segments shows in one read how scarce a narrowed search's matches are.
-const SAMPLE: usize = 16;
+pub(super) const SAMPLE: usize = 16;
 
 impl Waves {
     /// The segments whose volumes are to be asked now.
@@ -25,7 +25,10 @@ impl Waves {
                 places = self.sample(near);
                 self.sampling = places.first().map(|_| source.edge);
             }
-        } else if self.bounding.is_empty() && odds.seen.passed > 0.5 && self.previews.frontier(&self.asked).is_none() {
+        } else if (odds.seen.passed > 0.5 || (odds.is_narrowed && self.is_telling))
+            && self.sampling.is_none()
+            && self.previews.frontier(&self.asked).is_none()
+        {
             places = self.beyond_one_wave(odds);
         }
         let mut segments = Vec::new();
@@ -53,7 +56,9 @@ impl Waves {
         let Some((_, last)) = self.unread.iter().take_while(|(_, it)| it.is_passed()).nth(NEAR.0) else {
             return Vec::new();
         };
-        let near = || self.unforeseen().chain(self.unread.iter().take(NEAR.0).map(|(_, source)| source));
+        let wide = self.previews.prices.in_place_of(NEAR.0);
+        let more = wide.saturating_sub(self.unforeseen().filter(|it| odds.is_large(it)).count());
+        let near = || self.unforeseen().chain(self.unread.iter().take(more).map(|(_, source)| source));
         let missing = self.missing(last.edge);
         let (likely, least) = near().fold((0.0, 0.0), |sum, it| (sum.0 + odds.hits(it), sum.1 + odds.least(it)));
         if likely >= NEAR.1 * missing || least >= missing {
@@ -61,9 +66,10 @@ impl Waves {
         }
         let reach = REACH.0.max((REACH.1 * missing / odds.hits(last)) as usize);
         let reach = if self.unread.iter().nth(reach.saturating_mul(REACH.2)).is_some() { reach } else { usize::MAX };
-        let wave = if likely < NEAR.2 * missing { 0 } else { NEAR.0 };
-        // They are asked again only once the page has got to where they were not.
-        if !self.unread.iter().take(2 * NEAR.0).any(|(_, source)| source.is_askable()) {
+        let wave = if likely < NEAR.2 * missing { 0 } else { more };
+        // They are asked again once the page has got to where they were not, or once it seems to need them all.
+        let is_there = self.bounding.is_empty() && self.unread.iter().take(2 * NEAR.0).any(|(_, it)| it.is_askable());
+        if !is_there && reach < usize::MAX {
             return Vec::new();
         }
         self.unread
