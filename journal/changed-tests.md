@@ -65,7 +65,7 @@ and still only while the bucket throttles, up to 8 s. One that only waited has t
 Two searches were later answered after 5.4 and 6.1 s, in the upgrade from 0.4.0 and with seed 161, while nothing throttled. The product lets a search that has earned over 4.7 s go on while its reads land, from a slow store too.
 A first change gave such a search a flat 8 s. A second model rejected it, since a search could earn its time, stall, and still pass. Now it must also never let a deadline lapse, and a fault must have made the store slow meanwhile.
 That follows the model's proposal, but reads the deadline from the product, and is looser than before for these searches.
-A third model accepted it, and noted that it can't catch time that is wrongly earned, and that CPU counts as progress. The upgrade's search had earned 5.6 s, and passes. Seed 161 has no slow store, and [still fails](failing-checks.md).
+A third model accepted it, and noted that it can't catch time that is wrongly earned, and that CPU counts as progress. The upgrade's search had earned 5.6 s, and passes. Seed 161 has no slow store, and [the system was mended](lost-reads.md).
 
 ## Whole values after reading ahead
 

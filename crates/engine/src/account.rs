@@ -392,12 +392,16 @@ impl Account {
 
     /// Moves the deadline for a read that this node has held back since `asked`.
     pub fn held_back(&self, asked: Instant) {
-        self.tally.lock().deadline.held_back(asked, Instant::now());
+        let mut tally = self.tally.lock();
+        let queued = tally.waited();
+        tally.deadline.held_back(asked, queued, Instant::now());
     }
 
     /// Moves the deadline for a round trip that has brought what it was for.
     pub fn answered(&self, asked: Instant, rounds: u32) {
-        self.tally.lock().deadline.answered(asked, rounds, Instant::now());
+        let mut tally = self.tally.lock();
+        let queued = tally.waited();
+        tally.deadline.answered((asked, rounds), queued, Instant::now());
     }
 
     /// The part's time queued includes the [`Past`] that it was given, and overlaps whatever was queued here meanwhile.
@@ -430,7 +434,7 @@ impl Account {
 
     pub fn past(&self) -> Past {
         let tally = self.tally.lock();
-        let Deadline { arrived, earned, is_job, .. } = tally.deadline;
+        let (Deadline { arrived, is_job, .. }, earned) = (tally.deadline, tally.deadline.passed_on());
         Past { waited: tally.waited(), earned, is_job, ..Past::aged(arrived.elapsed()) }
     }
 
@@ -438,7 +442,7 @@ impl Account {
         let mut tally = self.tally.lock();
         tally.deadline.arrived = tally.deadline.arrived.checked_sub(past.age).unwrap_or(tally.deadline.arrived);
         tally.deadline.at_door = tally.deadline.arrived.elapsed();
-        tally.deadline.earned += past.earned;
+        tally.deadline.inherit(past.earned);
         tally.local.queued += past.waited;
         tally.outside += past.waited;
         if past.is_job {

@@ -3,7 +3,8 @@
 //! A request that lacks a majority or its data must be refused within 5 s, yet a count of a large team or an upload of
 //! 256 MiB has more real work than that. What it will cost is unknown when it arrives. So all requests start with the
 //! same deadline, and work that gets done earns time: never far ahead, so that a request which stalls is refused soon,
-//! and never past a limit. See `journal/deadlines.md`.
+//! and never past a limit. A read that has done little gets past the usual deadline only if nothing has held it up.
+//! See `journal/deadlines.md`.
 
 use std::time::Duration;
 
@@ -40,6 +41,12 @@ const SLOWEST_BYTES: f64 = (8 << 20) as f64;
 /// It also keeps up if half of its time goes on round trips that succeed, however little each brings. One that takes longer
 /// than this has mostly waited, for a store that is slow or failing, and earns nothing.
 pub(crate) const LONGEST_ROUND: Duration = Duration::from_millis(500);
+
+/// A read is *light* until its CPU time, reads and bytes have earned it this much.
+const HEAVY: Duration = USUAL.saturating_mul(2);
+/// A light one earns no further ahead. If it has lost as much between its timely round trips, it has met a failure and may well meet
+/// another, so it keeps the usual deadline. Little is lost by that.
+const LIGHT_SLACK: Duration = Duration::from_secs(1);
 
 const AS_A_JOB: &str = "; a search of any length can run as a job, with POST /v1/jobs";
 
@@ -81,13 +88,34 @@ pub(crate) struct Deadline {
     answered: Instant,
     /// When data from the store last arrived, however late.
     heard: Instant,
+    /// What its work has yet to earn before it is no longer light.
+    until_heavy: Duration,
+    /// The time so far in which no timely round trip was under way, and whether that was too much for a light one.
+    lost: Duration,
+    is_held_up: bool,
 }
 
 impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
-        let (earned, at_door) = Default::default();
-        Self { arrived, earned, at_door, is_received: false, limit, is_job: false, answered: arrived, heard: arrived }
+        let (earned, at_door, is_received, is_job, lost, is_held_up) = Default::default();
+        let (answered, heard, until_heavy) = (arrived, arrived, HEAVY * u32::from(class == Class::Search));
+        Self { arrived, earned, at_door, is_received, limit, is_job, answered, heard, until_heavy, lost, is_held_up }
+    }
+
+    fn is_light(&self) -> bool {
+        !self.until_heavy.is_zero() && !self.is_job
+    }
+
+    /// Adds what the request has earned on other nodes. If that has made it long, it is not judged again here.
+    pub fn inherit(&mut self, earned: Duration) {
+        self.earned += earned;
+        self.until_heavy *= u32::from(self.earned <= USUAL);
+    }
+
+    /// What its parts are told that it has earned.
+    pub fn passed_on(&self) -> Duration {
+        if self.is_held_up && self.is_light() { Duration::ZERO } else { self.earned }
     }
 
     /// Forgives the time that the client took to send the request: its age beyond the door, `allowed` and what it has `queued`.
@@ -96,7 +124,8 @@ impl Deadline {
         if !std::mem::replace(&mut self.is_received, true) {
             let earned = std::mem::take(&mut self.earned);
             self.arrived = now - (now - self.arrived).min(allowed.max(self.at_door) + queued);
-            self.earn(earned, now);
+            self.answered = self.answered.max(self.arrived);
+            self.keep_up(earned, now);
         }
     }
 
@@ -111,7 +140,7 @@ impl Deadline {
 
     /// The same without the time that every request is given.
     pub fn by_work(&self) -> Instant {
-        if self.earned > USUAL { self.at() } else { self.arrived + self.earned }
+        if self.is_long() { self.at() } else { self.arrived + self.passed_on() }
     }
 
     /// Whether a refusal would come later than promised.
@@ -124,7 +153,13 @@ impl Deadline {
         if self.earned >= self.limit && !self.is_job { Late::TooLong(self.limit) } else { Late::Stalled }
     }
 
+    /// Earns time for work.
     pub fn earn(&mut self, time: Duration, now: Instant) {
+        self.until_heavy = self.until_heavy.saturating_sub(time);
+        self.keep_up(time, now);
+    }
+
+    fn keep_up(&mut self, time: Duration, now: Instant) {
         self.raise(self.arrived + self.earned + time, now);
     }
 
@@ -134,36 +169,52 @@ impl Deadline {
         self.earn(earned_by(Duration::ZERO, reads, bytes), now);
     }
 
-    /// Earns time for a round trip, in which the other end has waited for so many `rounds` of its own.
-    pub fn answered(&mut self, asked: Instant, rounds: u32, now: Instant) {
+    /// Earns time for a round trip, in which the other end has waited for so many `rounds` of its own. What the request has
+    /// `queued` for its turns was not lost to a failure.
+    pub fn answered(&mut self, (asked, rounds): (Instant, u32), queued: Duration, now: Instant) {
         self.heard = if rounds > 0 { now } else { self.heard };
         if now.saturating_duration_since(asked) > LONGEST_ROUND * rounds.max(1) {
+            self.cover(now, queued, now);
             return;
         }
-        let asked = asked.max(std::mem::replace(&mut self.answered, now));
-        self.earn(2 * now.saturating_duration_since(asked).min(LONGEST_ROUND), now);
+        let took = self.cover(asked, queued, now);
+        self.keep_up(2 * took.min(LONGEST_ROUND), now);
+    }
+
+    /// Notes that its time was well spent from `asked` until now. Returns how much of that is new.
+    fn cover(&mut self, asked: Instant, queued: Duration, now: Instant) -> Duration {
+        let lost = self.lost + asked.saturating_duration_since(self.answered);
+        self.is_held_up |= lost > queued + LIGHT_SLACK && !self.is_too_late_to_refuse(now);
+        // A slow round trip leaves the time to those that are still under way.
+        if asked == now {
+            return Duration::ZERO;
+        }
+        self.lost = lost;
+        now.saturating_duration_since(asked.max(std::mem::replace(&mut self.answered, now)))
     }
 
     /// Earns time for a read that was held back from `asked` on, and has then come in time.
-    pub fn held_back(&mut self, asked: Instant, now: Instant) {
-        let asked = asked.max(std::mem::replace(&mut self.answered, now));
-        self.earn(2 * now.saturating_duration_since(asked), now);
+    pub fn held_back(&mut self, asked: Instant, queued: Duration, now: Instant) {
+        let took = self.cover(asked, queued, now);
+        self.keep_up(2 * took, now);
     }
 
     /// Whether its work has earned it more than the usual time.
     pub fn is_long(&self) -> bool {
-        self.earned > USUAL
+        self.passed_on() > USUAL
     }
 
     /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.
     pub fn extend_to(&mut self, time: Instant, now: Instant) {
         if time > self.at() {
+            self.until_heavy = Duration::ZERO;
             self.raise(if self.is_job { time - JOB_SLACK } else { time }, now);
         }
     }
 
     fn raise(&mut self, time: Instant, now: Instant) {
-        self.earned = self.earned.max(time.min(now + STALL).saturating_duration_since(self.arrived));
+        let ahead = if self.is_light() && !self.is_long() { LIGHT_SLACK } else { STALL };
+        self.earned = self.earned.max(time.min(now + ahead).saturating_duration_since(self.arrived));
     }
 }
 
@@ -198,7 +249,7 @@ mod tests {
         let age_earned = |rounds: u32, each_ms: u64, at_once: usize| {
             let (mut deadline, each) = (Deadline::new(Class::Search, Instant::now()), Duration::from_millis(each_ms));
             for asked in Vec::from_iter((0..rounds).map(|round| deadline.arrived + each * round)) {
-                (0..at_once).for_each(|_| deadline.answered(asked, 1, asked + each));
+                (0..at_once).for_each(|_| deadline.answered((asked, 1), Duration::ZERO, asked + each));
             }
             deadline.at() - deadline.arrived
         };
@@ -210,13 +261,30 @@ mod tests {
     fn a_request_that_outlasts_the_usual_deadline_ends_only_when_nothing_more_arrives() {
         let mut deadline = Deadline::new(Class::Search, Instant::now());
         let (arrived, millis) = (deadline.arrived, Duration::from_millis);
-        deadline.earn(millis(5_200), arrived + millis(3_000));
+        deadline.earn(HEAVY, arrived + millis(2_200));
         for end in (3_800..9_000).step_by(800).map(|age| arrived + millis(age)) {
             assert!(end < deadline.at(), "it is refused late, though the store answers");
-            deadline.answered(end - millis(800), 1, end);
+            deadline.answered((end - millis(800), 1), Duration::ZERO, end);
         }
         deadline.earn(earned_by(millis(1), 0, 0), arrived + millis(10_000));
         assert_eq!(deadline.at(), arrived + millis(8_600) + STALL);
+    }
+
+    #[test]
+    fn a_light_read_passes_the_usual_deadline_only_if_nothing_has_held_it_up() {
+        // It has a round of so many reads in each tenth of a second, but for a gap.
+        let is_long = |reads: u64, gap: std::ops::Range<u32>, queued_ms: u64| {
+            let (mut deadline, round) = (Deadline::new(Class::Search, Instant::now()), Duration::from_millis(100));
+            for asked in Vec::from_iter((0..46).filter(|at| !gap.contains(at)).map(|at| deadline.arrived + round * at))
+            {
+                deadline.moved(reads, 0, asked + round);
+                deadline.answered((asked, 1), Duration::from_millis(queued_ms), asked + round);
+            }
+            deadline.at() > deadline.arrived + USUAL
+        };
+        assert!(is_long(10, 0..0, 0) && is_long(10, 0..15, 1_500), "it is steady");
+        assert!(!is_long(10, 5..20, 0) && !is_long(10, 30..46, 0), "it has met a failure");
+        assert!(is_long(40, 5..20, 0) && is_long(40, 30..46, 0), "it is heavy");
     }
 
     #[test]
