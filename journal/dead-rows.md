@@ -47,3 +47,30 @@ Hiding rows removes no text, and a trace's pieces and positions are spread over 
 These are arithmetic. We took the last, since the earlier promise holds for single deletions and for all of a small team, and the rest has a bound that can be stated.
 The oldest deletion's segments go first, and each rewrite drops every trace that was deleted before it. A week would cost a seventh of the CPU, but the limit of 50,000
 pending deletions would then allow only one in 12 s. With over half of that limit pending, rewrites don't wait.
+
+## With stacks and volumes
+
+Release 0.4.0 rewrote 2 TB in five hours for a thousand scattered traces of 54 TB, and a count cost 40 times as much until they were buried. The aim was a tenth. **It is missed, and nothing was changed for it.** Both runs are of `ddb1b497`, one each.
+
+One node had the rig's real load, four segments of 50 GB together, and 1,000 of its traces were deleted. Two nodes had 1,000 small aliases in 32 volumes, and 1,000 ids were deleted that no trace has, since aliases share their traces.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| A full segment's rewrite | about 60 CPU-s | 2.3 GB, and about 50 CPU-s |
+| A common word's count on the aliases, before: requests; MB; CPU-ms | | 47; 0.6; 24 |
+| Until the deletions are buried, which took under 6 s | 40 times | 1,082; 698; 2,659, which is **110 times** the CPU |
+| Afterwards | | 44; 0.5; 17 |
+| The same on the real load, which has no volumes, once its rows are dead | | 4 requests and 75 CPU-ms for the first, where it took none and 1 |
+
+A count is far cheaper than it was, so the same work is a larger multiple of it. That work is one request in each segment, to learn whether it has any of the traces.
+
+The rest is arithmetic. The largest team has 6,600 segments of 1.8 GB, of which a thousand traces lie in 930.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Segments rewritten | 2 TB | 1.7 TB |
+| Time, at the team's stored bytes in a day | five hours | 3.4 hours |
+| New columns, and their copies in volumes | | About 1.3 TB each, and 30 CPU-s a column. Erasure does not wait for them |
+| CPU | 15 hours | About 18, and the volumes' merges |
+
+So **erasure at size writes over twice what it did,** once the volumes have caught up. A segment that is rewritten alone still tokenizes its text, for its filter. Blanking a trace's own blocks and postings would spare that, but not the new column, since the old one dies with the segment's secret.

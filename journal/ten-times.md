@@ -29,6 +29,39 @@ Each is a loop over records in memory, so making it incremental changes no store
 
 What does not fit is the tables. At 400 TB a node of a hundred plans 4.4 GB, so at 4 PB it would plan 44 GB, and memory holds 3.3. That takes a disk cache of 60 GB on each, or a thousand nodes, of which a team can use only 128. Counts were not run.
 
+### Walking less often
+
+A leader now plans a team's merges, and makes its lists, once in as many rounds as the team has 8,192 segments (`Layout::rounds_per_walk`). At 67,000 that is every 3.2 s for merges and every 12 s for lists. Under 16,384 nothing changes.
+Making each walk incremental would have changed the view's map, the outlines and the merge policy, and was not done. The command above, on builds with assertions, one run each:
+
+| CPU-ms a second, on all three | 6,700 segments | 67,000, before | 67,000, paced |
+|---|---|---|---|
+| Upkeep | 26 | 230 | 111 |
+| What is in no team's turn | 150 | 348 | 271 |
+
+**That halves it, and it is still not flat.** Each node's plan of tables, the purge's rounds, the outlines and the copy of the map still walk all segments. The last two are on a page's way, whose cost is unchanged.
+
+## 900 teams with thirty days of segments
+
+Three nodes on five shared cores had 494,480 of the small segments, which is the number that 4 PB have, in 16 groups. Their caches held 0.6 GB of 431 GB of tables, and they sealed up to 100 extents a second. It is one run.
+
+| | |
+|---|---|
+| The plans of directories and volumes; the store's start; `restore --quick`; the nodes' start | 30; 8; 41; 51 s |
+| The ledger on a node that votes in all groups | 764 MB, or 1.5 KB a segment |
+| Its peak memory | 3.6 GiB |
+| Upkeep at rest, on all three | 0.23 cores |
+| Top 20s, all cold: median; p99 | 5.9; 11 s. The nodes were overloaded |
+| Their CPU, by kind | 9-60 ms |
+| Counts | **Three of five got no answer in 30 s.** The final count got through 295 of 900 lanes in its 45 s |
+
+All 87 answers were right. So the ledger takes that size, and the run says nothing of latency. **4 PB has not been searched warm.** By arithmetic it needs this:
+
+- Tables are 3.9 TB. A hundred nodes hold them in 39 GB of disk cache each, and a thousand in 4 GB each.
+- The largest team's are 520 GB, on 128 nodes at most. To keep those in memory beside their other teams', these need about 16 GiB.
+- Its group has 90,000 segments, or 140 MB on each voter. The five founders start with all groups, so they need 8 GiB.
+- Twelve test stores take 11-18 minutes to give the tables out, which is why the 950 machines were not asked to.
+
 ## Dials on a hundred machines
 
 These are the nodes' counters in a run at full size, of `a6216239`.
@@ -40,4 +73,4 @@ These are the nodes' counters in a run at full size, of `a6216239`.
 | A zone is frozen | 16,657 in 21 s; 20 a second by the median node | Pairs of a frozen node and one that called it |
 | Steady ingest | 22 a second in all | |
 
-No node made more than 45 a second. By arithmetic, a thousand nodes with the same 30,000 agents have 30 at each gateway, so a node's peers and dials do not grow, and only a leader's or a wide team's writer's callers do. **No run has checked that.**
+No node made more than 45 a second. By arithmetic, a thousand nodes with the same 30,000 agents have 30 at each gateway, so a node's peers and dials do not grow, and only a leader's or a wide team's writer's callers do. [A thousand processes](a-thousand-machines.md) agree, under a lighter load.
