@@ -67,7 +67,7 @@ impl Call for Coordinate {
             let (reading, work) = (reading.clone(), work.clone());
             async move {
                 let name = copies::name(&reading.members.placement(), &caller, &self.request);
-                let _listed = reading.after_earlier_tries(name).await;
+                let _listed = reading.after_earlier_tries(name).await?;
                 let reply = reading.coordinate(&caller, &self.request, &work, None).await?;
                 let reused = Appended(reply.stats.reused);
                 Reserved::new(&work, (Share::Search, None), (reply, work.trail().path(), reused), &[]).await
@@ -98,7 +98,7 @@ impl Reading {
             let name = copies::name(&placement, caller, request);
             let lot = name.filter(|_| self.is_overloaded_beside(None));
             let Some(node) = self.other_coordinator(&placement, (&coordinators, lot), &tried) else {
-                let _listed = self.after_earlier_tries(name).await;
+                let _listed = self.after_earlier_tries(name).await?;
                 return self.coordinate(caller, request, work, None).await;
             };
             let (past, is_first_try) = (work.past(), tried.is_empty());
