@@ -404,3 +404,30 @@ fn an_upload_that_finds_the_door_full_is_kept_for_a_while() {
         world.any().ask(upload).await.unwrap();
     });
 }
+
+#[test]
+fn a_standby_keeps_up_without_reading_its_disk() {
+    play(3, calm(), async |world| {
+        let with_tails = || Vec::from_iter(world.machines().into_iter().filter(|it| it.metric("tail_bytes") > 0));
+        let write = async |ids: std::ops::Range<u64>| {
+            for id in ids {
+                assert!(world.write_noise(id, 20_000).await);
+            }
+            wait(500).await;
+        };
+        write(100..112).await;
+        let filter = tidewrack_index::Filter { start: span(1 << 20).key.start, ..Default::default() };
+        for id in 0..4 {
+            let question = Question { limit: 20, filter: filter.clone(), ..Question::everything() };
+            world.save(TEAM, &[span((1 << 20) + id)]).await;
+            world.search(TEAM, &world.machines()[0], question).await.unwrap();
+        }
+        write(112..114).await;
+        let standby = with_tails().into_iter().find(|it| it.counter("standby_rounds") > 0).unwrap();
+        let before = standby.metric("tail_bytes");
+        world.sim.disk(&standby.addr).fail_reads(u32::MAX);
+        write(114..126).await;
+        world.sim.disk(&standby.addr).fail_reads(0);
+        assert!(standby.metric("tail_bytes") > before * 3 / 2);
+    });
+}
