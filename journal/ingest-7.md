@@ -1,7 +1,12 @@
 # Ingest in format 7, beside release 0.4.0
 
-**`0bfabf69` takes 1.08-1.17 times the CPU of release 0.4.0 (`d4c2273b`) at the median, so it misses both goals, 0.7 and 0.85.** The ranges overlap in all four shapes, so three runs don't establish the size of the loss.
-Collectors cause 17% fewer bytes between nodes with 45 teams, and 44% fewer with one. Stored bytes fall by 2-4%.
+**`fafa1738` takes 0.91-0.98 times the CPU of release 0.4.0 (`d4c2273b`), and acknowledges as quickly. Both goals, 0.7 and 0.85, are missed.**
+Two earlier comparisons had found 1.08-1.20 times the CPU and up to 3.5 times the p99. Those ran the builds in turn on busy hosts, and most of that loss was not found again [side by side](#side-by-side).
+
+## The first comparison
+
+`0bfabf69` took 1.08-1.17 times the CPU at the median. The ranges overlap in all four shapes, so three runs don't establish the size of the loss.
+Collectors caused 17% fewer bytes between nodes with 45 teams, and 44% fewer with one. Stored bytes fell by 2-4%.
 
 Each commit ran three times, alternately, 0.4.0 first, with its own harness and no warm-up, on a virtual machine with 32 AMD EPYC cores and 128 GiB.
 Clusters were new, so those of `0bfabf69` had its latest format, 7. The four shapes ran side by side on one disk, each on eight cores and ports of its own. In each, five nodes got 75 MB/s for 200 s (15 GB) over encrypted links. CPU is that of all five, until every merge has finished.
@@ -64,4 +69,76 @@ What limits the comparison:
 
 Cores waited for the host 45-172 s in 0.4.0's runs, and 121-1,054 s in the others, which probably inflates the ratios. The least disturbed run still took 1.04-1.20 times the CPU.
 
-**The p99 may be a regression.** In each shape every new run was worse than every old one, and the least disturbed was the worst. The disk's waits were not measured. Run the shapes one at a time to find the cause.
+In each shape every new run's p99 was worse than every old one's, and the least disturbed was the worst. The disk's waits were not measured.
+
+## The p99 follows the disk
+
+That workload ran once more for each build, for 190 s without the last merges, on a host for which the cores waited 5 s and 1 s in all. The new build was `8f8f6fab`.
+
+| The four shapes on one disk | 0.4.0 | `8f8f6fab` |
+|---|---|---|
+| Acknowledgments' p99, ms | 350-450 | 400-450 |
+| In the worst 10 s | 1,300-1,400 | 850-900 |
+| GB that the nodes wrote; read | 50.0; 16.4 | 47.9; 17.5 |
+| GB that the test stores wrote | 40.8 | 42.2 |
+
+**The regression did not recur, and the new build asks no more of the disk.** The disk moved 230-540 MB/s. Each slow 10 s was slow in all four clusters, and about nine in ten of the slow writes had waited for `holders`.
+With the stores' objects in memory, and both builds at once, the p99 was 175-185 ms against 173-250. So the second comparison probably had a slower disk, since 0.4.0 itself took 2-3 s there. Why its new runs were always the worse ones is not known.
+
+Three suspects were cleared. Writes keep their share beside a flood of pages, which `pages_have_the_cpu_before_writes_until_they_flood_it` holds, and these runs have only one search a second.
+Long merges don't show, since clusters without them were slow in the same seconds. And three processes that punched holes as a journal's erasure does left another's syncs under 10 ms, on ext4 without a journal.
+**Seconds 60-70 were slow in every run of over two minutes, in both builds and also without the stores on the disk, and that is not explained.**
+
+## Where the CPU differed
+
+Both builds ran at once for 150 s under `perf`, without the last merges.
+
+| CPU-ms a MB: 0.4.0, then `8f8f6fab` | 45 teams, agents | one team, collectors |
+|---|---|---|
+| **Compressing; inflating** | 1.5, 1.5; 0.9, 0.8 | **2.4, 5.4; 1.7, 2.6** |
+| Parsing, cutting and tokenizing, with roles and messages | 1.0, 1.3 | 2.1, 2.6 |
+| The sheet and the list of words | 0, 0.03 | 0, 0.25 |
+| Filters | 1.0, 0.6 | 3.9, 2.8 |
+| Sockets, TLS and Tokio | 3.3, 2.9 | 4.2, 3.6 |
+| The disk's interrupts, which fell to one cluster's cores | | 0, 0.6 |
+| All | 22.1, 20.9 | 38.0, 41.6 |
+
+So format 7 adds about 0.3-0.8, which cheaper filters and fewer calls pay for. The one real loss was [compressing parts](traffic-of-writes.md), which this cluster of one zone had no reason to do.
+
+| Change | Gain by itself | Price |
+|---|---|---|
+| **Parts are compressed only between zones,** or beyond 16 MiB/s for each core (`write/wire.rs`) | At most the 3.9 above for a wide team's collectors, less about 0.6 for sending. Nothing for agents. With three zones it is a third of that, and less over tunnels | One zone's nodes send each other 1.24 bytes for each of such a team's, not 0.70. Nodes without `--zone` count as one zone |
+| **A standby takes its records from memory** (`tails/recent.rs`), and the journal is read without reading ahead | Nodes read 20-55 KB from the disk for each MB, where 0.4.0 read 105-390. The kernel had read about five times what a standby asked for. The two were not measured apart. The reads took 0.1-0.25 CPU-ms | Up to 1/64 of the tails' memory |
+| No range of a journal file is erased twice | Not measured, and not in the runs below. All erasing took 0.3 CPU-ms for 45 teams | |
+
+## Side by side
+
+Each run had two shapes of each build at once, on eight cores each and one disk, for 100 s and then all merges. The builds changed cores from run to run. [`rounds.sh`](../experiments/ingest/side-by-side/rounds.sh) does that:
+
+```sh
+round r0 disk 100 1 0 old:many-agents new:many-agents old:one-collectors new:one-collectors
+```
+
+| | | 0.4.0: runs 1 / 2 / 3 | `fafa1738` | ratios; their median |
+|---|---|---|---|---|
+| 45 teams, collectors | CPU-ms a MB | 27.9 / 32.8 / 27.5 | 27.6 / 32.3 / 26.6 | 0.99 / 0.98 / 0.97; **0.98** |
+| | p99, ms | 129 / 350 / 250 | 134 / 350 / 250 | |
+| 45 teams, agents | CPU-ms a MB | 28.2 / 36.0 / 29.2 | 27.4 / 35.1 / 28.7 | 0.97 / 0.98 / 0.98; **0.98** |
+| | p99, ms | 120 / 1,300 / 138 | 129 / 1,000 / 143 | |
+| one team, collectors | CPU-ms a MB | 43.5 / 55.7 / 46.5 | 41.3 / 50.9 / 42.0 | 0.95 / 0.91 / 0.90; **0.91** |
+| | p99, ms | 135 / 3,050 / 150 | 152 / 1,750 / 147 | |
+| one team, agents | CPU-ms a MB | 41.4 / 48.1 / 40.4 | 40.6 / 46.1 / 39.0 | 0.98 / 0.96 / 0.97; **0.97** |
+| | p99, ms | 129 / 350 / 250 | 133 / 450 / 250 | |
+
+No search was wrong, and all 24 clusters held every acknowledged span. Seals and merges took 0.99-1.04 times as much, and the median acknowledgment came up to 3 ms later on a quiet host.
+In the second runs the cores waited 372 and 644 s for their host, which raised both builds' CPU by up to 28% and hardly moved the ratios. **That is more than the differences that were sought, so runs in turn can't settle them on such a host.**
+
+These runs are half as long as the earlier ones, so more of their merging comes after the sending. A shared disk also gives both builds the same stalls, so their p99s here say only that neither copes worse.
+
+## What stands in the way of 0.85
+
+The profile is [as flat as before](ingest-stages.md). For 45 teams, text takes about 6 of the 21, the kernel 5.5, and Tokio, the allocator and copying 3.3. A wide team's standby indexes its text a second time, for about a tenth, and pages need it.
+
+**The first 10 s after a start at full rate are not mended.** Their p99 was 2.65 s in the last run at full size. By the code, a fast team's writers are evened out only after four loops of a second each, one after another:
+its group's leader takes the rates, reports them with a heartbeat, the root leader plans, and gateways hear with their heartbeats. A team that is too slow to be widened at once shows its rate later still, since the ledger halves the gap each second and the report is a mean of that.
+Waking each loop from the one before should take that from about six seconds to two. It was not built.

@@ -1,6 +1,6 @@
 # Parts go uncompressed
 
-This was [reversed](traffic-of-writes.md): parts are compressed again, except on loopback.
+This was [reversed](traffic-of-writes.md): parts are compressed again between zones. [Within one](ingest-7.md#where-the-cpu-differed) they go as below.
 
 ## The problem
 
