@@ -82,7 +82,7 @@ That workload ran once more for each build, for 190 s without the last merges, o
 | GB that the nodes wrote; read | 50.0; 16.4 | 47.9; 17.5 |
 | GB that the test stores wrote | 40.8 | 42.2 |
 
-**The regression did not recur, and the new build asks no more of the disk.** The disk moved 230-540 MB/s. Each slow 10 s was slow in all four clusters, and about nine in ten of the slow writes had waited for `holders`.
+**The regression did not recur, and the new build asks no more of the disk.** The disk moved 210-540 MB/s. Each slow 10 s was slow in all four clusters, and about nine in ten of the slow writes had waited for `holders`.
 With the stores' objects in memory, and both builds at once, the p99 was 175-185 ms against 173-250. So the second comparison probably had a slower disk, since 0.4.0 itself took 2-3 s there. Why its new runs were always the worse ones is not known.
 
 Three suspects were cleared. Writes keep their share beside a flood of pages, which `pages_have_the_cpu_before_writes_until_they_flood_it` holds, and these runs have only one search a second.
@@ -108,7 +108,7 @@ So format 7 adds about 0.3-0.8, which cheaper filters and fewer calls pay for. T
 | Change | Gain by itself | Price |
 |---|---|---|
 | **Parts are compressed only between zones,** or beyond 16 MiB/s for each core (`write/wire.rs`) | At most the 3.9 above for a wide team's collectors, less about 0.6 for sending. Nothing for agents. With three zones it is a third of that, and less over tunnels | One zone's nodes send each other 1.24 bytes for each of such a team's, not 0.70. Nodes without `--zone` count as one zone |
-| **A standby takes its records from memory** (`tails/recent.rs`), and the journal is read without reading ahead | Nodes read 20-55 KB from the disk for each MB, where 0.4.0 read 105-390. The kernel had read about five times what a standby asked for. The two were not measured apart. The reads took 0.1-0.25 CPU-ms | Up to 1/64 of the tails' memory |
+| **A standby takes its records from memory** (`tails/recent.rs`), and the journal is read without reading ahead | Nodes read 28-77 KB from the disk for each MB, where 0.4.0 read 107-395. By arithmetic the kernel had read five times what a standby asked for. The two were not measured apart. The reads took 0.1-0.25 CPU-ms | Up to 1/64 of the tails' memory |
 | No range of a journal file is erased twice | Not measured, and not in the runs below. All erasing took 0.3 CPU-ms for 45 teams | |
 
 ## Side by side
