@@ -109,7 +109,8 @@ So format 7 adds about 0.3-0.8, which cheaper filters and fewer calls pay for. T
 |---|---|---|
 | **Parts are compressed only between zones,** or beyond 16 MiB/s for each core (`write/wire.rs`) | At most the 3.9 above for a wide team's collectors, less about 0.6 for sending. Nothing for agents. With three zones it is a third of that, and less over tunnels | One zone's nodes send each other 1.24 bytes for each of such a team's, not 0.70. Nodes without `--zone` count as one zone |
 | **A standby takes its records from memory** (`tails/recent.rs`), and the journal is read without reading ahead | Nodes read 28-77 KB from the disk for each MB, where 0.4.0 read 107-395. By arithmetic the kernel had read five times what a standby asked for. The two were not measured apart. The reads took 0.1-0.25 CPU-ms | Up to 1/64 of the tails' memory |
-| No range of a journal file is erased twice | Not measured, and not in the runs below. All erasing took 0.3 CPU-ms for 45 teams | |
+
+A journal file's holes are punched again whenever it gets new ones, and all erasing takes 0.3 CPU-ms for 45 teams. [A patch](../experiments/ingest/erase-once.patch) ends the repeats. It passed the journal's tests and the simulation, but was not timed, and is not in the product.
 
 ## Side by side
 
