@@ -313,13 +313,14 @@ impl Plan {
         match node {
             Node::Never => Some(Node::Never),
             Node::Not(_) => None,
-            Node::Leaf(leaf) => {
-                let leaf = &self.leaves[*leaf];
-                matches!(leaf, Leaf::Phrase(phrase) if phrase.positions() <= most).then(|| {
-                    leaves.push(leaf.clone());
-                    Node::Leaf(leaves.len() - 1)
-                })
-            }
+            Node::Leaf(leaf) => match &self.leaves[*leaf] {
+                Leaf::Phrase(phrase) if phrase.positions() <= most => {
+                    // The leaves are numbered anew.
+                    leaves.push(Leaf::Phrase(PhrasePlan { window_of: None, ..phrase.clone() }));
+                    Some(Node::Leaf(leaves.len() - 1))
+                }
+                _ => None,
+            },
             Node::And(parts) => {
                 let cheap: Vec<_> = parts.iter().filter_map(|part| self.cheap_part(part, most, leaves)).collect();
                 (!cheap.is_empty()).then_some(Node::And(cheap))

@@ -93,3 +93,30 @@ fn a_passage_of_common_parts_takes_one_round_to_preview_and_few_more_to_find() {
         assert!(first.rounds == 1 && second.rounds <= 2 && second.requests <= 12, "{first:?} {second:?}");
     }
 }
+
+#[test]
+fn the_text_beyond_a_seam_is_read_with_the_rows() {
+    let shelf = Shelf::default();
+    // Each value goes on from text that twenty share, which is stored elsewhere, to text of its own.
+    let shared = Vec::from_iter((0..200).map(|seed| prose(seed, 6000)));
+    let span = |start: u64| {
+        let value = format!("{} junction {}", shared[start as usize % 200], prose(1000 + start, 2000));
+        draft(start, start, vec![text("input.value", value)])
+    };
+    let spans = spans((0..4000).map(span).collect());
+    let copies: Vec<Copy> = spans.iter().step_by(97).map(|span| Copy::new(span, 1)).collect();
+    let segment = mapped(&shelf, &sealed(&shelf, spans, 1));
+    let is_late = |copy: &&Copy| {
+        let value = copy.values.iter().find(|value| value.field == "input.value").unwrap();
+        let tokens = Vec::from_iter(value.spaced.split_whitespace());
+        let end = tokens.iter().position(|&token| token == "junction").unwrap() + 20;
+        let search = Search { snippets: true, ..Search::new(phrase(tokens[end - 200..end].iter().copied()), 20) };
+        shelf.cache_essentials(&segment);
+        shelf.run(segment.preview(&shelf, &search, &everything())).unwrap();
+        let (found, cost) = shelf.measure(segment.search_previewed(&shelf, &search, &everything()));
+        assert_eq!(Vec::from_iter(found.unwrap().hits.iter().map(|hit| hit.key)), [copy.span.key]);
+        cost.rounds > 1
+    };
+    let late = copies.iter().filter(is_late).count();
+    assert!(late <= copies.len() / 5, "{late} of {}", copies.len());
+}
