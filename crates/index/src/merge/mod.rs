@@ -58,7 +58,8 @@ use crate::{Error, Io, Keep, Output, Result, Reuse, Segment, Written};
 /// An input up to this long is read whole, in one request.
 const SMALL_INPUT: Threshold<u64> = Threshold::new(512 << 10, 0);
 /// The filter of an interim segment with up to so much distinct text. The more it has, the more a vain search costs.
-const INTERIM_DETAIL: [(u64, Detail); 2] = [(8 << 20, Detail::Words), (64 << 20, Detail::Triples)];
+const INTERIM_DETAIL: [(Threshold<u64>, Detail); 2] =
+    [(Threshold::new(8 << 20, 100), Detail::Words), (Threshold::new(64 << 20, 200), Detail::Triples)];
 /// With more text than this it has nearly every triple of common words, and so gets their long runs too. Not so if its text
 /// hardly repeats: that would double the cost of sealing what is the dearest input already.
 const CROWDED_TEXT: Threshold<u64> = Threshold::new(16 << 20, 10_000);
@@ -105,7 +106,7 @@ pub(crate) fn filter_detail(parts: &[Segment], keep: &Keep) -> Detail {
         && merge_memory(&[parts, parts].concat()) <= keep.memory;
     let text = sum(|part| part.text_bytes);
     let is_crowded = text > CROWDED_TEXT.get() && 2 * text <= sum(|part| part.input_bytes);
-    match INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most) {
+    match INTERIM_DETAIL.into_iter().find(|&(most, _)| is_interim && text <= most.get()) {
         Some((_, detail)) if !is_crowded => detail,
         Some(_) if keep.has_parts => Detail::LongRuns,
         _ => Detail::Full,
