@@ -30,6 +30,21 @@ One node, 1.2-1.4 GB of real traces a team, warm, on a busy machine. CPU-ms, fro
 **So the goal is missed, by 3-400 times for a page and 50-1,700 times for a count.** The profile is flat: decompressing, escaping pieces again, finding the ends of strings, and allocating.
 What a model says can only be in the output, so those kinds guard by it alone, and read a tenth as much. The way to the goal is the second option, with a reader that goes on from a known prompt.
 
+Finding the ends of strings by blocks, and naming kinds without allocating, were the largest parts of that profile. With both, on 3.84 GB of real traces, in CPU-ms from one run on a busy machine:
+
+| | Plain: top 20 | count | In the field: top 20 | count | that count before |
+|---|---|---|---|---|---|
+| An account, in `@said.tool_result` | 3 | under 1 | 18 | 1,575 | 1,885 |
+| The same, in `@seen.user` | 4 | under 1 | 136 | 1,250 | 1,789 |
+| `"the user"`, in `@said.assistant` | 1 | 1 | 140 | 2,043 | 2,466 |
+| The same, in `@said` | 1 | 1 | 92 | 19,625 | 24,873 |
+| `AttributeError`, in `@said` | 4 | 1 | 62 | 2,663 | 3,784 |
+| The same, in `@said.assistant` | 2 | 1 | 93 | 126 | 155 |
+
+That is a fifth less, which is within the noise. **The goal stays missed, by up to four orders for a count,** and no tuning will meet it: a plain count is stored, and this one reads each span that has the word. Only kinds that are stored can.
+
+A span was charged 800 bytes for each step of its reader, so one of 200,000 short messages got a 400 on a node of 1 GiB. The reader's steps are now charged only for the entries that they give.
+
 ## The guard
 
 A guard must hold for every span that matches, and two things have words that the span's values lack.

@@ -30,8 +30,27 @@ A job is the ordinary search of one snapshot, without its deadline. So it has ev
 
 ## Refusing early
 
-A scan was judged by the segments that it had finished. A sweep of a large segment on a busy node finishes none in 5 s. So a sweep now tells how far it is, and its node foresees each segment's cost from that.
-Other scans are judged as before.
+A scan was judged by the segments that it had finished. A sweep of a large segment on a busy node finishes none in 5 s. So loops tell how far they are, and the node foresees each segment's cost from that (`index/src/progress.rs`).
+
+At first only large sweeps told, and eight wide patterns got their 400 after 60 s. Now every loop over text or spans does, inside the batches of a count. On three nodes that share one core, that count of 146 CPU-s was refused after 3.7 s.
+
+- **Wrong guess: a group of owners is settled in one round.** With eight patterns it takes several, so the forecast was too low, and one node on one core had not refused that count after 15 s. Each round now counts for its own owners.
+- **Wrong guess: a loop can be judged from its start.** It first reads the text of many items, which gave a forecast 26 times too high. So it is judged from its first item on, by 20 ms or more.
+- **A page is not foreseen** beyond its wave, since it may be full at any row. On that shared core a page also kept its count from getting the time to be judged.
+- Dear steps that follow one another, such as several extracted keys, are judged one by one.
+
+## Restarts and deletions
+
+Parts were copied only as they were finished, so a rolling restart lost them: progress fell from 0.82 to 0.22. Now every node that has parts compares their number with its followers' ten times a second, and sends what they lack.
+
+| Option | Why not |
+|---|---|
+| Only the runner sends them | The next node may restart before a new runner is chosen |
+| Compare what nodes hold now | Two nodes would give an erased part back and forth for ever. So a node remembers each part that it has ever got |
+
+With eight restarts in 16 s, during a job on real traces and after its end, its progress never fell, and its result took all nine parts over.
+
+A result must hide what was deleted before it was asked for. If working it out again took longer than a request waits, and the team kept deleting, nobody ever got it. Now a request waits to the end once such a result was in vain.
 
 ## Figures
 
@@ -49,6 +68,6 @@ Not measured: a job on the rig, the p99 of pages beside one, and how soon a real
 
 ## Limits
 
-- A part of over 256 KiB is not copied, and all parts share the room for kept results. What is lost or pushed out is done again after a failure.
+- All parts share the room for kept results. What is lost or pushed out is done again after a failure.
 - A segment that is merged during a job is searched again only if the job starts a new try.
-- A restart of the runner and both followers starts the job again.
+- Losing the runner and both followers at once starts the job again.
