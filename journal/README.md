@@ -66,6 +66,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [extracted-values](extracted-values.md) | A pattern's matches as the values of a field | Current |
 | [said-and-seen](said-and-seen.md) | Read messages at search time, behind a guard of words | Current |
 | [search-jobs](search-jobs.md) | A job is a search that is not given up | Current |
+| [long-counts-memory](long-counts-memory.md) | Charge a segment's groups from its step to the reply | Current |
 | [previews](previews.md) | A page reads lists first, and then only the hits that stay | Current |
 | [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping | Current |
 | [groups-as-bytes](groups-as-bytes.md) | Groups travel as bytes, and distinct values as digests | Current |

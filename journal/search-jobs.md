@@ -34,10 +34,14 @@ A scan was judged by the segments that it had finished. A sweep of a large segme
 
 At first only large sweeps told, and eight wide patterns got their 400 after 60 s. Now every loop over text or spans does, inside the batches of a count. On three nodes that share one core, that count of 146 CPU-s was refused after 3.7 s.
 
-- **Wrong guess: a group of owners is settled in one round.** With eight patterns it takes several, so the forecast was too low, and one node on one core had not refused that count after 15 s. Each round now counts for its own owners.
+- **Wrong guess: a group of owners is settled in one round.** With eight patterns it takes several, so each round now counts for its own owners.
 - **Wrong guess: a loop can be judged from its start.** It first reads the text of many items, which gave a forecast 26 times too high. So it is judged from its first item on, by 20 ms or more.
 - **A page is not foreseen** beyond its wave, since it may be full at any row. On that shared core a page also kept its count from getting the time to be judged.
 - Dear steps that follow one another, such as several extracted keys, are judged one by one.
+
+**The promise of 5 s is still not kept in general.** On one node of one core and 1 GiB, none of six searches with those patterns was refused in 8 s. On the rig, a count of 370 CPU-s on three cores was not refused in 12 s, by a build from before the two mends above.
+The likely causes, from reading: patterns that don't fit in memory together take turns, and only the one in hand is foreseen; and segments that wait for memory count as cheap ones. [A patch](../experiments/refusals/waiting-sources.patch) for both was written, but not run.
+Counts of 17 s and 6 s were answered.
 
 ## Restarts and deletions
 
@@ -64,7 +68,23 @@ Three nodes on three shared cores, with 1.3 GB of real traces in five segments, 
 | The same as a job, with a node killed at a third | 21 s, and 20 CPU-s in its result |
 
 In the simulation a job of 120 segments loses any one of three nodes halfway, and reads again at most what 12 segments take.
-Not measured: a job on the rig, the p99 of pages beside one, and how soon a real sweep is refused.
+
+### On the rig
+
+Four kinds of secret in **1.5 TB** (113 segments), where the goal names 5. Three nodes had a core each, in a `quick` build, on a machine with a load of 60-180. It is one run, and found no match, which was not checked by a scan.
+
+| | |
+|---|---|
+| The job, with each node killed in turn for 6 s | 293 s. Its progress never fell, and its last runner took over all 31 parts that were finished |
+| Its parts, once each | 371 CPU-s and 107 GB, or 250 CPU-s a TB of generated traces |
+| All that the nodes spent, with the parts that were under way at the three kills | 433 CPU-s and 127 GB |
+
+| Top 20s of that team, 420 in 35 s: ms | p50 | p90 | p99 |
+|---|---|---|---|
+| without a job | 197; 218 | 332; 389 | 698; 927 |
+| beside one, in turn with those | 210; 217 | 368; 416 | 685; 789 |
+
+So they kept within 1.2 times. But other rounds with no job at work had a p99 from 475 to 1,639 ms, so this can't show a difference of a fifth there. One search beside the job got a 429.
 
 ## Limits
 
