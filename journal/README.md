@@ -68,6 +68,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [search-jobs](search-jobs.md) | A job is a search that is not given up | Current |
 | [long-counts-memory](long-counts-memory.md) | Charge a segment's groups from its step to the reply | Current |
 | [previews](previews.md) | A page reads lists first, and then only the hits that stay | Current |
+| [dear-pages](dear-pages.md) | Price previews by their lists, and keep the newest large segments on several owners | Current |
 | [grouped-measures](grouped-measures.md) | Keep calls in columns, and make every total one kind of grouping | Current |
 | [groups-as-bytes](groups-as-bytes.md) | Groups travel as bytes, and distinct values as digests | Current |
 | [having](having.md) | Judge a run's measures in its source | Current |
@@ -113,11 +114,11 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [ingest-cost](ingest-cost.md) | What a byte costs to index and store, and the work that was avoided | Current |
 | [write-cost](write-cost.md) | Let the replicas that a majority can do without lag | Current |
 | [write-tick](write-tick.md) | Send and sync records on a tick of the wall clock, if their senders can wait | Current |
-| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Replaced by [traffic-of-writes](traffic-of-writes.md) |
+| [plain-parts](plain-parts.md) | Don't compress a request's parts again, unless the link needs it | Current within a zone, and replaced between zones by [traffic-of-writes](traffic-of-writes.md) |
 | [traffic-of-writes](traffic-of-writes.md) | Compress parts, relay records inside a zone, and ingest on all nodes | Current |
 | [calls-of-a-write](calls-of-a-write.md) | Where a write's calls and syncs come from, and the ledger at 400,000 spans a second | Current |
 | [excerpts](excerpts.md) | Bytes between zones by kind, and `--spare-zones` | Current |
-| [ingest-7](ingest-7.md) | In format 7 ingest takes 1.08-1.17 times the CPU of 0.4.0, against a goal of 0.85 | Current |
+| [ingest-7](ingest-7.md) | Side by side, ingest takes 0.91-0.98 times the CPU of 0.4.0, against a goal of 0.85, and its p99 follows the disk | Current |
 | [write-backlog](write-backlog.md) | A refused part still goes to the next writer; what still makes a backlog dearer | Current |
 | [event-loop](event-loop.md) | Run short steps on the event loop, pass requests on unopened, and write logs directly | Partly replaced by [scheduler](scheduler.md) |
 | [retention](retention.md) | Expire by the time that most clocks agree on | Current |
@@ -129,19 +130,23 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [large-burst](large-burst.md) | A large burst's time follows its CPU cost. The door keeps the places that its rate needs, and late searches go first | Current |
 | [scheduler](scheduler.md) | Three designs of one queue for all work, compared on slowed cores, and what floods and starved nodes needed beside it | Current |
 | [pages-before-scans](pages-before-scans.md) | Pages have a lead over scans in every budget, and scans' reads yield to delay | Current |
+| [slow-counts](slow-counts.md) | Scans yield to a delay in proportion, short ones pass, and a count asks the directories about deleted traces | Current |
 | [costs-by-cause](costs-by-cause.md) | Every account has a cause, which names its reads and CPU time in the metrics | Current |
 | [store-limiter](store-limiter.md) | One window for the store's reads, which opens only on proof | Partly replaced by [slow-endpoints](slow-endpoints.md) |
 | [slow-endpoints](slow-endpoints.md) | A window for each endpoint, a door that goes by most, and no new objects on one that lags | Current |
 | [like-s3](like-s3.md) | Bound handshakes, and give second copies up first under a limit | Current |
 | [front-threads](front-threads.md) | Pages run at full priority, a node that lags is hedged at once, and a backlog widens no team | Current |
+| [laggards](laggards.md) | A node that stays slow neither leads nor coordinates, and an overloaded cluster hedges little | Current |
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Partly replaced by [fewer-nodes](fewer-nodes.md) |
 | [fewer-nodes](fewer-nodes.md) | Cut weights only for a slowness that lasts, name eight keepers, and rebuild no tail for a late writer | Partly replaced by [front-threads](front-threads.md) |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |
+| [a-thousand-machines](a-thousand-machines.md) | What had to change before a thousand nodes could form a cluster | Current |
 | [homes](homes.md) | One ranking for each team's roles, and listed homes for the large teams | Partly replaced by [one-plan](one-plan.md) |
 | [resends-in-the-ledger](resends-in-the-ledger.md) | Seek a resend's copy among the unsealed batches in place, since a few timeouts stopped a fast team's voters | Current |
 | [admission](admission.md) | Separate fair budgets for CPU, memory and reads, behind a door | Partly replaced by [scheduler](scheduler.md) |
 | [limits-and-log](limits-and-log.md) | One node counts for each limit; every request leaves an entry, and is logged afterwards | Current |
 | [deadlines](deadlines.md) | A request has one deadline, which work moves and waiting does not | Current |
+| [lost-reads](lost-reads.md) | Reads that are lost are no queue, and earn no time | Current |
 | [ingest-overload](ingest-overload.md) | An overloaded cluster must save as much as a healthy one | Partly replaced by [scheduler](scheduler.md) and [upkeep-priority](upkeep-priority.md) |
 | [restraint](restraint.md) | Make a flood rest when it delays the sockets | Replaced by [scheduler](scheduler.md) |
 | [upkeep-priority](upkeep-priority.md) | Seals and merges have one priority, which rises as they wait | Current |
@@ -179,6 +184,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | Entry | Decision | State |
 |---|---|---|
 | [structure](structure.md) | A node is parts that are handed what they use, in layers | Current |
+| [manual](manual.md) | Sort the manual by who acts on it: guides, reference, internals and the journal | Current |
 | [read-path](read-path.md) | Lay the read path out in layers, with one typed operator for each thing that a source is asked | Current |
 | [build-time](build-time.md) | Box the node's public futures; where a build's time goes | Current |
 | [ci-time](ci-time.md) | A landing judges no speed. Its steps run side by side, and those with real clocks have their own cores | Current |
@@ -194,7 +200,6 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do | Current |
 | [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents | Current |
 | [late-refusals](late-refusals.md) | The history check fails on a late refusal, less the machine's own lags | Current |
-| [failing-checks](failing-checks.md) | Two checks that fail, and what was tried | Current |
 | [changed-tests](changed-tests.md) | Which changes to existing tests stand, and which were made strict again | Current |
 | [check-of-full-size](check-of-full-size.md) | A model tester found no wrong answer from kept results, but tests that had lost their trigger, and three costs | Current |
 | [check-of-format-7](check-of-format-7.md) | Model testers found no loss or leak in format 7, and wrong answers only for two kinds of odd span | Current |
@@ -204,6 +209,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [rig](rig.md) | Measure 400 TB on aliases of ten real segments, whose directories are made as they are read | Current |
 | [live-team](live-team.md) | Measure a team that is sending; its floors, and the baseline of `751130b` | Current |
 | [earlier-runs](earlier-runs.md), [earlier-clusters](earlier-clusters.md) | The figures and methods of earlier builds | Current |
+| [figures-to-0.4](figures-to-0.4.md), [release-notes-to-0.4](release-notes-to-0.4.md) | The manual's figures and the full release notes, up to 0.4.0 | Current |
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of [the bugs](bugs/README.md) cost in speed | Current |
 | [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 | Current |
 | [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces | Current |
@@ -213,7 +219,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [full-size-0.4](full-size-0.4.md) | At its full size the main job fails on release 0.4.0: where the time goes | Current |
 | [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Replaced by [full-size-7](full-size-7.md) |
 | [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Partly replaced by [limits-at-full-size](limits-at-full-size.md) |
-| [limits-at-full-size](limits-at-full-size.md) | The main job, failures and larger bursts at full size | Current |
+| [limits-at-full-size](limits-at-full-size.md) | The main job, failures and larger bursts at full size | Partly replaced by [last-table](last-table.md) |
+| [last-table](last-table.md) | Release 0.5.0 at full size, under faults and on a thousand machines | Current |
 | [ten-times](ten-times.md) | What grows with 4 PB and a thousand nodes | Current |
 | [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |
