@@ -48,22 +48,23 @@ exact automaton, which asks about assertions at each byte.
 A profile showed that three quarters of an absent substring's time went into reading a few spans whole. They have text that can't be cut, which is searched through *stand-ins*, and each of those was a doubt.
 A stand-in has its value's tokens, so the pattern's words now rule it out, and the list of words has it. The exact automaton also got a loop for ASCII that doesn't decode characters.
 
-The same 3.84 GB, in two segments. Each is the least of three counts, with the same totals. Before is a release build and after a `quick` one, at other times on a machine with a load of 90-150, so a change of a third may be noise.
+The same 3.84 GB, in two segments. Each is the least of three counts, with the same totals. The runs were at other times on a busy machine, so a change of a third may be noise.
 
-| pattern | CPU-ms before | after | CPU-s a TB | goal |
-|---|---|---|---|---|
-| `ConnectionReset` | 56 | 6 | 1.6 | 5 |
-| a substring that nothing has | 56 | 5 | 1.3 | 5 |
-| `(?i)serializ`, in 5,919 spans | 65 | 18 | 4.7 | 5 |
-| `sql/compil`, in 3,032 | 39 | 34 | **8.9** | 5 |
-| `AKIA[0-9A-Z]{16}` | 68 | 6 | 1.6 | 120 |
-| four kinds of secret | 429 | 259 | 68 | 120 |
-| `(\w+Error): ` | 350 | 237 | 62 | 120 |
-| `(?i)password.{0,20}\d{4}` | 623 | 406 | 106 | 120 |
-| `\d{16}` | 738 | 504 | **131** | 120 |
-| mail addresses | 783 | 535 | **139** | 120 |
-| `\b\d{16}\b` | 986 | 632 | **165** | 131 |
+| pattern | CPU-ms before, release | after, `quick` | after, release | CPU-s a TB, release | goal |
+|---|---|---|---|---|---|
+| `ConnectionReset` | 56 | 6 | 8 | 2.1 | 5 |
+| a substring that nothing has | 56 | 5 | 5 | 1.3 | 5 |
+| `(?i)serializ`, in 5,919 spans | 65 | 18 | 21 | **5.5** | 5 |
+| `sql/compil`, in 3,032 | 39 | 34 | 39 | **10.2** | 5 |
+| `AKIA[0-9A-Z]{16}` | 68 | 6 | 7 | 1.8 | 120 |
+| four kinds of secret | 429 | 259 | 289 | 75 | 120 |
+| `(\w+Error): ` | 350 | 237 | 261 | 68 | 120 |
+| `(?i)password.{0,20}\d{4}` | 623 | 406 | 468 | **122** | 120 |
+| `\d{16}` | 738 | 504 | 627 | **163** | 120 |
+| mail addresses | 783 | 535 | 672 | **175** | 120 |
+| `\b\d{16}\b` | 986 | 632 | 802 | **209** | 120 |
 
+`\b` still costs a quarter more, where it should cost nothing.
 What stands in the way: a whole sweep is about a third decompressing, a quarter the sieve, and a sixth decoding escapes. `\b` has the exact automaton read each piece with a long number. `sql/compil` was not profiled.
 
 ## Options that lost, or were left
