@@ -386,5 +386,26 @@ The tests of `reservations` wait until no request holds memory. Kept results wer
 | `packets_that_queue_prove_a_full_link_…` | One round of slow reads must no longer be proof | It sends three, and a new test asserts that one is not enough |
 | The bound on what a large segment caches, in `essentials.rs` | Slots add two tables | The cap of 0.25% leaves those out, and they have one of 4 bytes a row |
 | `an_imported_span_stays_in_the_bucket_until_it_is_sealed` | Its import raced the leader's replay | It tries two delays, of which one is ahead. It is still expected to fail for its bug |
-| `building_volumes_goes_on_through_restarts_and_deletions` | It failed on [bug 705](bugs/bug-705-slow-count-after-a-restart.md) | That scenario is kept unchanged as an expected failure, and also runs with the store at 30-100 ms. Nobody else has checked this change |
-| `a span opens at its match in the field that was searched` | It could click while the hits of the query before were still shown | It waits until those are gone. Its checks are the same, and nobody else has checked this change |
+| `building_volumes_goes_on_through_restarts_and_deletions` | It failed on [bug 705](bugs/bug-705-slow-count-after-a-restart.md) | That scenario is kept unchanged, and also runs with the store at 30-100 ms |
+| `a span opens at its match in the field that was searched` | It could click while the hits of the query before were still shown | It waits until those are gone. Its checks are the same |
+
+## A second reading for 0.5.0
+
+A model that wrote none of these changes read them, and those that the tables above call unchecked.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Bug 705's scenario | It was an expected failure for a time, beside a variant at 30-100 ms | As strict. The marker is gone, and the scenario has its first timing and limit. It had stopped failing before the fix, so only the engine's test shows that fix |
+| `a span opens at its match in the field that was searched` | It waits until the earlier hits are gone | As strict: no check changed |
+| The engine's `cache/tests.rs` | Rewritten for pieces | A changed design. What is planned must now stay whole. Others keep 300 pages of 4,096 in place of 900, as their share fell to an eighth |
+| `a_footer_is_prefetched_in_one_piece_…` | It bounds the cache's size | As strict: a second copy of the footer would pass the bound by a third |
+| `cached_pages_need_no_wait_…` | It had lost its check that a prefetch takes one round | **Looser.** It has a bound again, but of two rounds, since a new node first learns the store's time |
+| `near_pages_share_a_request_…` | It reads for a write's lookup, and not for a page | A changed design: a page is paced past 8 MB. The checks are the same, and the next row has the page's |
+| `a_page_that_turns_out_long_…` | A page sends 7-10 MiB at once, where it sent 20 | The same design. It is bounded on both sides, and must still fall to 2 MiB. Thirty reads stand in for two seconds, so it shows less of how soon |
+| `pages_have_the_cpu_before_scans_…`, `…_before_writes_…` | Pages are strictly first | As strict. The bound that keeps writes from starving was lost, and is back for floods |
+| `waves/tests.rs` | Previews stand in for volumes | As strict: three rounds with the snippets' are the two without. It has lost its control, which showed the case to be hard |
+| The index's `volumes.rs` | Other draws; a passage takes 3 requests for 40; exact counts where one column was left out | Stricter. Only a rare id is left to the segments, which now needs one trace |
+| `boilerplate_with_a_seam_…` | Three rounds in place of two, and under 30 requests | A changed design, which trades a round for requests. Both are bounded |
+| `a_slow_endpoint_makes_no_node_sick_…` | Any number of seals from 12 on had come to pass | **It was looser.** It now allows 12 or 13. It makes 13, probably since the span from before the fault is sealed alone |
+| The history check's 409 | It was excused for 30 s after the start of every run | **It was looser.** It is excused only for 30 s after a raise, and never in the last reads |
+| The other changes since `ddb1b497` | New cases and signatures | As strict |
