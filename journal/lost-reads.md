@@ -37,9 +37,12 @@ Those searches have a few hundred reads in chains of short rounds. Rounds earned
 |---|---|
 | A read that has been 3 s behind earns nothing more | Those 11 of 48 are with this rule. It also refused a count whose searcher reported much work after 4 s |
 | Refuse any read that has met a failure | Not built. A count of a minute would never get past one slow call |
-| **A light read saves only 1 s ahead, and stays short once it has lost 1 s between its timely rounds** | Chosen. It is light until CPU time, reads and bytes have earned it 9.4 s, which is 940 reads. Waits for turns don't count as lost |
+| **A light read saves only 1 s ahead, and stays short once it has lost 1 s between its timely rounds** | Chosen, and none of the 48 was late. It is light until CPU time, reads and bytes have earned it 9.4 s, which is 940 reads. Waits for turns don't count as lost |
 
 The price: a search of 470 to 940 reads that meets a failure or a slow store in its first seconds is now refused at 4.7 s, where it might have been answered later. A count's retry takes over its finished parts.
+
+A long request had one more way to be refused late. Each new part has 3 s for its first read, and told its caller that deadline as if it had earned it. So every node that a count was passed on to renewed its wait, and one was refused after 7.6 s.
+A part now shares only what it has earned or heard. That cause was found by reading, and only a unit test shows it.
 
 ## Wrong guesses
 

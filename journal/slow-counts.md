@@ -26,7 +26,7 @@ Times are simulated (`engine/tests/engine/scans.rs`), with a store of 30-100 ms.
 | A quarter of the window is for scans that have asked this node for under 512 KB, in place of the headroom | Six reads take one round behind their team's long ones | None seen |
 | While no page waits, one thread of the front takes scans, for 250 ms of each core | A burst of scans goes before writes | Those writes wait as long. Over time scans get a fifth this way, which is less than their share |
 | A page's reads pass the window once it has asked one node for 8 MB | Not measured | Of 2,700 pages in the main run, 9 read over 16 MB on all nodes together. They will be slower |
-| A count asks the directories which segments may hold the deleted traces, and tells only those | The read for each segment goes | A look into each directory |
+| A count asks the directories which segments may hold the deleted traces, and tells only those | On one real node with 160 segments, a count just after a deletion took 15 reads and 11 CPU-ms, for 161 and 26 | A look into each directory |
 | A window of shared text says how many of its last positions no link leads to | A seam costs the tiles and up to six links, and not a link for each token | A round more. The three bits were free |
 
 ### The least window

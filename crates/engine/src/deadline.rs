@@ -88,6 +88,8 @@ pub(crate) struct Deadline {
     answered: Instant,
     /// When data from the store last arrived, however late.
     heard: Instant,
+    /// When it came to this node.
+    began: Instant,
     /// What its work has yet to earn before it is no longer light.
     until_heavy: Duration,
     /// The time so far in which no timely round trip was under way, and whether that was too much for a light one.
@@ -99,8 +101,22 @@ impl Deadline {
     pub fn new(class: Class, arrived: Instant) -> Self {
         let limit = if class == Class::Search { LONGEST_READ } else { LONGEST_WRITE };
         let (earned, at_door, is_received, is_job, lost, is_held_up) = Default::default();
-        let (answered, heard, until_heavy) = (arrived, arrived, HEAVY * u32::from(class == Class::Search));
-        Self { arrived, earned, at_door, is_received, limit, is_job, answered, heard, until_heavy, lost, is_held_up }
+        let (answered, heard, began, until_heavy) =
+            (arrived, arrived, arrived, HEAVY * u32::from(class == Class::Search));
+        Self {
+            arrived,
+            earned,
+            at_door,
+            is_received,
+            limit,
+            is_job,
+            answered,
+            heard,
+            began,
+            until_heavy,
+            lost,
+            is_held_up,
+        }
     }
 
     fn is_light(&self) -> bool {
@@ -109,7 +125,7 @@ impl Deadline {
 
     /// Adds what the request has earned on other nodes. If that has made it long, it is not judged again here.
     pub fn inherit(&mut self, earned: Duration) {
-        self.earned += earned;
+        (self.earned, self.heard) = (self.earned + earned, self.arrived);
         self.until_heavy *= u32::from(self.earned <= USUAL);
     }
 
@@ -130,17 +146,27 @@ impl Deadline {
     }
 
     /// A request that has earned more than the usual time can no longer be refused in time. So it goes on while its data arrives.
+    /// A new part has the time for a read, since it does not know when that last happened.
     pub fn at(&self) -> Instant {
+        self.if_heard(self.heard.max(self.began))
+    }
+
+    /// What its other parts may take on. Beginning one is no progress, or each node that is tried would renew the wait.
+    pub fn shared(&self) -> Instant {
+        self.if_heard(self.heard)
+    }
+
+    fn if_heard(&self, heard: Instant) -> Instant {
         if self.is_job {
             return self.arrived + self.earned + JOB_SLACK;
         }
-        let stalled = (self.heard + STALL).saturating_duration_since(self.arrived);
+        let stalled = (heard + STALL).saturating_duration_since(self.arrived);
         self.arrived + if self.is_long() { self.earned.max(stalled).min(self.limit) } else { USUAL }
     }
 
     /// The same without the time that every request is given.
     pub fn by_work(&self) -> Instant {
-        if self.is_long() { self.at() } else { self.arrived + self.passed_on() }
+        if self.is_long() { self.shared() } else { self.arrived + self.passed_on() }
     }
 
     /// Whether a refusal would come later than promised.
@@ -285,6 +311,18 @@ mod tests {
         assert!(is_long(10, 0..0, 0) && is_long(10, 0..15, 1_500), "it is steady");
         assert!(!is_long(10, 5..20, 0) && !is_long(10, 30..46, 0), "it has met a failure");
         assert!(is_long(40, 5..20, 0) && is_long(40, 30..46, 0), "it is heavy");
+    }
+
+    #[test]
+    fn a_part_that_only_begins_does_not_move_a_long_requests_deadline() {
+        let mut request = Deadline::new(Class::Search, Instant::now());
+        request.earn(HEAVY, request.arrived + STALL);
+        let (end, began) = (request.at(), request.at() - Duration::from_secs(1));
+        let mut part = Deadline { arrived: request.arrived, ..Deadline::new(Class::Search, began) };
+        part.inherit(request.passed_on());
+        assert_eq!((part.at(), part.shared()), (began + STALL, end));
+        part.moved(1, 0, began);
+        assert_eq!(part.shared(), began + STALL);
     }
 
     #[test]

@@ -351,6 +351,12 @@ impl Work {
         self.account.deadline().at()
     }
 
+    /// The same as other parts of the request are told it.
+    pub fn shared_deadline(&self) -> Instant {
+        self.account.earn_by_slices();
+        self.account.deadline().shared()
+    }
+
     /// The deadline that its work alone has earned.
     pub fn earned_until(&self) -> Instant {
         self.account.earn_by_slices();

@@ -61,7 +61,7 @@ impl Call for Extend {
     async fn serve(self, cx: Arc<Context>, _: Bytes) -> Outcome<(Self::Reply, Vec<u8>)> {
         let until = cx.delegated.0.lock().get(&self.id).map_or(Duration::ZERO, |work| {
             work.extend_to(work.arrived() + self.until);
-            work.deadline() - work.arrived()
+            work.shared_deadline() - work.arrived()
         });
         Ok((until, Vec::new()))
     }
@@ -77,12 +77,12 @@ impl Context {
     ) -> Outcome<T> {
         let name = xxh3_64_with_seed(self.me.as_str().as_bytes(), work.request().into());
         let id = name << 32 | self.random.number() >> 32;
-        let (began, arrived, mut known) = (Instant::now(), work.arrived(), work.deadline());
+        let (began, arrived, mut known) = (Instant::now(), work.arrived(), work.shared_deadline());
         work.trail().calls(node);
         let compare = async {
             loop {
                 sleep_until(known - NEAR).await;
-                let until = work.deadline().max(Instant::now()) - arrived;
+                let until = work.shared_deadline().max(Instant::now()) - arrived;
                 if let Ok(until) = self.call(node, &Extend { id, until }).await {
                     work.extend_to(arrived + until);
                     known = known.max(arrived + until);
