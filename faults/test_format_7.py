@@ -1,6 +1,7 @@
 """What release 0.5.0 stored opens whole, and what earlier ones stored gives the same answers through volumes."""
 
 import json
+import os
 import random
 import re
 import shutil
@@ -211,6 +212,30 @@ def test_an_earlier_bucket_gives_the_same_answers_through_volumes(network, rig, 
     has_volumes = counts_in_volumes(site, key)
     counts = [site.count(key, q) for q in ("copy", "first", "second OR third", "copy NOT finished", '"tied copy 4"')]
     expect(counts == [7, 2, 2, 5, 1] and site.trace(key, 1).data == old, f"after its merges, the counts are {counts}")
+    if not has_volumes:
+        missed("no volume has counted")
+
+
+@takes(60)
+def test_what_a_node_of_the_last_release_stored_gives_the_same_answers_through_volumes(rig):
+    old = os.environ.get("LAST_RELEASE") or pytest.skip("LAST_RELEASE names no binary of 0.4.0")
+    site = rig.site(seeds=1, latency="0", fail=0, memory="2GiB", flags=["--ledger-groups", 1])
+    site.serve(0, binary=old, flags=["--segment-max-spans", 40])
+    key = site.team("acme")
+    send_sealed(site, key, lambda _: None)
+    send_the_rest(site, key)
+    site.kill(0)
+    site.env["TIDEWRACK_TEST_SHRINK"] = "2"
+    site.serve(0, flags=["--segment-max-spans", 40])
+    site.must("upgrade", "--yes", node=0)
+    expect_whole(site, key, "after the raise")
+    site.kill(0)
+    site.serve(0, flags=FLAGS)
+    site.flush()
+    assert site.compact(PATIENCE)
+    has_volumes = counts_in_volumes(site, key)
+    expect_whole(site, key, "after its merges")
+    print(made(site), site.metric("tidewrack_volume_counts_total"))
     if not has_volumes:
         missed("no volume has counted")
 

@@ -196,6 +196,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [benchmark-methods](benchmark-methods.md) | How each benchmark counts | Current |
 | [simulation](simulation.md) | Run real nodes on simulated disks, network and bucket, from a seed | Current |
 | [history-check](history-check.md) | Judge real processes from outside, by the promises alone | Current |
+| [last-check-0.5](last-check-0.5.md) | The independent check of release 0.5.0: what it reached, and what it did not | Current |
 | [late-barriers](late-barriers.md) | Hold read barriers back while all other calls pass, in the simulation and on real processes | Current |
 | [slow-cores](slow-cores.md) | Slow the nodes' cores with real-time threads, to see on one machine what a hundred do | Current |
 | [ingest-shapes](ingest-shapes.md) | Measure ingest with real links and finished merges, for collectors and for agents | Current |

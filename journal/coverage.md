@@ -1,6 +1,6 @@
 # What checks each promise
 
-The list against which release 0.3.0 was checked. [Testing](../docs/testing.md) has the commands, and the largest gaps.
+The list against which release 0.5.0 [was checked](last-check-0.5.md). [Testing](../docs/testing.md) has the commands, and the largest gaps.
 
 A name in the second column is a rule of the history checker. Each rule but `Recovers` has a unit test that breaks it, and
 [its entry](history-check.md) has the bugs that were planted in the product and caught.
@@ -68,13 +68,29 @@ A name in the second column is a rule of the history checker. Each rule but `Rec
 | A role's credentials are fetched and renewed | The engine's tests, against a stand-in. Nothing has run on EC2, ECS or EKS |
 | Administrative changes are logged; the alert rules work | The CLI's tests, which also check the names of the rules' metrics; `promtool` in `interop/run`, for when they fire |
 | The data of each release opens whole, through crashes | [Committed samples](#samples-of-each-release) |
-| Nodes can be restarted one at a time; a node does not start beside one of 0.1.0 | `rolling-restart`; the API's tests. No test in CI runs two real releases together, and [upgrades while serving](../docs/upgrades.md) have run only against a made-up format |
+| Nodes can be restarted one at a time; a node does not start beside one of 0.1.0 | `rolling-restart`; the API's tests. `upgrade` takes real nodes of 0.4.0 on, back and on again [while they serve](../docs/upgrades.md), and raises the format |
 | A majority starts after a clean stop, and no old disk passes for current; of all who ask at once, only those that can be spared may stop | The simulation, with restored disks, late puts and an accepted loss; `faults/test_stops.py` |
 | A whole zone may fail | The simulation: each of three zones is destroyed with every copy that it alone has, cut off under load, and destroyed after another's outage |
 | A cluster that has grown or shrunk can spare its minority, or a zone, at once | The simulation: nodes of any zone and role are added and drained under load, with rosters that lag, and then all that may fail loses its disks |
 | A late message undoes nothing | The simulation delivers requests between nodes again, up to 130 s later |
 | `--roles` keeps kinds of work apart | The simulation: 13 nodes of one role or none, and then without any searcher or compactor |
 | Deleted and expired spans leave in the stated time | `reads --remove` watches the bucket. See [an earlier run](figures-to-0.4.md#other-reads) |
+
+## Added in 0.5.0
+
+| Promise | Checked by |
+|---|---|
+| A job's result is that of its snapshot, less what was deleted or has expired since; its cursor works | The rules above, on its pages; `Scan` |
+| Any node answers for a job until it is deleted, and none to another team; it outlives failures, and ends | `Job` |
+| It goes on from its finished parts; four may run; it is paced; a long search gets its 400 in time | The simulation and the API's tests. That it is forgotten after an hour has no test |
+| `@said` and `@seen`, extracted values, `HAVING`, `first`, `last`, `offset` and `largest` are exact | `Scan`, on first pages and without snippets; `exact` |
+| Substrings, patterns, aliases, filters and time ranges are exact | `Exact` and the rules above |
+| No answer depends on columns or volumes, while they are built, erased and expired | The same with `--shrink`, which prints how many there were; the simulation, also with damaged ones |
+| Nor on stacks | The tests of `index`. Under faults only `faults/test_format_7.py`, which makes one |
+| A deleted trace leaves nothing in a stack, a volume or a list of words | The tests of `index`, and the simulation for volumes' objects |
+| Answers are the same on data of earlier releases, also after their merges and volumes | `upgrade`; `faults/test_format_7.py` |
+| Until the raise, 0.4.0 reads all that is stored and sent; afterwards no node refuses the new forms | `upgrade`; `Status` |
+| A call that two spans record counts once; other SDKs' paths | The API's tests and `interop/run`, without faults |
 
 ## Samples of each release
 
@@ -88,5 +104,8 @@ Each release's own build made them. All have replaced and deleted spans, and the
 | A backup, as it is and after an update | 2 to 4; format 1 had none | The same | The same, and `backup` at one write after another |
 
 For formats 5 and 6, `faults/test_formats_5_and_6.py` opens a bucket, a backup and data folders with annotations and a lost and found, and CI upgrades real nodes.
+
+For format 7, `faults/test_format_7.py` opens the folder and the bucket of a killed node, with a stack, columns of values, roles, lists of words, a volume, a finished job and annotations.
+Its thresholds were shrunk, and the test has the usual ones. It then deletes, merges, backs up and restores.
 
 [A patch](../experiments/samples/format-4.patch) shows how the samples of the index, the simulation and the ledger's steps were made.

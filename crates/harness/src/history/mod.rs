@@ -61,7 +61,7 @@ pub struct Options {
     pub seed: u64,
     // It is off because the usual sizes must be checked too. Turn it on after a change to volumes, stacks or any other path
     // that only large teams take. See `journal/rig-volumes.md`.
-    /// Shrink the sizes that choose between the index's paths, by the seed, so that small teams get stacks and volumes. It needs
+    /// Shrink the sizes that choose between the index's paths, by the seed, so that small teams get volumes. It needs
     /// nodes with debug assertions, and fails if no volume counts a segment.
     #[arg(long, conflicts_with_all = ["attach", "urls"])]
     pub shrink: bool,
