@@ -1,6 +1,9 @@
 //! No step of a search is so long or so large that other requests notice, whatever its pattern and its text.
 
-use std::{thread, time::Duration};
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
 
 use prost::Message;
 use reqwest::Method;
@@ -67,9 +70,19 @@ fn a_slow_search_of_fresh_spans_keeps_no_write_and_no_short_search_waiting() {
     save_texts(&team, (0..1_000).map(|seed| shuffled(&["abca", "bbac", "caab", "acb "], 2_000, seed)));
     // The extent stays open. The search takes minutes, from either end of the text.
     let slow = json!({"q": r#"REGEX("[ab].{2000}\d.{2000}[ab]")"#, "count": true, "limit": 0});
-    let slow = team.request(Method::POST, "/v1/search").json(&slow).timeout(Duration::from_secs(8));
+    // It is refused once the node foresees that, and is sent again, so that it runs for all of the 8 s.
+    let keep_running = || {
+        let end = Instant::now() + Duration::from_secs(8);
+        for _ in 0..3 {
+            let left = end.saturating_duration_since(Instant::now());
+            let request = team.request(Method::POST, "/v1/search").json(&slow).timeout(left);
+            let (status, text) = request.send().and_then(|reply| Ok((reply.status(), reply.text()?)))?;
+            assert!(status == 400 && text.contains("/v1/jobs"), "it was meant to be slow: {status} {text}");
+        }
+        reqwest::Result::Ok(())
+    };
     thread::scope(|scope| {
-        let slow = scope.spawn(|| slow.send().map(|reply| reply.status()));
+        let slow = scope.spawn(keep_running);
         for number in (10_000..).take_while(|_| !slow.is_finished()) {
             let write = team.request(Method::POST, "/v1/traces").json(&document("agent", [span(2, number, "hello")]));
             assert_eq!(Reply::of(write).ok(), json!({}));

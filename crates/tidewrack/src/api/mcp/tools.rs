@@ -289,8 +289,8 @@ pub fn totals(mut results: SearchResults, search: &Search, shown: Rows, room: us
         shown == Rows::Whole && table.as_ref().is_some_and(|(groups, rows)| (rows.len() as u64) < wanted(*groups));
     let notes = [
         has_other.then(|| format!("Rarer values are summed as `other`. To see them, narrow the query{or_raise}.")),
+        is_cut_by_room.then(|| "With only_keys=true more groups fit, without their measures.".into()),
         table.as_ref().and_then(|(groups, rows)| advice_on_rows(*groups, (offset, rows.len()), limit, room)),
-        is_cut_by_room.then(|| "only_keys=true lists more, without their measures.".into()),
     ];
     let next = Some(Vec::from_iter(notes.into_iter().flatten()).join(" ")).filter(|next| !next.is_empty());
     let mut about = about(&mut results, search);
