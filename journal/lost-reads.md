@@ -44,6 +44,10 @@ The price: a search of 470 to 940 reads that meets a failure or a slow store in 
 A long request had one more way to be refused late. Each new part has 3 s for its first read, and told its caller that deadline as if it had earned it. So every node that a count was passed on to renewed its wait, and one was refused after 7.6 s.
 A part now shares only what it has earned or heard. That cause was found by reading, and only a unit test shows it.
 
+## What is left
+
+Seeds 0 to 899 of that test pass. But with 152 further draws of the store's times, seed 161's faults still had **two searches answered late,** after 5.4 and 5.7 s. Both had become long, and neither was traced. None was refused late.
+
 ## Wrong guesses
 
 - **The time that the scan earned by waiting was taken for the cause.** It was real, but the count had earned 5.2 s by ordinary rounds before any of it. Two changes to that credit left the 6.07 s as they were.
