@@ -409,3 +409,19 @@ A model that wrote none of these changes read them, and those that the tables ab
 | `a_slow_endpoint_makes_no_node_sick_…` | Any number of seals from 12 on had come to pass | **It was looser.** It now allows 12 or 13. It makes 13, probably since the span from before the fault is sealed alone |
 | The history check's 409 | It was excused for 30 s after the start of every run | **It was looser.** It is excused only for 30 s after a raise, and never in the last reads |
 | The other changes since `ddb1b497` | New cases and signatures | As strict |
+
+## The last changes of 0.5.0
+
+Another model that wrote none of these changes read them. It ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_slow_search_of_fresh_spans_…` | A refused search is sent again, up to three times in all | The old one was wrong: it wanted 8 s without an answer, where the contract wants a 400 within 5 s. As strict for the writes and pages, which still run beside 8 s of search. It now sees only each try's first seconds, and does not require the 400 |
+| `nodes_that_are_too_small_for_a_column_…` | It looks only at jobs for columns and volumes | Its first form was wrong. Its segments were in no directory, so all were due for a rewrite. The filter loses nothing that it is about. But a segment that is due for a rewrite gets no column, so the test also needs them listed |
+| `test_a_backlog_without_a_bucket_…` | The store refuses writes until the node has seen that the bucket is empty | The old one raced: this team has no segments, so one retried checkpoint rightly gives the bucket back to the node. The checks are the same. A retry that outlasts the refusals could still fail it |
+| The history check's transcripts | One with a next page is not judged | The old one was wrong to take a part for the whole. **Looser:** that page's entries are not checked at all, and the report does not count such pages |
+| The history check's shrunk runs | A volume must have counted a segment. The team with a retention gets no questions about whole traces | Stricter on volumes. Narrower for that team, which other runs still ask |
+| The rest of the history check | More fields, wordings and counts, and jobs | Stricter. Only a job's result is judged by an earlier snapshot |
+| `a_request_that_outlasts_the_usual_deadline_…` | Its request is heavy from the start | A changed design, with the same checks. A new test has the light request |
+| `a_part_is_compressed_…`, `records_that_nobody_asks_for_…` | One has a budget within a zone, and the other has moved | As strict. The second now has bounds of its own, and no longer the relay's |
+| The model in `waves/tests.rs`, `a_passage_of_common_parts_…`, `large_sources_are_judged_…`, `steps_of_writes_beside` | More cases and checks | As strict |
