@@ -60,15 +60,19 @@ def test_the_rescue_after_a_restore_moves_spans_that_started_long_before(rig):
 @takes(20)
 def test_a_backlog_without_a_bucket_is_exported_whole_a_few_extents_at_a_time(rig):
     """In order of start, each page would need every tail, and a large backlog's don't fit in memory."""
-    site = rig.single(latency="0", fail=0)
-    key = site.team("acme")
-    site.flush()
-    site.outage(True)
-    send_a_backlog(site, key)
-    site.empty_bucket()
-    site.outage(False)
-    assert wait(lambda: b"empt" in site.readiness().data, 60)
-    export_the_backlog(site, key)
+    site = rig.site(seeds=1, latency="0", fail=0)
+    with closing(StoreProxy(site.spare_port, site.store_port())) as proxy:
+        site.serve(0, bucket=proxy.url("/live"))
+        key = site.team("acme")
+        site.flush()
+        site.outage(True)
+        send_a_backlog(site, key)
+        # A checkpoint that landed before the node had looked would make the bucket its own again, and nothing would be lost.
+        proxy.rule = lambda method, _: (503, b"") if method in ("PUT", "POST") else None
+        site.empty_bucket()
+        site.outage(False)
+        assert wait(lambda: b"empt" in site.readiness().data, 60)
+        export_the_backlog(site, key)
 
 
 @takes(25)

@@ -25,7 +25,8 @@ use tidewrack_mesh::Addr;
 
 pub use self::directories::{forget_keepers, is_keepable};
 pub use self::rewrites::MOST_DEAD;
-use self::{directories::directory_merges, long_merges::long_merge_jobs, rewrites::rewrites, volumes::volume_jobs};
+pub(super) use self::volumes::volume_jobs;
+use self::{directories::directory_merges, long_merges::long_merge_jobs, rewrites::rewrites};
 use super::{Inputs, Sealed, View};
 use crate::Shelving;
 

@@ -36,7 +36,7 @@ impl Caps {
 }
 
 /// The jobs that are due. Segments that are `busy` or `resting` get no column for now.
-pub(super) fn volume_jobs(view: &View, caps: &Caps, [busy, resting]: [&BTreeSet<u128>; 2]) -> Vec<Inputs> {
+pub fn volume_jobs(view: &View, caps: &Caps, [busy, resting]: [&BTreeSet<u128>; 2]) -> Vec<Inputs> {
     let mut full = Vec::from_iter(view.layout.segments.values().filter(|sealed| caps.is_full(&sealed.segment)));
     let (width, mut due) = (caps.shelving.width(full.len()), Vec::new());
     let running = view.jobs.values().filter(|job| matches!(job.inputs, Inputs::Column(_))).count();

@@ -152,11 +152,7 @@ fn columns_are_merged_oldest_first_with_their_like_and_stragglers_once_nothing_i
 fn nodes_that_are_too_small_for_a_column_make_none_and_want_volumes_as_wide_as_others_do() {
     let mut team = team_with(192, &[Part::Secret, Part::Slots]);
     (1..=5).for_each(|number| _ = team.column(number, 0));
-    let due = |memory| {
-        let mut due = policy::merges(&team.view, &Caps { memory, ..CAPS });
-        due.retain(|inputs| matches!(inputs, Inputs::Column(_) | Inputs::Volumes(_)));
-        due
-    };
+    let due = |memory| policy::volume_jobs(&team.view, &Caps { memory, ..CAPS }, [&Default::default(); 2]);
     assert!(!due(1 << 30).is_empty() && due(1 << 30).iter().all(|inputs| matches!(inputs, Inputs::Column(_))));
     assert_eq!(due(1), []);
 }
