@@ -393,14 +393,14 @@ impl Account {
     /// Moves the deadline for a read that this node has held back since `asked`.
     pub fn held_back(&self, asked: Instant) {
         let mut tally = self.tally.lock();
-        let queued = tally.waited();
+        let queued = tally.waited() + tally.local.cpu;
         tally.deadline.held_back(asked, queued, Instant::now());
     }
 
     /// Moves the deadline for a round trip that has brought what it was for.
     pub fn answered(&self, asked: Instant, rounds: u32) {
         let mut tally = self.tally.lock();
-        let queued = tally.waited();
+        let queued = tally.waited() + tally.local.cpu;
         tally.deadline.answered((asked, rounds), queued, Instant::now());
     }
 

@@ -44,9 +44,11 @@ pub(crate) const LONGEST_ROUND: Duration = Duration::from_millis(500);
 
 /// A read is *light* until its CPU time, reads and bytes have earned it this much.
 const HEAVY: Duration = USUAL.saturating_mul(2);
-/// A light one earns no further ahead. If it has lost as much between its timely round trips, it has met a failure and may well meet
-/// another, so it keeps the usual deadline. Little is lost by that.
+/// A light one earns no further ahead.
 const LIGHT_SLACK: Duration = Duration::from_secs(1);
+/// One stuck read and its second try take this long. A light one that has lost more between its timely round trips has met a failure
+/// and may well meet another, so it keeps the usual deadline. Little is lost by that.
+const MOST_LOST: Duration = LIGHT_SLACK.saturating_add(LONGEST_ROUND);
 
 const AS_A_JOB: &str = "; a search of any length can run as a job, with POST /v1/jobs";
 
@@ -196,7 +198,7 @@ impl Deadline {
     }
 
     /// Earns time for a round trip, in which the other end has waited for so many `rounds` of its own. What the request has
-    /// `queued` for its turns was not lost to a failure.
+    /// `queued` for its turns or computed was not lost to a failure.
     pub fn answered(&mut self, (asked, rounds): (Instant, u32), queued: Duration, now: Instant) {
         self.heard = if rounds > 0 { now } else { self.heard };
         if now.saturating_duration_since(asked) > LONGEST_ROUND * rounds.max(1) {
@@ -210,7 +212,7 @@ impl Deadline {
     /// Notes that its time was well spent from `asked` until now. Returns how much of that is new.
     fn cover(&mut self, asked: Instant, queued: Duration, now: Instant) -> Duration {
         let lost = self.lost + asked.saturating_duration_since(self.answered);
-        self.is_held_up |= lost > queued + LIGHT_SLACK && !self.is_too_late_to_refuse(now);
+        self.is_held_up |= lost > queued + MOST_LOST && !self.is_too_late_to_refuse(now);
         // A slow round trip leaves the time to those that are still under way.
         if asked == now {
             return Duration::ZERO;
@@ -308,9 +310,9 @@ mod tests {
             }
             deadline.at() > deadline.arrived + USUAL
         };
-        assert!(is_long(10, 0..0, 0) && is_long(10, 0..15, 1_500), "it is steady");
-        assert!(!is_long(10, 5..20, 0) && !is_long(10, 30..46, 0), "it has met a failure");
-        assert!(is_long(40, 5..20, 0) && is_long(40, 30..46, 0), "it is heavy");
+        assert!(is_long(10, 0..0, 0) && is_long(10, 0..20, 1_500) && is_long(10, 0..12, 0), "it is steady");
+        assert!(!is_long(10, 5..22, 0) && !is_long(10, 30..46, 0), "it has met a failure");
+        assert!(is_long(40, 5..22, 0) && is_long(40, 30..46, 0), "it is heavy");
     }
 
     #[test]
