@@ -390,6 +390,11 @@ impl Account {
         tally.deadline.moved(reads, bytes, Instant::now());
     }
 
+    /// Notes that it reads a store which asks for less. Its waits are then no sign of a failure, and its reads are too dear to make again.
+    pub fn throttled(&self) {
+        self.tally.lock().deadline.make_heavy();
+    }
+
     /// Moves the deadline for a read that this node has held back since `asked`.
     pub fn held_back(&self, asked: Instant) {
         let mut tally = self.tally.lock();

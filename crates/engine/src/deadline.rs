@@ -125,6 +125,11 @@ impl Deadline {
         !self.until_heavy.is_zero() && !self.is_job
     }
 
+    /// From now on it is not light, however little it has done.
+    pub fn make_heavy(&mut self) {
+        self.until_heavy = Duration::ZERO;
+    }
+
     /// Adds what the request has earned on other nodes. If that has made it long, it is not judged again here.
     pub fn inherit(&mut self, earned: Duration) {
         (self.earned, self.heard) = (self.earned + earned, self.arrived);
@@ -235,7 +240,7 @@ impl Deadline {
     /// Takes on a part's deadline if that is later. The usual one was not earned, and later work must not add to it.
     pub fn extend_to(&mut self, time: Instant, now: Instant) {
         if time > self.at() {
-            self.until_heavy = Duration::ZERO;
+            self.make_heavy();
             self.raise(if self.is_job { time - JOB_SLACK } else { time }, now);
         }
     }

@@ -215,6 +215,9 @@ impl Flights {
         let (_served, step, let_go) = (account.enter(Phase::Served), account.trail.step(), Instant::now());
         let outcome = flight.wait_for(Option::is_some).await.ok().and_then(|outcome| outcome.clone());
         step.waited_for(Wait::Store);
+        if self.store.throttle.limits(self.store.endpoint_of(key.id)) && self.store.is_pushing_back() {
+            account.throttled();
+        }
         // It was this node that slowed it, and not the store, for as long as the reads before it kept landing.
         if is_background && let_go.elapsed() <= LONGEST_ROUND && matches!(outcome, Some(Ok(_))) {
             let moving = self.troubles.lock().landing_since(Instant::now()).map_or(let_go, |since| since.min(let_go));
