@@ -37,7 +37,10 @@ Those searches have a few hundred reads in chains of short rounds. Rounds earned
 |---|---|
 | A read that has been 3 s behind earns nothing more | Those 11 of 48 are with this rule. It also refused a count whose searcher reported much work after 4 s |
 | Refuse any read that has met a failure | Not built. A count of a minute would never get past one slow call |
-| **A light read saves only 1 s ahead, and stays short once it has lost 1 s between its timely rounds** | Chosen, and none of the 48 was late. It is light until CPU time, reads and bytes have earned it 9.4 s, which is 940 reads. Waits for turns don't count as lost |
+| **A light read saves only 1 s ahead, and stays short once it has lost 1.5 s between its timely rounds** | Chosen. With 1 s in place of 1.5, none of the 48 was late. It is light until CPU time, reads and bytes have earned it 9.4 s, which is 940 reads. Waits for turns don't count as lost |
+
+Two tests then showed that rule too strict. A count whose first read took 1.2 s was refused, so a light read may lose 1.5 s, which is one stuck try and the next.
+And a burst on 100 nodes took 1.52 times its reads' time on a store that counts by the second, since searches that waited for the limiter were refused and read again. No search is light while the store throttles, and it takes 1.25.
 
 The price: a search of 470 to 940 reads that meets a failure or a slow store in its first seconds is now refused at 4.7 s, where it might have been answered later. A count's retry takes over its finished parts.
 
@@ -46,7 +49,7 @@ A part now shares only what it has earned or heard. That cause was found by read
 
 ## What is left
 
-Seeds 0 to 899 of that test pass. But with 152 further draws of the store's times, seed 161's faults still had **two searches answered late,** after 5.4 and 5.7 s. Both had become long, and neither was traced. None was refused late.
+With the limit of 1 s, seeds 0 to 899 of that test passed. But with 152 further draws of the store's times, seed 161's faults still had **two searches answered late,** after 5.4 and 5.7 s. Both had become long, and neither was traced. None was refused late.
 
 ## Wrong guesses
 
