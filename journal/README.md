@@ -136,7 +136,8 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [slow-endpoints](slow-endpoints.md) | A window for each endpoint, a door that goes by most, and no new objects on one that lags | Current |
 | [like-s3](like-s3.md) | Bound handshakes, and give second copies up first under a limit | Current |
 | [front-threads](front-threads.md) | Pages run at full priority, a node that lags is hedged at once, and a backlog widens no team | Current |
-| [laggards](laggards.md) | A node that stays slow neither leads nor coordinates, and an overloaded cluster hedges little | Current |
+| [laggards](laggards.md) | A node that stays slow neither leads nor coordinates | Current |
+| [late-for-all](late-for-all.md) | Under overload, hedge little and refuse a second try | Current |
 | [node-score](node-score.md) | One weight for each node, from how its work fares | Partly replaced by [fewer-nodes](fewer-nodes.md) |
 | [fewer-nodes](fewer-nodes.md) | Cut weights only for a slowness that lasts, name eight keepers, and rebuild no tail for a late writer | Partly replaced by [front-threads](front-threads.md) |
 | [thousand-nodes](thousand-nodes.md) | What an idle node costs, and what grew with the square of the nodes | Current |

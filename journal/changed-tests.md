@@ -417,7 +417,7 @@ Another model that wrote none of these changes read them. It ran nothing.
 | Test | Change | Verdict |
 |---|---|---|
 | `a_slow_search_of_fresh_spans_…` | A refused search is sent again, up to three times in all | The old one was wrong: it wanted 8 s without an answer, where the contract wants a 400 within 5 s. As strict for the writes and pages, which still run beside 8 s of search. It now sees only each try's first seconds, and does not require the 400 |
-| `nodes_that_are_too_small_for_a_column_…` | It looks only at jobs for columns and volumes | Its first form was wrong. Its segments were in no directory, so all were due for a rewrite. The filter loses nothing that it is about. But a segment that is due for a rewrite gets no column, so the test also needs them listed |
+| `nodes_that_are_too_small_for_a_column_…` | It asks the policy for volumes directly | Its first form was wrong. Its segments were in no directory, so all were due for a rewrite. Such a segment gets no column. The reader proposed this form |
 | `test_a_backlog_without_a_bucket_…` | The store refuses writes until the node has seen that the bucket is empty | The old one raced: this team has no segments, so one retried checkpoint rightly gives the bucket back to the node. The checks are the same. A retry that outlasts the refusals could still fail it |
 | The history check's transcripts | One with a next page is not judged | The old one was wrong to take a part for the whole. **Looser:** that page's entries are not checked at all, and the report does not count such pages |
 | The history check's shrunk runs | A volume must have counted a segment. The team with a retention gets no questions about whole traces | Stricter on volumes. Narrower for that team, which other runs still ask |

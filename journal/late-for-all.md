@@ -1,7 +1,7 @@
 # When every node is late
 
 **Under overload a page is no longer done several times.** Timers follow the median call, hedges are few, and a client's second try waits for its first or is refused.
-The [script of reloads](#the-script-of-reloads) can run at its own size again. **Its last part has not passed there:** it was never given the cores that it asks for.
+The [script of reloads](#the-script-of-reloads) can run at its own size again. **Its last part passes there in only one run of three.**
 
 ## The problem
 
@@ -65,3 +65,13 @@ The script asks for 14 cores. Its last part got 3.6 to 7 in the runs that show t
 | The same; and again*, with about 6 | the last | **8.5; 14.8** | | 209; 284 |
 
 No answer was wrong. Eighteen nodes of two cores collapse on so little: they wait in the kernel and in transit, which their doors don't count, so they let in searches that then reach their deadline. That is not mended.
+
+The release build of `f9f926c2` then ran the unchanged script at a raised priority, beside compilers and simulations. No search failed or was wrong.
+
+| Part | Runs | Allowed |
+|---|---|---|
+| An idle minute, GB | 0.00 | 0.2 |
+| 15 s of ingest, GB | 0.46 | 1 |
+| A burst: the store's bytes for each that the answers report | 1.4; **1.6; 1.7** | 1.5 |
+
+The store gave 15.2, 17.0 and 19.2 GB for the answers' 10.6-11.3. The worst run had the fewest refusals, so those are not the cause. What the rest was read for is not known.
