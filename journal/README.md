@@ -215,6 +215,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [cost-of-correctness](cost-of-correctness.md) | What the fixes of [the bugs](bugs/README.md) cost in speed | Current |
 | [feature-times](feature-times.md) | Every feature through HTTP, MCP, the command line and the page, beside 0.2.0 | Current |
 | [against-quickwit](against-quickwit.md) | The burst beside Quickwit's, on real and generated traces | Current |
+| [against-0.4.0](against-0.4.0.md) | The burst is quicker at 5 TB and slower on small real teams, and 13 of 41 questions take more CPU than in ClickHouse | Current |
 | [against-0.2.0](against-0.2.0.md) | What the changes since that release gain and cost together: slow and fast cores, ingest and a surge | Current |
 | [scheduler-on-machines](scheduler-on-machines.md) | On thirty and a hundred machines overload ends with its cause, and fan-out and failures are what is left | Current |
 | [rig-volumes](rig-volumes.md) | Serve volumes from a few real columns. Aliases have the real load's gaps, so pages cost what real ones do | Current |
