@@ -223,7 +223,7 @@ A decision is *current* if the product still follows it. An entry that only meas
 | [full-size](full-size.md) | With the reloads ended, ingest keeps its rate at full size, and the p99 is 2 s: where the time goes, and what stands in the way | Replaced by [full-size-7](full-size-7.md) |
 | [full-size-7](full-size-7.md) | The main job in format 7: where the time goes, and what stands in the way | Partly replaced by [limits-at-full-size](limits-at-full-size.md) |
 | [limits-at-full-size](limits-at-full-size.md) | The main job, failures and larger bursts at full size | Partly replaced by [last-table](last-table.md) |
-| [last-table](last-table.md) | Release 0.5.0 at full size, under faults and on a thousand machines | Current |
+| [last-table](last-table.md) | Release 0.5.0 at full size, under faults and on 465 machines | Current |
 | [ten-times](ten-times.md) | What grows with 4 PB and a thousand nodes | Current |
 | [one-command](one-command.md) | Run the main job from one conductor, and check whole answers by scanning on all machines afterwards | Current |
 | [two-rounds](two-rounds.md) | Which searches miss 330 ms on a hundred machines, and what spares them a round | Current |

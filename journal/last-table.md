@@ -31,6 +31,8 @@ In neither was a search of those bursts refused, unanswered or wrong. No span wa
 
 Each column is one run, and *Before* had other machines. So no gain or loss here is of one change by itself, and the two runs differ by as much as the builds do.
 
+**A thousand machines could not be had.** On [465](#465-nodes) the p99 is 488 ms, but a burst of 3,600 brought that cluster down. All runs on this page took 519 core-hours.
+
 ### What stands in the way
 
 1. **The slowest pages take 3.1-3.7 rounds,** and 280-360 ms in the store. They are passages and rare phrases. Giving the newest large segments [several owners](dear-pages.md) did not end that. Without ingest the slowest take 2.6 rounds.
@@ -193,3 +195,60 @@ All 6,300 answers were right, and no span was lost. The starved store machine ha
 | burst 8: 900 | 249 | 707 | 496 | 6904 | 0 | 0 | 1.8 | 3.0 | 7.0 |
 | burst 9: 1200 | 351 | 1555 | 752 | 4128 | 0 | 3 | 1.9 | 3.4 | 5.9 |
 | **6 bursts of 600** | 232 | 675 | 386 | 4917 | 0 | 0 | 1.8 | 3.1 | 7.0 |
+
+## 465 nodes
+
+The pool lent at most 500 machines. All 465 nodes had two cores and 8 GiB, so only their number differs from the hundred's. They were ready in 27 s. Ingest rose evenly for 40 s (`--ramp 40`), so its start can't be compared.
+
+**Five bursts of 600 had a p99 of 488 ms, and their slowest count took 1.7 s.** None was refused or unanswered. Acknowledgments' p99 was 145-184 ms at the full rate, after its first 10 s.
+The median node idled 1.6 cores, and the slowest pages still spent 360-630 ms in the store. So rounds, and not CPU, keep this from the limit. One store machine lost 4 of its 8 cores to its host.
+
+| searches | top 20: median | p99 | counts: median | slowest | no answer | refusals | half had ended, s | 90% | all |
+|---|---|---|---|---|---|---|---|---|---|
+| burst 1: 600 | 225 | 474 | 357 | 1176 | 0 | 0 | 1.7 | 2.9 | 3.4 |
+| burst 2: 600 | 217 | 515 | 303 | 1310 | 0 | 0 | 1.7 | 2.9 | 3.6 |
+| burst 3: 600 | 211 | 449 | 355 | 1083 | 0 | 0 | 1.7 | 2.9 | 3.6 |
+| burst 4: 600 | 207 | 455 | 315 | 809 | 0 | 0 | 1.7 | 2.9 | 3.5 |
+| burst 5: 600 | 210 | 563 | 354 | 1657 | 0 | 0 | 1.7 | 2.9 | 4.1 |
+| burst 6: 1800 | 299 | 8793 | 1561 | 11649 | 0 | 234 | 2.0 | 4.8 | 12.5 |
+| burst 7: 3600 | 8222 | 30000 | 30000 | 30000 | 1830 | 30438 | 30.2 | 32.5 | 33.0 |
+| **5 bursts of 600** | 214 | 488 | 330 | 1657 | 0 | 0 | 1.7 | 2.9 | 4.1 |
+
+| when | computing | sending | taken by the host | idle | disk busy, % | MB/s sent | idle at the 10% | most taken |
+|---|---|---|---|---|---|---|---|---|
+| at rest | 0.02 | 0.07 | 0.01 | 1.96 | 0 | 0 | 1.81 | node285 0.75 |
+| ingest, 0-32 s | 0.06 | 0.12 | 0.02 | 1.82 | 1 | 1 | 1.49 | node285 0.99 |
+| ingest, 32-65 s | 0.12 | 0.17 | 0.03 | 1.69 | 2 | 3 | 1.33 | node285 1.00 |
+| burst 1 | 0.16 | 0.19 | 0.02 | 1.60 | 2 | 5 | 1.14 | node96 1.09 |
+| burst 2 | 0.15 | 0.19 | 0.02 | 1.63 | 2 | 5 | 1.22 | node285 1.07 |
+| burst 3 | 0.15 | 0.20 | 0.02 | 1.62 | 2 | 5 | 1.21 | node285 1.14 |
+| burst 4 | 0.16 | 0.19 | 0.01 | 1.64 | 2 | 5 | 1.24 | node285 1.10 |
+| burst 5 | 0.16 | 0.19 | 0.02 | 1.63 | 2 | 5 | 1.22 | node96 1.04 |
+| burst 6 | 0.20 | 0.25 | 0.02 | 1.48 | 2 | 7 | 1.08 | node208 1.22 |
+| burst 7 | 0.32 | 0.37 | 0.05 | 1.23 | 2 | 7 | 0.84 | node208 1.29 |
+
+| searches | all | client | routing | barrier | tails | direct. | segments | store | transit | retries | cpu | nodes | tries | rounds | kinds |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| burst 1, top 20s | 464 | 22 | 20 | 2 | 0 | 69 | 341 | 388 | 38 | 0 | 16 | 18 | 1.0 | 3.2 | rare-phrase ×12, passage ×3, boolean ×1 |
+| burst 2, top 20s | 538 | 36 | 30 | 3 | 0 | 127 | 332 | 441 | 45 | 0 | 16 | 19 | 1.1 | 3.6 | passage ×7, rare-phrase ×7, id ×2 |
+| burst 3, top 20s | 437 | 14 | 21 | 1 | 0 | 88 | 305 | 378 | 32 | 0 | 14 | 15 | 1.0 | 3.4 | passage ×7, rare-phrase ×7, id ×3 |
+| burst 4, top 20s | 432 | 11 | 35 | 2 | 0 | 87 | 291 | 363 | 29 | 19 | 11 | 12 | 1.0 | 3.2 | passage ×7, rare-phrase ×7, boolean ×2 |
+| burst 5, top 20s | 714 | 8 | 38 | 3 | 0 | 73 | 586 | 628 | 22 | 42 | 14 | 25 | 1.1 | 3.4 | rare-phrase ×8, passage ×5, boolean ×2 |
+| burst 6, top 20s | 7922 | 5999 | 170 | 3 | 0 | 35 | 1708 | 1528 | 23 | 357 | 14 | 13 | 4.9 | 2.1 | rare-phrase ×18, id ×15, passage ×10 |
+| burst 7, top 20s | 19841 | 17290 | 563 | 926 | 53 | 693 | 154 | 749 | 1044 | 536 | 221 | 14 | 13.4 | 1.2 | boolean ×21, absent ×8, common-phrase ×8 |
+
+### The burst of 3,600 brought it down
+
+Half of its searches got no answer, mostly as 503s for the store or a ledger's majority. Ingest fell to a third, and then nearly stopped. **The cluster had not recovered when the run ended, 100 s after the burst.**
+No answer was wrong. But sending was given up on some lanes, so 1,415 of the 6,570 answers were checked only in part. Of 929 lanes, 927 were counted and held their acknowledged spans. The other two could not be counted.
+
+The nodes were not full: the median one idled 1.2 cores. They made 1.3 million reads, where a hundred nodes made 0.3 million for such a burst. One store machine had 36,173 sockets, and round trips to the stores reached 2-5 s.
+Past 17,000 connections the test store closes its oldest, and nodes reported resets. So the likely cause is a storm of connections: each node has its own window for the store, and 465 of them let in far more than ten store machines can serve.
+That is inferred from the counts, and was not reproduced. A hundred nodes survive the same burst, probably because their CPU holds it back. Nothing bounds a whole cluster's reads or connections, and that is the next thing to build.
+
+### A first try, with cold caches
+
+With eleven stores, the nodes' warming overwhelmed one, whose round trip stayed at 0.2-2.4 s. After 150 s the caches were not warm. The first burst had a p99 of 5.0 s and two unanswered searches, and the run was stopped unchecked.
+The second try left that store out. Others then had round trips of up to 6.8 s for half a minute, and recovered. So 465 nodes that warm at once are too many for these stores, which [the rule for fetching ahead](one-plan.md) should have prevented.
+
+A lost zone was not tried at this size.

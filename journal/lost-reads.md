@@ -50,6 +50,8 @@ A part now shares only what it has earned or heard. That cause was found by read
 ## What is left
 
 With the limit of 1 s, seeds 0 to 899 of that test passed. But with 152 further draws of the store's times, seed 161's faults still had **two searches answered late,** after 5.4 and 5.7 s. Both had become long, and neither was traced. None was refused late.
+
+On the release's code, seeds 3000 to 3499 of the four random tests gave one failure in 2,000 runs: in seed 3480 of this test a search is answered after 5.7 s. It was not traced.
 With 1.5 s, seeds 0 to 299 pass. Of seeds 3000 to 3499, **seed 3480 has a search answered after 5.7 s,** which was not traced either.
 
 ## Wrong guesses
