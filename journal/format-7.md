@@ -1,6 +1,6 @@
 # Format 7, on paper
 
-**This is the plan as it was before any of it was built.** The table says what became of each part, and its file has the reasons.
+**This is the plan as it was before any of it was built.** The table says what became of each part, and its file has the reasons. Format 7 was frozen for release 0.5.0, and no longer changes.
 
 | Part | Built | Departs from the plan |
 |---|---|---|

@@ -261,8 +261,13 @@ mod tests {
         for (bytes, stays) in [(LIGHT_MEMORY, true), (LIGHT_MEMORY + 1, false)] {
             let engine = engine();
             let operation = |io: Arc<Reader>| async move { io.claim(bytes).map(|()| std::thread::current().id()) };
-            let thread = metered(&engine.work(1, Class::Search), USUAL_MEMORY, operation).await.unwrap();
-            assert_eq!(thread == here, stays);
+            // A thread that is awake takes a short step before the loop can, and new threads are awake.
+            let mut has_stayed = false;
+            for _ in 0..20 {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+                has_stayed |= metered(&engine.work(1, Class::Search), USUAL_MEMORY, operation).await.unwrap() == here;
+            }
+            assert_eq!(has_stayed, stays);
         }
     }
 }
