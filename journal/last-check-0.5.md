@@ -72,9 +72,33 @@ The reader missed a panic in a plan whose leaves are numbered anew, which its au
 - A coordinator may vouch for a key that has been revoked. The request is refused after its barrier, as with a key that a node remembers.
 - A count in volumes tells only some segments of the deleted traces. That takes eight segments for each pending deletion, which the history check's teams don't have.
 
+## The last build
+
+The history check ran again on `549a1711`, whose product code is the release's, beside a compiler. It excused late refusals, and found no violation.
+
+| Run | Nodes | Faults | Answers |
+|---|---|---|---|
+| Plain | 5 | 47 | 30,144 |
+| Shrunk, with 63 columns | 3 | 39 | 8,908 |
+| The upgrade from 0.4.0 | 3 | 1 | 6,281 |
+
+## The tests of speed
+
+They ran once on that build, on a quiet machine. **Five tests of promise 6 fail.** The others of the step `timed` pass or fail as expected, and `erasure`, `promptness`, `slices` and `marking` pass.
+
+| A flood of | Other teams' median, in times their unloaded one (limit 2) |
+|---|---|
+| requests with a revoked key | 2.1; 2.4 |
+| bad queries | 3.0; 3.2 |
+| MCP's listings | 2.5; 2.5 |
+| valid searches | 2.4; 1.7; 2.4 |
+| searches, at its start | 5.2; 4.1 |
+
+The last test passes with 0.4.0, and gives 2.0-2.8 with `1d85b2c6`. So it broke in two steps, and these tests had not been run in between. Nothing was mended or loosened.
+The first suspect is [the front's threads](front-threads.md), which run at the event loop's priority and so compete with it. That was not tested.
+
 ## Not checked
 
-- Times, on a quiet machine.
 - That an erased trace's bytes have left a stack, a column of values or a list of words on real nodes. The check sees only that deletions stop being pending.
 - Jobs that run for long. The history check's take a second or so, and mostly meet a fault once they are done.
 - Shelves of more than four columns, and segments that are mostly noise, under faults.
